@@ -1,0 +1,1 @@
+//! Corpus generator, load generator, oracle and history checker.

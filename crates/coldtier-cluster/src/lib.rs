@@ -1,0 +1,1 @@
+//! Routing map, leases, failure detection and placement.

@@ -1,0 +1,1 @@
+//! Namespaces: head, commit, compaction, garbage collection and query executor.

@@ -1,0 +1,1 @@
+//! Data model, segment format and query plans, without I/O.

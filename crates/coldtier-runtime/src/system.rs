@@ -1,0 +1,94 @@
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use futures::future::{BoxFuture, FutureExt};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::{BlockingClass, Instant, Platform, TaskClass};
+
+/// `CLOCK_MONOTONIC` stops during suspension on Linux, which would extend a lease.
+#[cfg(target_os = "linux")]
+const LEASE_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const LEASE_CLOCK: ClockId = ClockId::Monotonic;
+
+/// The operating system's clocks and threads.
+pub struct SystemPlatform {
+    normal_executor: Handle,
+    control_executor: Handle,
+    foreground_pool: ThreadPool,
+    background_pool: ThreadPool,
+    /// Dropping the sender stops the control thread.
+    _control_shutdown: oneshot::Sender<()>,
+}
+
+impl SystemPlatform {
+    /// Starts the control thread and two pools of `thread_count` threads. Normal tasks run on the
+    /// current Tokio runtime.
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let control_runtime = Builder::new_current_thread().enable_all().build()?;
+        let control_executor = control_runtime.handle().clone();
+        let (control_shutdown, shutdown_signal) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("control".into())
+            .spawn(move || control_runtime.block_on(shutdown_signal))?;
+        let configure_pool = |name: &'static str| {
+            ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into())
+        };
+        Ok(Self {
+            normal_executor: Handle::current(),
+            control_executor,
+            foreground_pool: configure_pool("foreground").build().map_err(io::Error::other)?,
+            background_pool: configure_pool("background")
+                .start_handler(|_| lower_thread_priority())
+                .build()
+                .map_err(io::Error::other)?,
+            _control_shutdown: control_shutdown,
+        })
+    }
+}
+
+/// Only Linux has a nice value per thread.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 15) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+impl Platform for SystemPlatform {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(LEASE_CLOCK);
+        Instant::from_origin(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn generate_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
+        match class {
+            TaskClass::Normal => self.normal_executor.spawn(task),
+            TaskClass::Control => self.control_executor.spawn(task),
+        };
+    }
+
+    fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
+        match class {
+            BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
+            BlockingClass::Background => self.background_pool.spawn_fifo(function),
+            BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
+        }
+    }
+}

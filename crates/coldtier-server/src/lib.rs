@@ -1,0 +1,1 @@
+//! HTTP API, forwarding, authentication and metrics.

@@ -1,0 +1,1 @@
+//! Simulated S3 server with latency, throttling and faults.

@@ -1,0 +1,3 @@
+//! The `coldtier` command.
+
+fn main() {}
