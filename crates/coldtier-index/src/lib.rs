@@ -1,1 +1,4 @@
 //! Data model, segment format and query plans, without I/O.
+
+pub mod model;
+pub mod plan;

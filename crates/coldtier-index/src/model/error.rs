@@ -1,0 +1,28 @@
+/// The result of an index operation.
+pub type Result<T, E = IndexError> = std::result::Result<T, E>;
+
+/// An error of binding, building or reading.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IndexError {
+    /// The request is invalid. The message names the field and value.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// A segment predates the schema change that enabled an index.
+    #[error("the index of attribute {attribute:?} is still being built")]
+    IndexNotReady {
+        /// The attribute's name.
+        attribute: String,
+    },
+    /// Stored bytes do not follow the segment format.
+    #[error("corrupt segment: {0}")]
+    Corrupt(String),
+    /// A scratch file or the output of a segment build failed.
+    #[error("cannot write the segment: {0}")]
+    Io(String),
+}
+
+impl From<std::io::Error> for IndexError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}

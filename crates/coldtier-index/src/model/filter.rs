@@ -1,0 +1,72 @@
+use super::Value;
+
+/// A two-valued condition on a document. `NotEq`, `NotIn` and the like are [`Filter::Not`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Filter {
+    /// Every filter matches; true when empty.
+    And(Vec<Filter>),
+    /// Some filter matches; false when empty.
+    Or(Vec<Filter>),
+    /// The filter does not match.
+    Not(Box<Filter>),
+    /// The value of an attribute, or of `id`, satisfies the predicate.
+    Attribute(String, Predicate),
+}
+
+/// A condition on one attribute. After binding, operands have the attribute's element type.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Predicate {
+    /// Compares a scalar. A missing value equals null and sorts lowest.
+    Compare(Comparison, Value),
+    /// Compares with the named attribute of the incoming document; only in write conditions.
+    CompareWithNew(Comparison, String),
+    /// The value, or some array element, is in the list. A null in it matches a missing value.
+    /// `Contains` and `ContainsAny` are this predicate.
+    In(Vec<Value>),
+    /// Some array element satisfies the comparison.
+    AnyCompare(Comparison, Value),
+    /// The string, or some array element, matches the pattern.
+    Glob {
+        /// The pattern, in `globset` syntax.
+        pattern: String,
+        /// Ignores letter case.
+        case_insensitive: bool,
+    },
+    /// The string, or some array element, contains a match of the regular expression.
+    Regex(String),
+    /// The attribute has every token.
+    ContainsAllTokens(TextQuery),
+    /// The attribute has some token.
+    ContainsAnyToken(TextQuery),
+    /// The tokens are adjacent and in order within one array element.
+    ContainsTokenSequence(TextQuery),
+}
+
+/// A comparison operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants are the usual operators")]
+pub enum Comparison {
+    Eq,
+    Lt,
+    Lte,
+    Gt,
+    Gte,
+}
+
+/// The operand of a full-text filter or score.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TextQuery {
+    /// The text or tokens.
+    pub input: TextInput,
+    /// Matches every token that starts with the last one.
+    pub last_as_prefix: bool,
+}
+
+/// Query text in one of its two forms.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TextInput {
+    /// Text for the attribute's tokenizer.
+    Text(String),
+    /// Tokens that the client has split.
+    Tokens(Vec<String>),
+}

@@ -1,0 +1,206 @@
+use super::{Filter, TextQuery, Value};
+
+/// One or more queries on one snapshot.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryRequest {
+    /// The subqueries; a plain query has one.
+    pub queries: Vec<Query>,
+    /// Merges the subqueries' rows into one result.
+    pub fusion: Option<RankFusion>,
+}
+
+/// Reciprocal rank fusion: a row scores the sum of `weight / (rank_constant + rank)`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RankFusion {
+    /// Flattens the advantage of the first ranks.
+    pub rank_constant: f64,
+    /// One weight for each subquery.
+    pub weights: Vec<f64>,
+    /// The most rows to return; `None` is the largest limit of a subquery.
+    pub limit: Option<usize>,
+    /// The number of leading rows to skip.
+    pub offset: usize,
+}
+
+/// A subquery.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Query {
+    /// Returns the best rows.
+    Rows(RowQuery),
+    /// Returns aggregates.
+    Aggregate(AggregateQuery),
+}
+
+/// A query that ranks rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RowQuery {
+    /// The order of rows. Ties are ordered by ascending id.
+    pub ranking: Ranking,
+    /// Restricts the rows.
+    pub filter: Option<Filter>,
+    /// The most rows to return.
+    pub limit: usize,
+    /// The number of leading rows to skip.
+    pub offset: usize,
+    /// Caps the rows that share a key.
+    pub limit_per_key: Option<LimitPerKey>,
+    /// The stored attributes to return.
+    pub projection: Projection,
+    /// Labelled values to compute for each returned row.
+    pub computed_attributes: Vec<(String, ComputedAttribute)>,
+}
+
+/// A cap on the rows with equal values of `attributes`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LimitPerKey {
+    /// The attributes that form the key.
+    pub attributes: Vec<String>,
+    /// The most rows for each key.
+    pub limit: usize,
+}
+
+/// The stored attributes of a returned row. The id is always returned.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Projection {
+    /// Only these.
+    Include(Vec<String>),
+    /// All but these.
+    Exclude(Vec<String>),
+}
+
+/// A value computed for a returned row.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ComputedAttribute {
+    /// The distance to a vector.
+    VectorDistance(VectorQuery),
+    /// A score.
+    Score(Score),
+}
+
+/// A query vector for a vector column.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VectorQuery {
+    /// The column's name.
+    pub attribute: String,
+    /// The finite elements.
+    pub vector: Vec<f32>,
+}
+
+/// The order of a query's rows.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ranking {
+    /// Ascending distance, among candidates from the index.
+    ApproximateNearest(VectorQuery),
+    /// Ascending distance, among all matching rows.
+    ExactNearest(VectorQuery),
+    /// Attribute values. Null sorts lowest.
+    Attributes(Vec<SortKey>),
+    /// Descending score, without the rows that score 0.
+    Score(Score),
+}
+
+/// One key of an ordering by attributes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SortKey {
+    /// An attribute's name, or `id`.
+    pub attribute: String,
+    /// Reverses the order.
+    pub descending: bool,
+}
+
+/// A score expression.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Score {
+    /// The BM25 score of a full-text attribute.
+    Bm25(String, TextQuery),
+    /// The sum of the scores.
+    Sum(Vec<Score>),
+    /// The largest of the scores.
+    Max(Vec<Score>),
+    /// A score times a non-negative weight.
+    Product(f64, Box<Score>),
+    /// 1 if the filter matches, else 0.
+    Filter(Filter),
+    /// The value of a numeric or datetime attribute.
+    Attribute(String),
+    /// The absolute difference between a score and an origin.
+    Distance(Box<Score>, Value),
+    /// `x^e / (x^e + m^e)`.
+    Saturate(Box<Score>, Curve),
+    /// `m^e / (x^e + m^e)`.
+    Decay(Box<Score>, Curve),
+}
+
+/// The parameters of [`Score::Saturate`] and [`Score::Decay`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Curve {
+    /// `m`; a duration is in milliseconds.
+    pub midpoint: f64,
+    /// `e`.
+    pub exponent: f64,
+}
+
+/// A query that aggregates rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AggregateQuery {
+    /// The aggregates, with their labels.
+    pub aggregates: Vec<(String, Aggregate)>,
+    /// Restricts the rows.
+    pub filter: Option<Filter>,
+    /// The group key; empty for one aggregate over all rows.
+    pub group_by: Vec<GroupKey>,
+    /// The most groups to return, in key order.
+    pub limit: usize,
+}
+
+/// An aggregate function.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Aggregate {
+    /// The number of rows.
+    Count,
+    /// The sum of a numeric attribute.
+    Sum(String),
+}
+
+/// One part of a group key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroupKey {
+    /// The name in the response.
+    pub label: String,
+    /// The attribute's name.
+    pub attribute: String,
+    /// Puts a row in one group for each distinct element of an array.
+    pub for_each_unique: bool,
+}
+
+/// One result for each subquery, or a single one after fusion.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryResponse {
+    /// The results.
+    pub results: Vec<QueryResult>,
+}
+
+/// Values with their names or labels.
+pub type NamedValues = Vec<(String, Value)>;
+
+/// The result of a subquery.
+#[derive(Clone, Debug, PartialEq)]
+pub enum QueryResult {
+    /// Ranked rows.
+    Rows(Vec<ResultRow>),
+    /// Aggregates over all matching rows.
+    Aggregates(NamedValues),
+    /// For each group, its key and then its aggregates.
+    Groups(Vec<NamedValues>),
+}
+
+/// A returned row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ResultRow {
+    /// The id.
+    pub id: super::Id,
+    /// The distance or score; `None` when ordering by attributes.
+    pub score: Option<f64>,
+    /// The projected attributes that the row has, then the computed ones.
+    pub attributes: NamedValues,
+}

@@ -1,0 +1,193 @@
+//! The schema is stored in the head with a positional encoding: fields and variants keep their
+//! order, and use no serde attribute that needs a self-describing format.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The name under which filters and sort keys refer to the document id.
+pub const ID_ATTRIBUTE: &str = "id";
+
+/// Identifies an attribute in stored data. A dropped attribute's id is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttributeId(pub u32);
+
+/// The attributes of a namespace.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    /// `Uint`, `String` or `Uuid`; `None` until declared or inferred.
+    pub id_type: Option<ScalarType>,
+    /// Every attribute except the id, by name.
+    pub attributes: BTreeMap<String, Attribute>,
+    /// The id of the next new attribute.
+    pub next_attribute_id: u32,
+}
+
+/// The type and index settings of an attribute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attribute {
+    /// The id in stored data.
+    pub id: AttributeId,
+    /// The type, which never changes.
+    pub value_type: ValueType,
+    /// Enables comparison filters, ordering and grouping.
+    pub filterable: bool,
+    /// Enables BM25 and token filters.
+    pub full_text: Option<FullTextOptions>,
+    /// Enables glob filters on an attribute that is not filterable.
+    pub glob: bool,
+    /// Enables regex filters.
+    pub regex: bool,
+}
+
+/// The type of a single value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are those of `Value`")]
+pub enum ScalarType {
+    Bool,
+    Int,
+    Uint,
+    Float,
+    String,
+    Uuid,
+    Datetime,
+}
+
+/// The type of an attribute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ValueType {
+    /// One value.
+    Scalar(ScalarType),
+    /// Any number of values.
+    Array(ScalarType),
+    /// Opaque bytes, never indexed.
+    Bytes,
+    /// A dense vector, which every document has.
+    Vector(VectorType),
+}
+
+/// The type of a vector column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorType {
+    /// The number of elements.
+    pub dimension_count: u32,
+    /// The stored element type.
+    pub element_type: ElementType,
+    /// The distance that the index serves.
+    pub metric: DistanceMetric,
+}
+
+/// The element type of a vector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are those of `Vector`")]
+pub enum ElementType {
+    F32,
+    F16,
+    I8,
+}
+
+/// A distance between vectors; lower is nearer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DistanceMetric {
+    /// `1 - cos(x, y)`.
+    CosineDistance,
+    /// `sum((x - y)^2)`.
+    EuclideanSquared,
+}
+
+/// The settings of a full-text index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FullTextOptions {
+    /// Term frequency saturation.
+    pub k1: f64,
+    /// Length normalization.
+    pub b: f64,
+    /// Query term frequency saturation.
+    pub k3: f64,
+    /// How text is split.
+    pub tokenizer: TokenizerKind,
+    /// Keeps letter case.
+    pub case_sensitive: bool,
+    /// Reduces tokens to their stems in `language`.
+    pub stemming: bool,
+    /// Drops the stop words of `language`.
+    pub remove_stopwords: bool,
+    /// Maps letters to ASCII, as the last step.
+    pub ascii_folding: bool,
+    /// The language of stems and stop words.
+    pub language: Language,
+    /// Longer tokens, in bytes, are dropped.
+    pub max_token_length: u8,
+}
+
+impl FullTextOptions {
+    /// Returns the default settings for `tokenizer`.
+    pub fn new(tokenizer: TokenizerKind) -> Self {
+        Self {
+            k1: 1.2,
+            b: 0.75,
+            k3: 8.0,
+            tokenizer,
+            case_sensitive: tokenizer == TokenizerKind::PreTokenizedArray,
+            stemming: false,
+            remove_stopwords: false,
+            ascii_folding: false,
+            language: Language::English,
+            // A SHA-512 digest in hexadecimal has 128 characters.
+            max_token_length: if tokenizer == TokenizerKind::Code { 128 } else { 39 },
+        }
+    }
+
+    /// Reports whether both settings produce the same tokens, so that they can share an index.
+    pub fn has_same_tokens(&self, other: &Self) -> bool {
+        *other == Self { k1: other.k1, b: other.b, k3: other.k3, ..self.clone() }
+    }
+}
+
+/// A way of splitting text into tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenizerKind {
+    /// Like `WordV1`, without emoji.
+    WordV0,
+    /// Alphanumeric runs, ideographs included, and emoji.
+    WordV1,
+    /// Alphanumeric runs, single ideographs and emoji.
+    WordV2,
+    /// Unicode word segmentation.
+    WordV3,
+    /// Unicode word segmentation; the default.
+    WordV4,
+    /// Runs without white space.
+    Whitespace,
+    /// Each array element is one token.
+    PreTokenizedArray,
+    /// Whole identifiers and their parts.
+    Code,
+}
+
+/// A language for stemming and stop words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the variants are language names")]
+pub enum Language {
+    Arabic,
+    Danish,
+    Dutch,
+    English,
+    Finnish,
+    French,
+    German,
+    Greek,
+    Hungarian,
+    Italian,
+    Norwegian,
+    Portuguese,
+    Romanian,
+    Russian,
+    Spanish,
+    Swedish,
+    Tamil,
+    Turkish,
+}

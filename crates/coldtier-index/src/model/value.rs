@@ -1,0 +1,92 @@
+use half::f16;
+
+use super::AttributeId;
+
+/// A document id. All ids of a namespace have one variant.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Id {
+    /// An unsigned integer.
+    Uint(u64),
+    /// A string, ordered by its bytes.
+    String(String),
+    /// A UUID.
+    Uuid(u128),
+}
+
+/// A dense vector in its stored element type.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Vector {
+    /// Single precision.
+    F32(Vec<f32>),
+    /// Half precision.
+    F16(Vec<f16>),
+    /// Signed bytes.
+    I8(Vec<i8>),
+}
+
+/// An attribute value or operand. Before binding, only the variants that JSON can express occur.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Value {
+    /// No value. A [`Document`] never stores it.
+    Null,
+    /// A boolean.
+    Bool(bool),
+    /// A signed integer.
+    Int(i64),
+    /// An unsigned integer.
+    Uint(u64),
+    /// A finite number.
+    Float(f64),
+    /// Text.
+    String(String),
+    /// A UUID.
+    Uuid(u128),
+    /// UTC milliseconds since the Unix epoch.
+    Datetime(i64),
+    /// Opaque bytes.
+    Bytes(Vec<u8>),
+    /// An array; after binding, of non-null scalars of one type.
+    Array(Vec<Value>),
+    /// A dense vector.
+    Vector(Vector),
+}
+
+impl From<Id> for Value {
+    fn from(id: Id) -> Self {
+        match id {
+            Id::Uint(value) => Self::Uint(value),
+            Id::String(value) => Self::String(value),
+            Id::Uuid(value) => Self::Uuid(value),
+        }
+    }
+}
+
+/// A row whose values have the types of the schema.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Document {
+    /// The id.
+    pub id: Id,
+    /// Non-null values, in ascending order of attribute id.
+    pub attributes: Vec<(AttributeId, Value)>,
+}
+
+impl Document {
+    /// Returns the value of `attribute_id`, if the document has one.
+    pub fn get_value(&self, attribute_id: AttributeId) -> Option<&Value> {
+        self.find_attribute(attribute_id).ok().map(|index| &self.attributes[index].1)
+    }
+
+    /// Sets the value of `attribute_id`. [`Value::Null`] removes it.
+    pub fn set_value(&mut self, attribute_id: AttributeId, value: Value) {
+        match (self.find_attribute(attribute_id), value) {
+            (Ok(index), Value::Null) => drop(self.attributes.remove(index)),
+            (Ok(index), value) => self.attributes[index].1 = value,
+            (Err(_), Value::Null) => {}
+            (Err(index), value) => self.attributes.insert(index, (attribute_id, value)),
+        }
+    }
+
+    fn find_attribute(&self, attribute_id: AttributeId) -> Result<usize, usize> {
+        self.attributes.binary_search_by_key(&attribute_id, |(id, _)| *id)
+    }
+}

@@ -1,0 +1,109 @@
+use std::collections::BTreeMap;
+
+use super::{
+    AttributeId, DistanceMetric, Document, ElementType, Filter, FullTextOptions, Id, NamedValues,
+    ScalarType, Value,
+};
+
+/// An atomic write, before binding.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WriteRequest {
+    /// Schema declarations and changes, by attribute name (or `id`).
+    pub schema: BTreeMap<String, AttributeChange>,
+    /// The metric of vector columns that name none.
+    pub distance_metric: Option<DistanceMetric>,
+    /// Documents to insert or replace.
+    pub upserts: Vec<UntypedRow>,
+    /// Attributes to set on existing documents.
+    pub patches: Vec<UntypedRow>,
+    /// Ids to delete.
+    pub deletes: Vec<Value>,
+    /// Deletes matching rows, before every other operation.
+    pub delete_by_filter: Option<Filter>,
+    /// Deletes up to the row limit instead of failing above it.
+    pub delete_by_filter_allow_partial: bool,
+    /// Patches matching rows, before the operations by id.
+    pub patch_by_filter: Option<(Filter, NamedValues)>,
+    /// Patches up to the row limit instead of failing above it.
+    pub patch_by_filter_allow_partial: bool,
+    /// Conditions on the current document of each id.
+    pub conditions: WriteConditions,
+    /// `Some(true)` creates the namespace even when empty; `Some(false)` requires that it exists.
+    pub create_namespace: Option<bool>,
+    /// Lists the affected ids in the result.
+    pub return_affected_ids: bool,
+}
+
+/// Conditions that an existing document must satisfy for an operation by id to apply.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WriteConditions {
+    /// For upserts. An absent id is inserted regardless.
+    pub upsert: Option<Filter>,
+    /// For patches.
+    pub patch: Option<Filter>,
+    /// For deletes.
+    pub delete: Option<Filter>,
+}
+
+/// A row as the client sent it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct UntypedRow {
+    /// The id.
+    pub id: Value,
+    /// The other attributes.
+    pub attributes: NamedValues,
+}
+
+/// A declared type, before a vector's metric is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclaredType {
+    /// One value.
+    Scalar(ScalarType),
+    /// Any number of values.
+    Array(ScalarType),
+    /// Opaque bytes.
+    Bytes,
+    /// A vector with this many elements.
+    Vector(u32, ElementType),
+}
+
+/// A declaration or change of an attribute. `None` keeps the current or default setting.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AttributeChange {
+    /// The type.
+    pub declared_type: Option<DeclaredType>,
+    /// Whether the attribute is filterable.
+    pub filterable: Option<bool>,
+    /// The full-text settings; `Some(None)` removes the index.
+    pub full_text: Option<Option<FullTextOptions>>,
+    /// Whether glob filters are enabled.
+    pub glob: Option<bool>,
+    /// Whether regex filters are enabled.
+    pub regex: Option<bool>,
+    /// Whether a vector column is indexed.
+    pub ann: Option<bool>,
+    /// The metric of a vector column.
+    pub distance_metric: Option<DistanceMetric>,
+    /// Removes the attribute.
+    pub drop: bool,
+}
+
+/// Values to set on a document. [`Value::Null`] removes an attribute.
+pub type Patch = Vec<(AttributeId, Value)>;
+
+/// The operations of a [`WriteRequest`] after binding. No id occurs twice.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BoundWrite {
+    /// Documents to insert or replace.
+    pub upserts: Vec<Document>,
+    /// Attributes to set on existing documents.
+    pub patches: Vec<(Id, Patch)>,
+    /// Ids to delete.
+    pub deletes: Vec<Id>,
+    /// Deletes matching rows.
+    pub delete_by_filter: Option<Filter>,
+    /// Patches matching rows.
+    pub patch_by_filter: Option<(Filter, Patch)>,
+    /// Conditions on the current document of each id.
+    pub conditions: WriteConditions,
+}
