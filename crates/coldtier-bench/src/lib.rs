@@ -1,1 +1,10 @@
 //! Corpus generator, load generator, oracle and history checker.
+
+/// Arguments of `coldtier bench`.
+#[derive(Debug, clap::Args)]
+pub struct BenchArgs {}
+
+/// Runs `coldtier bench`.
+pub async fn run(_arguments: BenchArgs) -> anyhow::Result<()> {
+    anyhow::bail!("no workload is implemented yet")
+}
