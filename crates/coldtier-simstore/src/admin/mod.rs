@@ -1,0 +1,10 @@
+//! The admin API under `/_admin/`: its JSON types and a client.
+
+mod client;
+mod types;
+
+pub use client::{AdminClient, AdminError};
+pub use types::{
+    Counters, Fault, FaultKind, LogEntry, LogPage, LogQuery, Operation, Profile, Settings, Usage,
+    count_round_trips,
+};
