@@ -1,1 +1,27 @@
 //! Object-store client, request scheduler and block cache.
+//!
+//! | Layer | Job |
+//! |---|---|
+//! | [`keys`] | The layout of keys in the store |
+//! | [`Backend`] | One attempt of one request |
+//! | [`Storage`] | Scheduling, retries, hedging and metrics |
+//! | [`BlockCache`] | Checksummed ranges of immutable objects, from memory, disk or the store |
+
+pub mod backend;
+mod cache;
+mod context;
+mod error;
+pub mod keys;
+mod metrics;
+mod setup;
+mod storage;
+
+pub use backend::{Backend, BackendError, ETag, MemoryBackend, ObjectEntry};
+pub use cache::{
+    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, UploadSource,
+};
+pub use context::{Priority, RequestContext, RequestCounters};
+pub use error::StorageError;
+pub use metrics::{OperationMetrics, StorageMetrics};
+pub use setup::{SetupError, StoreArgs};
+pub use storage::{GetOutcome, Storage, StorageConfig, SwapOutcome};

@@ -1,0 +1,180 @@
+//! One attempt of one object-store request.
+//!
+//! Requests are values, so routing, scheduling and fault injection each wrap a single method.
+
+mod memory;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use memory::MemoryBackend;
+
+use crate::Priority;
+
+/// An object store. Implementations never retry, and leave timeouts to the caller.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Sends `request` once. A write whose future is dropped may still apply.
+    async fn execute(&self, request: Request) -> Result<Response, BackendError>;
+}
+
+/// The store's opaque version of an object. Equal contents may have equal tags.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ETag(Arc<str>);
+
+impl ETag {
+    /// Wraps the value of an `ETag` header.
+    pub fn new(value: impl Into<Arc<str>>) -> Self {
+        Self(value.into())
+    }
+}
+
+impl fmt::Display for ETag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// A request to a [`Backend`].
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The object's key, or the prefix of a listing.
+    pub key: String,
+    /// The action on `key`.
+    pub operation: Operation,
+    /// Selects the connection pool.
+    pub priority: Priority,
+}
+
+/// The action of a [`Request`].
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// Reads an object. Returns [`Response::Object`] or [`Response::NotModified`].
+    Get {
+        /// The bytes to read, or `None` for all. The end is clamped to the object's length.
+        range: Option<Range<u64>>,
+        /// The version that the caller already has.
+        if_none_match: Option<ETag>,
+    },
+    /// Writes an object atomically. Returns [`Response::Stored`].
+    Put {
+        /// The contents.
+        body: Bytes,
+        /// The precondition.
+        condition: PutCondition,
+    },
+    /// Deletes an object, if it exists. Returns [`Response::Empty`].
+    Delete,
+    /// Copies an object to the request's key. Returns [`Response::Empty`].
+    Copy {
+        /// The key to copy from.
+        source_key: String,
+    },
+    /// Lists keys in ascending order. Returns [`Response::Listing`].
+    List {
+        /// The exclusive lower bound, as a whole key.
+        start_after: Option<String>,
+        /// The maximum number of entries.
+        limit: usize,
+    },
+    /// Starts a multipart upload. Returns [`Response::UploadCreated`].
+    CreateUpload,
+    /// Writes one part. Returns [`Response::Stored`].
+    UploadPart {
+        /// The upload's id.
+        upload_id: String,
+        /// The zero-based position of the part.
+        part_index: usize,
+        /// The contents, at least 5 MiB except in the last part.
+        body: Bytes,
+    },
+    /// Publishes a multipart upload. Returns [`Response::Empty`].
+    CompleteUpload {
+        /// The upload's id.
+        upload_id: String,
+        /// The tag of each part, in order.
+        parts: Vec<ETag>,
+    },
+    /// Discards a multipart upload. Returns [`Response::Empty`].
+    AbortUpload {
+        /// The upload's id.
+        upload_id: String,
+    },
+}
+
+/// The precondition of [`Operation::Put`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutCondition {
+    /// Overwrites any version.
+    Always,
+    /// `If-None-Match: *`.
+    IfAbsent,
+    /// `If-Match`.
+    IfMatch(ETag),
+}
+
+/// The successful result of a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// The requested bytes.
+    Object {
+        /// The body.
+        bytes: Bytes,
+        /// The object's version.
+        etag: ETag,
+    },
+    /// The object still has the version in `if_none_match`.
+    NotModified,
+    /// The version of the written object or part.
+    Stored(ETag),
+    /// One page of a listing.
+    Listing {
+        /// The objects, in ascending key order.
+        entries: Vec<ObjectEntry>,
+        /// Whether more keys follow. A store may return fewer entries than the limit.
+        is_truncated: bool,
+    },
+    /// The id of a new multipart upload.
+    UploadCreated(String),
+    /// Success without a result.
+    Empty,
+}
+
+/// One object of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectEntry {
+    /// The whole key.
+    pub key: String,
+    /// The stored length in bytes.
+    pub length: u64,
+}
+
+/// The failure of one attempt. A write did not apply unless the error is [`Self::Unknown`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackendError {
+    /// Status 404.
+    #[error("the key does not exist")]
+    NotFound,
+    /// Status 412.
+    #[error("the precondition failed")]
+    PreconditionFailed,
+    /// Status 409: the write raced with another conditional write.
+    #[error("a concurrent conditional write conflicted")]
+    Conflict,
+    /// Status 503 `SlowDown`, or 429.
+    #[error("the store throttled the request")]
+    Throttled,
+    /// A client error that a retry would repeat, such as invalid credentials.
+    #[error("the store refused the request: {0}")]
+    Refused(String),
+    /// The request never left this node.
+    #[error("the request was not sent: {0}")]
+    NotSent(String),
+    /// A timeout, a broken connection or a server error. A write may have applied, or apply later.
+    #[error("the outcome is unknown: {0}")]
+    Unknown(String),
+}

@@ -1,0 +1,78 @@
+//! The caller's identity, priority and deadline.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use coldtier_runtime::Instant;
+
+/// The scheduling class of a request, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The routing map. Never queued, and sent on connections of its own.
+    Lease,
+    /// A read that a client waits for.
+    Query,
+    /// A read or write that a commit waits for.
+    Commit,
+    /// A read that fills the cache.
+    Prefetch,
+    /// Compaction and garbage collection. Reads do not fill the cache.
+    Compaction,
+}
+
+/// Describes on whose behalf storage requests are sent.
+#[derive(Clone, Debug)]
+pub struct RequestContext {
+    /// The scheduling class.
+    pub priority: Priority,
+    /// Queued requests of one priority are served in turn by tenant.
+    pub tenant: u64,
+    /// Every call returns by this instant.
+    pub deadline: Instant,
+    /// Accumulates the cost of all calls with this context.
+    pub counters: Arc<RequestCounters>,
+}
+
+impl RequestContext {
+    /// Creates a context with new counters.
+    pub fn new(priority: Priority, tenant: u64, deadline: Instant) -> Self {
+        Self { priority, tenant, deadline, counters: Arc::default() }
+    }
+}
+
+/// The storage cost of one caller.
+#[derive(Debug, Default)]
+pub struct RequestCounters {
+    request_count: AtomicU64,
+    storage_bytes: AtomicU64,
+    disk_bytes: AtomicU64,
+}
+
+impl RequestCounters {
+    /// Returns the number of attempts sent to the store, including retries and hedges.
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the body bytes sent to and received from the store.
+    pub fn get_storage_bytes(&self) -> u64 {
+        self.storage_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the bytes read from the disk cache.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_request(&self) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_storage_bytes(&self, byte_count: u64) {
+        self.storage_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_disk_bytes(&self, byte_count: u64) {
+        self.disk_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,67 @@
+//! Errors, classified by what the caller should do.
+
+use std::ops::Range;
+
+use crate::BackendError;
+
+/// The failure of a call to [`Storage`](crate::Storage) or [`BlockCache`](crate::BlockCache).
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// An object that the caller requires does not exist.
+    #[error("object {key} does not exist")]
+    NotFound {
+        /// The object's key.
+        key: String,
+    },
+    /// Repeated reads returned bytes of the wrong length or checksum.
+    #[error("object {key} is corrupt at offset {offset}")]
+    Corrupt {
+        /// The object's key.
+        key: String,
+        /// The logical offset of the first invalid page.
+        offset: u64,
+    },
+    /// A requested range is not inside the object.
+    #[error("range {range:?} is outside object {key} of {object_length} bytes")]
+    InvalidRange {
+        /// The object's key.
+        key: String,
+        /// The requested range.
+        range: Range<u64>,
+        /// The object's logical length.
+        object_length: u64,
+    },
+    /// This node's queue is full, or the store throttles. The client should retry later.
+    #[error("storage request for {key} was refused because of overload")]
+    Overloaded {
+        /// The request's key.
+        key: String,
+    },
+    /// The store failed or did not answer before the deadline.
+    #[error("storage request for {key} failed: {source}")]
+    Unavailable {
+        /// The request's key.
+        key: String,
+        /// The last attempt's error.
+        source: BackendError,
+    },
+    /// The local file of an upload is unreadable.
+    #[error("cannot read the source file of object {key}: {message}")]
+    SourceFile {
+        /// The object's key.
+        key: String,
+        /// The path and the operating system's error.
+        message: String,
+    },
+}
+
+impl StorageError {
+    pub(crate) fn from_backend(key: &str, error: BackendError) -> Self {
+        let key = key.to_owned();
+        match error {
+            BackendError::NotFound => Self::NotFound { key },
+            BackendError::Throttled => Self::Overloaded { key },
+            source => Self::Unavailable { key, source },
+        }
+    }
+}
