@@ -1,0 +1,104 @@
+//! Tokenizers of full-text attributes.
+//!
+//! Text is split, and each token is then lowercased, checked against the stop words, stemmed,
+//! folded to ASCII and checked against `max_token_length`, in that order.
+
+mod language;
+mod split;
+#[cfg(test)]
+mod tests;
+
+use std::borrow::Cow;
+
+use rust_stemmers::Stemmer;
+
+use crate::model::{FullTextOptions, TokenizerKind, Value};
+
+/// Converts text to the tokens that are indexed and searched. Construction does not allocate.
+pub struct Tokenizer {
+    kind: TokenizerKind,
+    case_sensitive: bool,
+    stopwords: Option<&'static language::Stopwords>,
+    stemmer: Option<Stemmer>,
+    ascii_folding: bool,
+    max_token_length: usize,
+}
+
+impl Tokenizer {
+    /// Creates the tokenizer that `options` describes.
+    pub fn new(options: &FullTextOptions) -> Self {
+        Self {
+            kind: options.tokenizer,
+            case_sensitive: options.case_sensitive,
+            stopwords: options.remove_stopwords.then(|| language::get_stopwords(options.language)),
+            stemmer: options.stemming.then(|| language::create_stemmer(options.language)),
+            ascii_folding: options.ascii_folding,
+            max_token_length: options.max_token_length.into(),
+        }
+    }
+
+    /// Calls `emit` with each token of `text`, in order. A token has 1 to `max_token_length` bytes.
+    ///
+    /// Without stemming, ASCII tokens share one buffer and are not allocated individually.
+    pub fn for_each_token(&self, text: &str, mut emit: impl FnMut(&str)) {
+        let mut buffer = String::new();
+        let mut normalize = |raw: &str| self.normalize_token(raw, &mut buffer, &mut emit);
+        match self.kind {
+            TokenizerKind::Code => split::split_code(text, normalize),
+            TokenizerKind::WordV3 | TokenizerKind::WordV4 => {
+                split::split_unicode_words(text, normalize)
+            }
+            TokenizerKind::WordV2 => {
+                let is_standalone = |c| split::is_emoji(c) || split::is_ideograph(c);
+                split::split_alphanumeric_runs(text, is_standalone, normalize)
+            }
+            TokenizerKind::WordV1 => {
+                split::split_alphanumeric_runs(text, split::is_emoji, normalize)
+            }
+            TokenizerKind::WordV0 => split::split_alphanumeric_runs(text, |_| false, normalize),
+            TokenizerKind::Whitespace => text.split_whitespace().for_each(normalize),
+            TokenizerKind::PreTokenizedArray => normalize(text),
+        }
+    }
+
+    /// Calls `emit` with each token of a string, or of each element of an array of strings.
+    pub fn for_each_value_token(&self, value: &Value, mut emit: impl FnMut(&str)) {
+        let elements = match value {
+            Value::Array(elements) => elements,
+            scalar => std::slice::from_ref(scalar),
+        };
+        for element in elements {
+            if let Value::String(text) = element {
+                self.for_each_token(text, &mut emit);
+            }
+        }
+    }
+
+    fn normalize_token(&self, raw: &str, buffer: &mut String, emit: &mut impl FnMut(&str)) {
+        let token = if self.case_sensitive { raw } else { convert_to_lowercase(raw, buffer) };
+        if self.stopwords.is_some_and(|stopwords| stopwords.contains(token)) {
+            return;
+        }
+        let mut token = self.stemmer.as_ref().map_or(Cow::Borrowed(token), |s| s.stem(token));
+        if self.ascii_folding && !token.is_ascii() {
+            token = Cow::Owned(language::fold_to_ascii(&token));
+        }
+        if (1..=self.max_token_length).contains(&token.len()) {
+            emit(&token);
+        }
+    }
+}
+
+#[inline]
+fn convert_to_lowercase<'a>(token: &'a str, buffer: &'a mut String) -> &'a str {
+    if token.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase()) {
+        return token;
+    }
+    if token.is_ascii() {
+        token.clone_into(buffer);
+        buffer.make_ascii_lowercase();
+    } else {
+        *buffer = token.to_lowercase();
+    }
+    buffer
+}

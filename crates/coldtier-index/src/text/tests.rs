@@ -1,0 +1,83 @@
+use super::*;
+use crate::model::Language;
+
+fn join_tokens(options: &FullTextOptions, text: &str) -> String {
+    let mut tokens = Vec::new();
+    Tokenizer::new(options).for_each_token(text, |token| tokens.push(token.to_owned()));
+    tokens.join("|")
+}
+
+#[test]
+fn splits_text_by_tokenizer_kind() {
+    let text = "Obj.method(snake_case) 日本 a😀 3.14";
+    for (kind, expected) in [
+        (TokenizerKind::WordV4, "obj.method|snake_case|日|本|a|😀|3.14"),
+        (TokenizerKind::WordV2, "obj|method|snake|case|日|本|a|😀|3|14"),
+        (TokenizerKind::WordV1, "obj|method|snake|case|日本|a|😀|3|14"),
+        (TokenizerKind::WordV0, "obj|method|snake|case|日本|a|3|14"),
+        (TokenizerKind::Whitespace, "obj.method(snake_case)|日本|a😀|3.14"),
+        (TokenizerKind::Code, "obj|method|snake_case|snake|case|日|本|a|3|14"),
+    ] {
+        assert_eq!(join_tokens(&FullTextOptions::new(kind), text), expected, "{kind:?}");
+    }
+    let options = FullTextOptions::new(TokenizerKind::PreTokenizedArray);
+    assert_eq!(join_tokens(&options, "New York"), "New York");
+}
+
+#[test]
+fn code_tokenizer_emits_identifiers_and_their_parts() {
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    let hash = "0123456789abcdef".repeat(4);
+    for (text, expected) in [
+        ("getUserName", "getusername|get|user|name"),
+        ("get_user_name", "get_user_name|get|user|name"),
+        ("parseHTTPResponse", "parsehttpresponse|parse|http|response"),
+        ("base64Encode utf8", "base64encode|base64|encode|utf8"),
+        ("__init__ _ User HTTP", "__init__|init|user|http"),
+        ("MAX_SIZE", "max_size|max|size"),
+        ("größeÄndern→x", "größeändern|größe|ändern|x"),
+        ("for x in y", "for|x|in|y"),
+        (&hash, &hash),
+    ] {
+        assert_eq!(join_tokens(&options, text), expected);
+    }
+}
+
+#[test]
+fn applies_options_in_order() {
+    let default = FullTextOptions::new(TokenizerKind::WordV4);
+    let text = "The Cafés will be running";
+    for (options, expected) in [
+        (default.clone(), "the|cafés|will|be|running"),
+        (FullTextOptions { case_sensitive: true, ..default }, "The|Cafés|will|be|running"),
+        (FullTextOptions { remove_stopwords: true, ..default }, "cafés|will|running"),
+        (FullTextOptions { max_token_length: 4, ..default }, "the|will|be"),
+        (
+            FullTextOptions { stemming: true, ascii_folding: true, ..default },
+            "the|cafe|will|be|run",
+        ),
+    ] {
+        assert_eq!(join_tokens(&options, text), expected);
+    }
+}
+
+#[test]
+fn every_language_has_stopwords() {
+    use Language::*;
+    for language in [
+        Arabic, Danish, Dutch, English, Finnish, French, German, Greek, Hungarian, Italian,
+        Norwegian, Portuguese, Romanian, Russian, Spanish, Swedish, Tamil, Turkish,
+    ] {
+        assert!(language::get_stopwords(language).len() > 40, "{language:?}");
+    }
+}
+
+#[test]
+fn ascii_fast_path_equals_unicode_path() {
+    let ascii = "if (a.b_c != 1,000.5) { x::Y = 'it's'; } HTTPServer2Go __a__\r\n";
+    for kind in [TokenizerKind::WordV0, TokenizerKind::WordV4, TokenizerKind::Code] {
+        let options = FullTextOptions::new(kind);
+        let non_ascii = ascii.replace(' ', "\u{A0}");
+        assert_eq!(join_tokens(&options, ascii), join_tokens(&options, &non_ascii), "{kind:?}");
+    }
+}
