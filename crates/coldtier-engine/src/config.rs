@@ -1,0 +1,49 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+const KIB: u64 = 1024;
+const MIB: u64 = 1024 * KIB;
+
+/// The settings of an [`crate::Engine`].
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    /// The memory for cached heads.
+    pub head_cache_bytes: u64,
+    /// Where large segment builds spill. Without it they stay in memory.
+    pub scratch_directory: Option<PathBuf>,
+    /// Makes every strong query read the head, which costs one storage round trip and removes the
+    /// assumption that clock rates differ by under 10%. See `journal/lease.md`.
+    pub validate_reads: bool,
+    /// The time after which a query stops waiting for storage.
+    pub query_timeout: Duration,
+    /// The size at which the tail is flushed to an object. A head holds at most twice as much.
+    pub tail_bytes: u64,
+    /// The most segment objects in a namespace; further writes wait for compaction.
+    pub segment_count_max: usize,
+    /// The most compactions that read and build at once, in each of two size classes.
+    pub compaction_concurrency: usize,
+    /// The time without writes after which a namespace is compacted to its settled form.
+    pub settle_delay: Duration,
+    /// The time for which a replaced segment stays readable: longer than the eventual bound plus
+    /// `query_timeout`. A shorter time makes readers reload the head, never answer wrongly.
+    pub garbage_grace_period: Duration,
+    /// The time in which a node sweeps each of its slots once.
+    pub sweep_interval: Duration,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            head_cache_bytes: 128 * MIB,
+            scratch_directory: None,
+            validate_reads: false,
+            query_timeout: Duration::from_secs(30),
+            tail_bytes: 512 * KIB,
+            segment_count_max: 12,
+            compaction_concurrency: 2,
+            settle_delay: Duration::from_secs(5),
+            garbage_grace_period: Duration::from_secs(120),
+            sweep_interval: Duration::from_secs(24 * 60 * 60),
+        }
+    }
+}

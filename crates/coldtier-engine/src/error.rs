@@ -1,0 +1,56 @@
+use coldtier_index::model::IndexError;
+use coldtier_storage::StorageError;
+
+use crate::{NamespaceName, OwnershipError};
+
+/// The result of an engine operation.
+pub type Result<T, E = EngineError> = std::result::Result<T, E>;
+
+/// An error of the engine. A write that fails with any variant except
+/// [`EngineError::UnknownOutcome`] was not applied and never will be.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum EngineError {
+    /// The request is invalid. The message names the field and value.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// The namespace does not exist.
+    #[error("namespace '{0}' was not found")]
+    NamespaceNotFound(NamespaceName),
+    /// The namespace is marked read-only.
+    #[error("namespace '{0}' is read-only")]
+    ReadOnly(NamespaceName),
+    /// A query asked for a snapshot that has not been committed.
+    #[error("min_snapshot_version {requested} is above the current snapshot_version {current}")]
+    VersionNotReached {
+        /// The query's `min_snapshot_version`.
+        requested: u64,
+        /// The version in storage.
+        current: u64,
+    },
+    /// Compaction did not make room for the write before its deadline.
+    #[error("namespace '{0}' has too many writes awaiting compaction")]
+    CompactionBehind(NamespaceName),
+    /// The write's deadline passed before it could be committed.
+    #[error("the write was not committed before its deadline")]
+    DeadlineExceeded,
+    /// This node may not commit the write.
+    #[error(transparent)]
+    Ownership(#[from] OwnershipError),
+    /// The write may have been committed, or may be committed later.
+    #[error("the outcome of the write is unknown: {0}")]
+    UnknownOutcome(String),
+    /// A head object cannot be decoded.
+    #[error("object {key:?} is corrupt: {reason}")]
+    CorruptHead {
+        /// The object's key.
+        key: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// Binding, building or reading a segment failed.
+    #[error(transparent)]
+    Index(#[from] IndexError),
+    /// A storage request failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}

@@ -1,0 +1,42 @@
+use std::fmt;
+use std::sync::Arc;
+
+use coldtier_storage::keys;
+
+use crate::{EngineError, Result};
+
+const NAME_LENGTH_MAX: usize = 128;
+
+/// A valid namespace name: 1 to 128 characters from `A-Z a-z 0-9 - _ .`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NamespaceName(Arc<str>);
+
+impl NamespaceName {
+    /// Validates `name`.
+    pub fn parse(name: &str) -> Result<Self> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        if (1..=NAME_LENGTH_MAX).contains(&name.len()) && name.bytes().all(is_allowed) {
+            return Ok(Self(name.into()));
+        }
+        Err(EngineError::InvalidRequest(format!(
+            "namespace name {name:?} must have 1 to {NAME_LENGTH_MAX} characters \
+             from A-Z a-z 0-9 - _ ."
+        )))
+    }
+
+    /// Returns the name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns the slot that determines the namespace's key prefix and owner.
+    pub fn compute_slot(&self) -> u16 {
+        keys::compute_slot(&self.0)
+    }
+}
+
+impl fmt::Display for NamespaceName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}

@@ -1,0 +1,45 @@
+//! What the engine needs from the cluster. Durability never depends on these traits: only the
+//! freshness of cached heads does.
+
+use async_trait::async_trait;
+use coldtier_runtime::Instant;
+
+/// The reason why this node may not commit a write.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OwnershipError {
+    /// Another node owns the slot, and the write may be sent there.
+    #[error("this node does not own the namespace")]
+    NotOwner,
+    /// The node has no lease, or the write must not be replayed. The text gives the cause.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// This node's tenures. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
+#[async_trait]
+pub trait Ownership: Send + Sync {
+    /// Returns when the tenure of `slot` was activated, if it is active and leased at this instant.
+    fn get_activation_time(&self, slot: u16) -> Option<Instant>;
+
+    /// Waits until `deadline` for an active, leased tenure of `slot`. Fails at once if another
+    /// node owns the slot, or if this node's map reads have failed for a whole lease.
+    async fn acquire_commit_permit(
+        &self,
+        slot: u16,
+        deadline: Instant,
+    ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+}
+
+/// The right to commit under one tenure. The tenure is not released while a permit exists.
+#[async_trait]
+pub trait CommitPermit: Send + Sync {
+    /// Waits until `deadline` for this node to hold the lease of the permit's tenure.
+    async fn wait_for_lease(&self, deadline: Instant) -> Result<(), OwnershipError>;
+}
+
+/// Keeps a paused node from replaying an old write over newer ones.
+pub trait WriteGuard: Send + Sync {
+    /// Called before each swap that would carry the write. Fails if this node was evicted since
+    /// the write arrived, or if its forwarder is no longer a member.
+    fn check_write(&self) -> Result<(), OwnershipError>;
+}

@@ -1,0 +1,209 @@
+//! The parameters and results of [`crate::Engine`] operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_index::model::{Filter, Id, QueryResponse, ResultRow, Schema, VectorQuery};
+use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::WriteGuard;
+
+/// The longest time by which an eventual query lags.
+pub const STALENESS_MAX: Duration = Duration::from_secs(60);
+
+/// The snapshots that a read accepts. The default is a strong read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Consistency {
+    /// Makes the read eventual, with a lag of at most this time and [`STALENESS_MAX`].
+    pub max_staleness: Option<Duration>,
+    /// The oldest acceptable snapshot.
+    pub min_snapshot_version: u64,
+}
+
+/// The conditions under which a write may commit. Dropping the write's future withdraws it, unless
+/// its swap has been sent.
+#[derive(Clone)]
+pub struct WriteOptions {
+    /// Random bits that identify this attempt on every node.
+    pub commit_id: u128,
+    /// The client's `Idempotency-Key`.
+    pub idempotency: Option<Idempotency>,
+    /// No swap first carries the write after this instant.
+    pub deadline: Instant,
+    /// Checked before each swap.
+    pub guard: Arc<dyn WriteGuard>,
+}
+
+/// Identifies a write across a client's retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Idempotency {
+    pub(crate) key_hash: u128,
+    pub(crate) request_hash: u64,
+}
+
+impl Idempotency {
+    /// Identifies the write with `key` and the decompressed `request_body`.
+    pub fn new(key: &[u8], request_body: &[u8]) -> Self {
+        use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+        Self { key_hash: xxh3_128(key), request_hash: xxh3_64(request_body) }
+    }
+}
+
+/// The rows that a write changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowCounts {
+    /// Inserted or replaced rows.
+    pub upserted: u64,
+    /// Rows patched by id or by filter.
+    pub patched: u64,
+    /// Rows deleted by id or by filter.
+    pub deleted: u64,
+    /// Whether a partial operation by filter left matching rows.
+    pub has_remaining: bool,
+}
+
+/// The ids that a write changed, if it asked for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AffectedIds {
+    /// Inserted or replaced ids.
+    pub upserted: Vec<Id>,
+    /// Patched ids.
+    pub patched: Vec<Id>,
+    /// Deleted ids.
+    pub deleted: Vec<Id>,
+}
+
+/// An acknowledged write.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WriteOutcome {
+    /// The first snapshot that includes the write.
+    pub snapshot_version: u64,
+    /// The changed rows.
+    pub row_counts: RowCounts,
+    /// The changed ids; empty when an `Idempotency-Key` is repeated.
+    pub affected_ids: AffectedIds,
+    /// The schema after the write.
+    pub schema: Arc<Schema>,
+}
+
+/// What a read cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadStatistics {
+    /// Sequential waits for object storage.
+    pub storage_round_trips: u64,
+    /// Requests to object storage.
+    pub storage_requests: u64,
+    /// Bytes from object storage.
+    pub storage_bytes: u64,
+    /// Bytes from the disk cache.
+    pub disk_bytes: u64,
+}
+
+/// An answered query.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryOutcome {
+    /// The results.
+    pub response: QueryResponse,
+    /// The snapshot that was read.
+    pub snapshot_version: u64,
+    /// The live rows of the snapshot.
+    pub row_count: u64,
+    /// The time of the snapshot's last write, in milliseconds since the Unix epoch.
+    pub updated_at_ms: i64,
+    /// The cost.
+    pub statistics: ReadStatistics,
+}
+
+/// A description of a namespace. Times are milliseconds since the Unix epoch.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NamespaceMetadata {
+    /// The schema.
+    #[serde(skip)]
+    pub schema: Arc<Schema>,
+    /// The current snapshot.
+    pub snapshot_version: u64,
+    /// The number of swaps of the head.
+    pub head_sequence: u64,
+    /// The size of the head object.
+    pub head_bytes: u64,
+    /// Live rows.
+    pub row_count: u64,
+    /// The approximate stored size of the live rows.
+    pub live_bytes: u64,
+    /// The time of creation.
+    pub created_at_ms: i64,
+    /// The time of the last write.
+    pub updated_at_ms: i64,
+    /// Whether writes are refused.
+    pub read_only: bool,
+    /// The live rows that compaction has yet to rewrite; 0 in a settled namespace.
+    pub unsettled_row_count: u64,
+    /// The approximate stored size of those rows.
+    pub unsettled_bytes: u64,
+    /// The segments, including those of the tail.
+    pub segments: Vec<SegmentMetadata>,
+    /// Replaced objects that await deletion.
+    pub garbage_count: usize,
+}
+
+/// A description of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SegmentMetadata {
+    /// The object's name; `None` for a segment of the tail.
+    pub name: Option<String>,
+    /// Stored rows, including deleted ones.
+    pub row_count: u64,
+    /// Deleted rows.
+    pub deleted_row_count: u64,
+    /// The size of the root, which is in the head.
+    pub root_bytes: u64,
+    /// The size of the data.
+    pub data_bytes: u64,
+}
+
+/// One page of namespace names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamespacePage {
+    /// The names, in ascending order.
+    pub names: Vec<String>,
+    /// The cursor of the next page, if there is one.
+    pub next_cursor: Option<String>,
+}
+
+/// A comparison of indexed with exhaustive vector search.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecallRequest {
+    /// The number of stored vectors to use as queries.
+    pub sample_count: usize,
+    /// The query to use instead of samples.
+    pub query: Option<VectorQuery>,
+    /// The number of neighbors.
+    pub top_k: usize,
+    /// Restricts the neighbors.
+    pub filter: Option<Filter>,
+}
+
+/// The two results of one query of a [`RecallRequest`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecallSample {
+    /// The query.
+    pub query_vector: Vec<f32>,
+    /// The rows from the index.
+    pub approximate_rows: Vec<ResultRow>,
+    /// The true nearest rows.
+    pub exact_rows: Vec<ResultRow>,
+}
+
+/// A node's gauges and counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct EngineMetrics {
+    /// Cached heads.
+    pub cached_head_count: u64,
+    /// The memory of cached heads.
+    pub cached_head_bytes: u64,
+    /// Compactions that run or wait to run.
+    pub compaction_backlog: u64,
+    /// Bytes of segments that compaction has written.
+    pub compacted_bytes: u64,
+}
