@@ -1,0 +1,145 @@
+//! Columns: one bit-packed integer per row, so any row's value is at a computable offset.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::encoding::{PackedArray, corruption_error, read_bits};
+use super::prefetch::request_uncached_range;
+use crate::model::Result;
+use crate::plan::SegmentReader;
+
+/// Values are read separately only when they are, on average, further apart than this many bytes.
+const SPARSE_READ_SPACING: u64 = 16 << 10;
+
+/// The location of a packed array in the data.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StoredArray {
+    pub(super) start: u64,
+    pub(super) length: u32,
+    pub(super) bit_width: u8,
+}
+
+impl StoredArray {
+    pub(super) const EMPTY: Self = Self { start: 0, length: 0, bit_width: 0 };
+
+    pub(super) fn validate(&self, length: u32, data_length: u64) -> Result<()> {
+        let size = self.get_bit_offset(self.length).div_ceil(8);
+        if self.length != length
+            || self.bit_width > PackedArray::MAX_BIT_WIDTH
+            || self.start.saturating_add(size) > data_length
+        {
+            return Err(corruption_error(format!(
+                "{self:?} is not {length} elements within {data_length} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_byte_range(&self) -> Range<u64> {
+        self.locate_elements(0..self.length)
+    }
+
+    /// Reads the elements at `indexes` in at most one round.
+    pub(super) async fn read_elements(
+        &self,
+        data: SegmentReader<'_>,
+        indexes: &[u32],
+    ) -> Result<Vec<u64>> {
+        let whole = self.get_byte_range();
+        if whole.end - whole.start <= indexes.len() as u64 * SPARSE_READ_SPACING {
+            let array = self.read_array(data, 0..self.length).await?;
+            return Ok(indexes.iter().map(|&index| array.get(index)).collect());
+        }
+        let locate = |&index: &u32| self.locate_elements(index..index.saturating_add(1));
+        let slices = data.read_ranges(&indexes.iter().map(locate).collect::<Vec<_>>()).await?;
+        let elements = indexes.iter().zip(slices);
+        Ok(elements
+            .map(|(&index, bytes)| {
+                read_bits(&bytes, self.get_bit_offset(index) % 8, self.bit_width)
+            })
+            .collect())
+    }
+
+    /// Reads the elements at `indexes`, whose start must be a multiple of 8.
+    async fn read_array(
+        &self,
+        data: SegmentReader<'_>,
+        indexes: Range<u32>,
+    ) -> Result<PackedArray> {
+        let range = self.locate_elements(indexes);
+        if range.is_empty() {
+            return Ok(PackedArray::EMPTY);
+        }
+        Ok(PackedArray { bit_width: self.bit_width, bytes: data.read_range(range).await? })
+    }
+
+    fn get_bit_offset(&self, index: u32) -> u64 {
+        u64::from(index.min(self.length)) * u64::from(self.bit_width)
+    }
+
+    fn locate_elements(&self, indexes: Range<u32>) -> Range<u64> {
+        self.start + self.get_bit_offset(indexes.start) / 8
+            ..self.start + self.get_bit_offset(indexes.end).div_ceil(8)
+    }
+}
+
+/// An optional integer for each row; see [`Field::column`](super::Field::column).
+#[derive(Clone, Copy)]
+pub struct Column<'a> {
+    pub(super) data: SegmentReader<'a>,
+    pub(super) array: StoredArray,
+}
+
+impl Column<'_> {
+    /// Returns the stored size in bytes.
+    pub fn get_size(&self) -> u64 {
+        let range = self.array.get_byte_range();
+        range.end - range.start
+    }
+
+    /// Adds the whole column to the next round.
+    pub fn request_all(&self) {
+        request_uncached_range(self.data, self.array.get_byte_range());
+    }
+
+    /// Reads the whole column in at most one round.
+    pub async fn read_all(&self) -> Result<ColumnValues> {
+        self.read_range(0..self.array.length).await
+    }
+
+    /// Reads the values of a range of rows in at most one round.
+    pub async fn read_range(&self, ordinals: Range<u32>) -> Result<ColumnValues> {
+        let first_ordinal = ordinals.start - ordinals.start % 8;
+        let array = self.array.read_array(self.data, first_ordinal..ordinals.end).await?;
+        Ok(ColumnValues { array, first_ordinal })
+    }
+
+    /// Reads the values of `ordinals` in at most one round, without the rest of a large column.
+    pub async fn read_values(&self, ordinals: &[u32]) -> Result<Vec<Option<u32>>> {
+        let elements = self.array.read_elements(self.data, ordinals).await?;
+        Ok(elements.into_iter().map(decode_element).collect())
+    }
+}
+
+/// The values of a range of rows.
+#[derive(Clone, Debug)]
+pub struct ColumnValues {
+    array: PackedArray,
+    first_ordinal: u32,
+}
+
+impl ColumnValues {
+    /// Returns the value of `ordinal`, which must be in the range that was read, or `None` if the
+    /// row lacks the attribute.
+    #[inline]
+    pub fn get(&self, ordinal: u32) -> Option<u32> {
+        decode_element(self.array.get(ordinal.wrapping_sub(self.first_ordinal)))
+    }
+}
+
+/// An element is 0 for a missing value, and otherwise the value plus 1.
+#[inline]
+fn decode_element(element: u64) -> Option<u32> {
+    (element as u32).checked_sub(1)
+}

@@ -1,0 +1,62 @@
+//! String compression with FSST (Boncz, Neumann and Leis, VLDB 2020): each byte of the output is
+//! the code of a symbol of up to 8 bytes, so any string decompresses by itself.
+
+use fsst::{Compressor, ESCAPE_CODE};
+use serde::{Deserialize, Serialize};
+
+use super::encoding::corruption_error;
+use crate::model::Result;
+
+const MAX_SYMBOL_LENGTH: usize = 8;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Symbol {
+    bytes: [u8; MAX_SYMBOL_LENGTH],
+    length: u8,
+}
+
+/// The symbols of a segment, by code. It is empty if no string is compressed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SymbolTable(Vec<Symbol>);
+
+impl SymbolTable {
+    pub(super) fn from_compressor(compressor: &Compressor) -> Self {
+        let symbols = compressor.symbol_table().iter().zip(compressor.symbol_lengths());
+        let symbols = symbols.take(compressor.n_symbols());
+        Self(
+            symbols
+                .map(|(symbol, &length)| Symbol { bytes: symbol.to_u64().to_le_bytes(), length })
+                .collect(),
+        )
+    }
+
+    /// Decompresses `codes` into exactly `length` bytes. The library's decoder is not used because
+    /// it panics on invalid input.
+    pub(super) fn decompress(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
+        self.decode_symbols(codes, length).ok_or_else(|| {
+            corruption_error(format!("{} codes do not decompress to {length} bytes", codes.len()))
+        })
+    }
+
+    fn decode_symbols(&self, codes: &[u8], length: usize) -> Option<Vec<u8>> {
+        if length > codes.len() * MAX_SYMBOL_LENGTH {
+            return None;
+        }
+        // Every symbol is copied as 8 bytes, whatever its length, so the last one needs padding.
+        let mut output = vec![0; length + MAX_SYMBOL_LENGTH];
+        let (mut codes, mut position) = (codes.iter(), 0);
+        while let Some(&code) = codes.next() {
+            let symbol = match self.0.get(usize::from(code)) {
+                Some(symbol) => *symbol,
+                None if code == ESCAPE_CODE => {
+                    Symbol { bytes: [*codes.next()?; MAX_SYMBOL_LENGTH], length: 1 }
+                }
+                None => return None,
+            };
+            output.get_mut(position..position + MAX_SYMBOL_LENGTH)?.copy_from_slice(&symbol.bytes);
+            position += usize::from(symbol.length);
+        }
+        output.truncate(length);
+        (position == length).then_some(output)
+    }
+}

@@ -1,0 +1,191 @@
+//! Fields: the index of the ids, of an attribute's values or of an attribute's tokens.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::column::{Column, StoredArray};
+use super::key::KeyRange;
+use super::prefetch::request_uncached_range;
+use super::term_block::{BlockIndex, Term, TermBlock};
+use crate::model::Result;
+use crate::plan::SegmentReader;
+
+/// The totals from which BM25 derives the document count and the mean length.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldTotals {
+    /// The number of rows that have the attribute.
+    pub document_count: u32,
+    /// The number of tokens in those rows; 0 unless the field is full-text.
+    pub token_count: u64,
+}
+
+/// The root's description of a field. In the data, its column follows its term blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct FieldLayout {
+    pub(super) blocks: BlockIndex,
+    pub(super) column: StoredArray,
+    pub(super) totals: FieldTotals,
+}
+
+/// The field of an attribute that no row of the segment has.
+pub(super) static EMPTY_FIELD: FieldLayout = FieldLayout {
+    blocks: BlockIndex::EMPTY,
+    column: StoredArray::EMPTY,
+    totals: FieldTotals { document_count: 0, token_count: 0 },
+};
+
+impl FieldLayout {
+    pub(super) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
+        self.blocks.validate(data_length)?;
+        self.column.validate(row_count, data_length)
+    }
+
+    pub(super) fn get_byte_range(&self) -> Range<u64> {
+        self.blocks.start..self.column.get_byte_range().end.max(self.blocks.start)
+    }
+}
+
+/// A sorted term dictionary with postings, and a column. Keys come from
+/// [`encode_key`](super::encode_key). Every read takes at most one round, and results include
+/// deleted rows.
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    pub(super) data: SegmentReader<'a>,
+    pub(super) layout: &'a FieldLayout,
+    pub(super) row_count: u32,
+}
+
+impl<'a> Field<'a> {
+    /// Returns the column. A row that has the attribute has this value in it:
+    ///
+    /// | Field | Value |
+    /// |---|---|
+    /// | id, or scalar attribute | the [`Term::rank`] of the row's value |
+    /// | array attribute | 0 |
+    /// | full text | the number of tokens |
+    pub fn column(&self) -> Column<'a> {
+        Column { data: self.data, array: self.layout.column }
+    }
+
+    /// Returns the totals over all rows.
+    pub fn totals(&self) -> FieldTotals {
+        self.layout.totals
+    }
+
+    /// Returns the number of distinct keys.
+    pub fn term_count(&self) -> u32 {
+        self.layout.blocks.get_first_rank(self.layout.blocks.block_count)
+    }
+
+    /// Returns the size in bytes of the term blocks and the column.
+    pub fn get_size(&self) -> u64 {
+        let range = self.layout.get_byte_range();
+        range.end - range.start
+    }
+
+    /// Returns the size in bytes of the blocks that [`Self::scan_terms`] reads for `range`.
+    pub fn get_scan_size(&self, range: &KeyRange) -> Result<u64> {
+        let range = self.layout.blocks.get_byte_range(self.find_blocks(range)?);
+        Ok(range.end - range.start)
+    }
+
+    /// Adds all term blocks and the column to the next round.
+    pub fn request_all(&self) {
+        request_uncached_range(self.data, self.layout.get_byte_range());
+    }
+
+    /// Returns the term of each key.
+    pub async fn find_terms<K: AsRef<[u8]> + Sync>(&self, keys: &[K]) -> Result<Vec<Option<Term>>> {
+        if self.term_count() == 0 {
+            return Ok(vec![None; keys.len()]);
+        }
+        let indexes = keys.iter().map(|key| self.layout.blocks.find_block(key.as_ref()));
+        let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
+        let find_term = |(key, block): (&K, &TermBlock)| {
+            let cursor = block.seek_key(key.as_ref())?;
+            (cursor.get_key() == Some(key.as_ref())).then(|| cursor.get_term()).transpose()
+        };
+        keys.iter().zip(blocks.iter()).map(find_term).collect()
+    }
+
+    /// Calls `visit` with each key in `range` and its term, in key order.
+    pub async fn scan_terms(
+        &self,
+        range: &KeyRange,
+        mut visit: impl FnMut(&[u8], Term) -> Result<()> + Send,
+    ) -> Result<()> {
+        for block in self.read_blocks(self.find_blocks(range)?.collect()).await?.iter() {
+            let mut cursor = block.seek_key(&range.start)?;
+            while let Some(key) = cursor.get_key().filter(|key| range.contains(key)) {
+                visit(key, cursor.get_term()?)?;
+                cursor.advance()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the ranks of the keys in `range`. It reads at most two blocks.
+    pub async fn find_ranks(&self, range: &KeyRange) -> Result<Range<u32>> {
+        if self.term_count() == 0 {
+            return Ok(0..0);
+        }
+        let start = Some(&range.start).filter(|start| !start.is_empty());
+        let keys = [start, range.end.as_ref()];
+        let indexes = keys.iter().flatten().map(|key| self.layout.blocks.find_block(key));
+        let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
+        let mut ranks = [0, self.term_count()];
+        let bounded = keys.iter().zip(&mut ranks).filter_map(|(key, rank)| Some(((*key)?, rank)));
+        for ((key, rank), block) in bounded.zip(blocks.iter()) {
+            *rank = block.seek_key(key)?.rank;
+        }
+        Ok(ranks[0]..ranks[1].max(ranks[0]))
+    }
+
+    /// Returns the key of each rank.
+    pub async fn read_keys(&self, ranks: &[u32]) -> Result<Vec<Vec<u8>>> {
+        let indexes = ranks.iter().map(|&rank| self.layout.blocks.find_block_by_rank(rank));
+        let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
+        ranks.iter().zip(blocks.iter()).map(|(&rank, block)| block.get_key(rank)).collect()
+    }
+
+    fn find_blocks(&self, range: &KeyRange) -> Result<Range<u32>> {
+        let blocks = &self.layout.blocks;
+        if blocks.block_count == 0 {
+            return Ok(0..0);
+        }
+        let first = blocks.find_block(&range.start)?;
+        let last = range.end.as_ref().map(|end| blocks.find_block(end)).transpose()?;
+        Ok(first..last.map_or(blocks.block_count, |last| (last + 1).max(first)))
+    }
+
+    async fn read_blocks(&self, indexes: Vec<u32>) -> Result<LoadedBlocks> {
+        let mut distinct_indexes = indexes.clone();
+        distinct_indexes.sort_unstable();
+        distinct_indexes.dedup();
+        let index = &self.layout.blocks;
+        let ranges: Vec<_> =
+            distinct_indexes.iter().map(|&block| index.get_byte_range(block..block + 1)).collect();
+        let contents = self.data.read_ranges(&ranges).await?;
+        let blocks = distinct_indexes.iter().zip(contents).map(|(&block, bytes)| TermBlock {
+            bytes,
+            ranks: index.get_first_rank(block)..index.get_first_rank(block + 1),
+            row_count: self.row_count,
+        });
+        Ok(LoadedBlocks { blocks: blocks.collect(), indexes, distinct_indexes })
+    }
+}
+
+/// A sequence of blocks in which each distinct block was read once.
+struct LoadedBlocks {
+    indexes: Vec<u32>,
+    distinct_indexes: Vec<u32>,
+    blocks: Vec<TermBlock>,
+}
+
+impl LoadedBlocks {
+    fn iter(&self) -> impl Iterator<Item = &TermBlock> {
+        let find_position = |index| self.distinct_indexes.partition_point(|other| other < index);
+        self.indexes.iter().map(move |index| &self.blocks[find_position(index)])
+    }
+}

@@ -1,0 +1,102 @@
+//! Order-preserving keys: values of one type compare like the bytes of their keys.
+
+use std::ops::Bound;
+
+use super::encoding::{Decoder, corruption_error};
+use crate::model::{Id, Result, ScalarType, Value};
+
+const SIGN_BIT: u64 = 1 << 63;
+
+/// Returns the dictionary key of a scalar, or `None` for any other value. The key of a string or
+/// a token is its bytes. Negative zero has the key of zero.
+pub fn encode_key(value: &Value) -> Option<Vec<u8>> {
+    let word = match value {
+        Value::Bool(value) => return Some(vec![u8::from(*value)]),
+        Value::String(value) => return Some(value.as_bytes().to_vec()),
+        Value::Uuid(value) => return Some(value.to_be_bytes().to_vec()),
+        Value::Uint(value) => *value,
+        Value::Int(value) | Value::Datetime(value) => value.cast_unsigned() ^ SIGN_BIT,
+        Value::Float(value) if *value < 0.0 => !value.to_bits(),
+        Value::Float(value) => value.to_bits() | SIGN_BIT,
+        Value::Null | Value::Bytes(_) | Value::Array(_) | Value::Vector(_) => return None,
+    };
+    Some(word.to_be_bytes().to_vec())
+}
+
+/// Returns the dictionary key of `id`, which is that of the equal [`Value`].
+pub fn encode_id_key(id: &Id) -> Vec<u8> {
+    match id {
+        Id::Uint(value) => value.to_be_bytes().to_vec(),
+        Id::String(value) => value.as_bytes().to_vec(),
+        Id::Uuid(value) => value.to_be_bytes().to_vec(),
+    }
+}
+
+/// Inverts [`encode_key`].
+pub fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
+    let read_word = || Decoder::new(key).read_array().map(u64::from_be_bytes);
+    Ok(match scalar_type {
+        ScalarType::Bool => Value::Bool(key != [0]),
+        ScalarType::String => Value::String(decode_string(key.to_vec())?),
+        ScalarType::Uuid => Value::Uuid(u128::from_be_bytes(Decoder::new(key).read_array()?)),
+        ScalarType::Uint => Value::Uint(read_word()?),
+        ScalarType::Int => Value::Int((read_word()? ^ SIGN_BIT).cast_signed()),
+        ScalarType::Datetime => Value::Datetime((read_word()? ^ SIGN_BIT).cast_signed()),
+        ScalarType::Float => {
+            let word = read_word()?;
+            Value::Float(f64::from_bits(if word >= SIGN_BIT { word ^ SIGN_BIT } else { !word }))
+        }
+    })
+}
+
+pub(super) fn decode_string(bytes: Vec<u8>) -> Result<String> {
+    String::from_utf8(bytes).map_err(|error| corruption_error(format!("stored string: {error}")))
+}
+
+pub(super) fn convert_to_id(value: Value) -> Result<Id> {
+    match value {
+        Value::Uint(value) => Ok(Id::Uint(value)),
+        Value::String(value) => Ok(Id::String(value)),
+        Value::Uuid(value) => Ok(Id::Uuid(value)),
+        value => Err(corruption_error(format!("stored id {value:?} has no id type"))),
+    }
+}
+
+/// A half-open range of keys. The default is every key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyRange {
+    /// The smallest key in the range.
+    pub start: Vec<u8>,
+    /// The smallest key after the range, if there is one.
+    pub end: Option<Vec<u8>>,
+}
+
+impl KeyRange {
+    /// Returns the keys between `lower` and `upper`.
+    pub fn from_bounds(lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> Self {
+        let get_successor = |key: &[u8]| [key, &[0]].concat();
+        let start = match lower {
+            Bound::Included(key) => key.to_vec(),
+            Bound::Excluded(key) => get_successor(key),
+            Bound::Unbounded => Vec::new(),
+        };
+        let end = match upper {
+            Bound::Included(key) => Some(get_successor(key)),
+            Bound::Excluded(key) => Some(key.to_vec()),
+            Bound::Unbounded => None,
+        };
+        Self { start, end }
+    }
+
+    /// Returns the keys that start with `prefix`.
+    pub fn from_prefix(prefix: &[u8]) -> Self {
+        let last_incrementable = prefix.iter().rposition(|&byte| byte < u8::MAX);
+        let end = last_incrementable.map(|index| [&prefix[..index], &[prefix[index] + 1]].concat());
+        Self { start: prefix.to_vec(), end }
+    }
+
+    /// Reports whether `key` is in the range.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.end.as_deref().is_none_or(|end| key < end)
+    }
+}

@@ -1,0 +1,36 @@
+//! Segments: immutable rows with their indexes. `docs/format.md` specifies the bytes.
+//!
+//! A segment is a small *root*, which is kept in the namespace's head, and its *data*:
+//!
+//! ```text
+//! row blocks | row index (large segments) | value fields | id field | text fields | vector codes
+//! ```
+//!
+//! The root locates every term block, column value and row block, so each is one read away.
+//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
+//! of ids, attribute values and tokens as [`Field`]s.
+
+mod build;
+mod column;
+mod compression;
+mod encoding;
+mod field;
+mod key;
+mod postings;
+mod prefetch;
+mod reader;
+mod root;
+mod row;
+mod row_block;
+mod snapshot;
+mod term_block;
+
+pub use build::{BuiltSegment, SegmentBuilder};
+pub use column::{Column, ColumnValues};
+pub use field::{Field, FieldTotals};
+pub use key::{KeyRange, decode_key, encode_id_key, encode_key};
+pub use postings::{BLOCK_LENGTH, BlockBounds, END_ORDINAL, PostingCursor, Postings};
+pub use reader::Segment;
+pub use row::Row;
+pub use snapshot::{LiveSegment, Snapshot};
+pub use term_block::Term;

@@ -1,0 +1,236 @@
+//! An opened segment.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::encoding::corruption_error;
+use super::field::{EMPTY_FIELD, Field, FieldLayout};
+use super::key::{convert_to_id, decode_key, encode_id_key};
+use super::prefetch::{is_probably_cached, request_uncached_range};
+use super::root::{AttributeLayout, Root};
+use super::row::Row;
+use super::row_block::BlockOffsets;
+use super::term_block::Term;
+use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
+use crate::plan::{DataLocation, Reader, SegmentReader};
+
+/// Data up to this size transfers in less time than a round trip takes.
+const SMALL_DATA_SIZE: u64 = 4 << 20;
+
+/// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
+pub struct Segment {
+    encoded_root: Bytes,
+    root: Root,
+    location: DataLocation,
+}
+
+impl fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Segment")
+            .field("row_count", &self.row_count())
+            .field("data_length", &self.data_length())
+            .finish_non_exhaustive()
+    }
+}
+
+impl Segment {
+    /// Validates `root` and opens the segment whose data is at `location`.
+    pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
+        let segment = Self { root: Root::decode(&root)?, encoded_root: root, location };
+        if let DataLocation::Inline(data) = &segment.location
+            && data.len() as u64 != segment.data_length()
+        {
+            return Err(corruption_error(format!(
+                "inline data has {} bytes, expected {}",
+                data.len(),
+                segment.data_length()
+            )));
+        }
+        Ok(segment)
+    }
+
+    /// Returns the number of rows, deleted ones included.
+    pub fn row_count(&self) -> u32 {
+        self.root.rows.row_count
+    }
+
+    /// Returns the size of the data in bytes.
+    pub fn data_length(&self) -> u64 {
+        self.root.data_length
+    }
+
+    /// Returns the encoded root.
+    pub fn root(&self) -> &Bytes {
+        &self.encoded_root
+    }
+
+    /// Returns the location of the data.
+    pub fn location(&self) -> &DataLocation {
+        &self.location
+    }
+
+    /// Returns the range of the indexes, then that of the rows. Together they are all the data.
+    pub fn get_prefetch_ranges(&self) -> Vec<Range<u64>> {
+        let rows_size = self.root.rows.size;
+        vec![rows_size..self.data_length(), 0..rows_size]
+    }
+
+    /// Reports whether the segment has every index of `schema` and none of its dropped attributes.
+    pub fn is_built_for(&self, schema: &Schema) -> bool {
+        let is_current = |attribute: &&Attribute| {
+            let layout = self.root.find_attribute(attribute.id);
+            layout.is_some_and(|layout| layout.is_built_for(attribute))
+        };
+        schema.attributes.values().filter(is_current).count() == self.root.attributes.len()
+    }
+
+    /// Returns a reader of the data.
+    pub fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
+        reader.open(&self.location)
+    }
+
+    /// Returns the field of the ids. Its column orders the rows by id.
+    pub fn open_id_field<'a>(&'a self, reader: &'a Reader) -> Field<'a> {
+        self.open_field(reader, &self.root.ids)
+    }
+
+    /// Returns the field of the values or array elements of a `filterable`, `glob` or `regex`
+    /// attribute. `name` is for [`IndexError::IndexNotReady`].
+    pub fn open_value_field<'a>(
+        &'a self,
+        reader: &'a Reader,
+        name: &str,
+        attribute: &Attribute,
+    ) -> Result<Field<'a>> {
+        let layout = self.find_field(name, attribute.id, |layout| layout.values.as_ref())?;
+        Ok(self.open_field(reader, layout))
+    }
+
+    /// Returns the field of the tokens of a full-text attribute. `name` is for
+    /// [`IndexError::IndexNotReady`].
+    pub fn open_text_field<'a>(
+        &'a self,
+        reader: &'a Reader,
+        name: &str,
+        attribute: &Attribute,
+    ) -> Result<Field<'a>> {
+        let layout = self.find_field(name, attribute.id, |layout| {
+            layout.get_text_field(attribute.full_text.as_ref()?)
+        })?;
+        Ok(self.open_field(reader, layout))
+    }
+
+    /// Returns the root part of a vector column and the range of its section in the data, or
+    /// `None` if no row has the attribute.
+    pub fn get_vector_section(&self, attribute_id: AttributeId) -> Option<(&Bytes, Range<u64>)> {
+        let layout = self.root.find_attribute(attribute_id)?.vector.as_ref()?;
+        Some((&layout.root, layout.data_range.clone()))
+    }
+
+    /// Adds all the data to the next round if it is small, so that no later read needs a round.
+    pub fn request_small_data(&self, reader: &Reader) {
+        if self.data_length() <= SMALL_DATA_SIZE {
+            request_uncached_range(self.open_data(reader), 0..self.data_length());
+        }
+    }
+
+    /// Adds the row index of a large segment to the next round, so that a later
+    /// [`Self::read_rows`] needs one round instead of two. It has under 1 byte per row.
+    pub fn request_row_index(&self, reader: &Reader) {
+        if let BlockOffsets::Data(offsets) = &self.root.rows.offsets {
+            request_uncached_range(self.open_data(reader), offsets.get_byte_range());
+        }
+    }
+
+    /// Adds the id field to the next round, so that a later [`Self::read_ids`] needs no round.
+    /// It does nothing if the field is not small.
+    pub fn request_ids(&self, reader: &Reader) {
+        let field = self.open_id_field(reader);
+        if field.get_size() <= SMALL_DATA_SIZE {
+            field.request_all();
+        }
+    }
+
+    /// Returns the ordinal of each id, deleted or not, in at most one round.
+    pub async fn find_ids(&self, reader: &Reader, ids: &[Id]) -> Result<Vec<Option<u32>>> {
+        let keys: Vec<_> = ids.iter().map(encode_id_key).collect();
+        let terms = self.open_id_field(reader).find_terms(&keys).await?;
+        let get_ordinal = |term: Term| Ok(term.postings.open_cursor()?.ordinal());
+        terms.into_iter().map(|term| term.map(get_ordinal).transpose()).collect()
+    }
+
+    /// Returns the id of each ordinal, from the id field or the rows, whichever reads less.
+    pub async fn read_ids(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Id>> {
+        let (field, rows) = (self.open_id_field(reader), &self.root.rows);
+        let block_size = rows.size / u64::from(rows.get_block_count().max(1));
+        if ordinals.len() as u64 * block_size >= field.get_size() {
+            field.request_all();
+        } else if !is_probably_cached(field.data, &self.root.ids.get_byte_range()) {
+            return self.read_rows(reader, ordinals).await?.iter().map(Row::get_id).collect();
+        }
+        rows.check_ordinals(ordinals)?;
+        let ranks: Option<Vec<_>> =
+            field.column().read_values(ordinals).await?.into_iter().collect();
+        let keys =
+            field.read_keys(&ranks.ok_or_else(|| corruption_error("row has no id"))?).await?;
+        keys.iter().map(|key| convert_to_id(decode_key(self.root.id_type, key)?)).collect()
+    }
+
+    /// Returns the row of each ordinal in at most one round, or two in a segment of more than
+    /// 250,000 rows; see [`Self::request_row_index`].
+    pub async fn read_rows(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'_>>> {
+        self.root.rows.read_rows(self.open_data(reader), ordinals).await
+    }
+
+    /// Like [`Self::read_rows`], but returns only [`Row::get_vector_bytes`] of each row.
+    pub async fn read_vectors(
+        &self,
+        reader: &Reader,
+        attribute_id: AttributeId,
+        ordinals: &[u32],
+    ) -> Result<Vec<Bytes>> {
+        let rows = self.read_rows(reader, ordinals).await?;
+        rows.iter()
+            .map(|row| Ok(row.bytes.slice_ref(row.get_vector_bytes(attribute_id)?)))
+            .collect()
+    }
+
+    /// Returns the document of each ordinal, without the attributes that `schema` lacks.
+    pub async fn read_documents(
+        &self,
+        reader: &Reader,
+        schema: &Schema,
+        ordinals: &[u32],
+    ) -> Result<Vec<Document>> {
+        let attribute_ids = collect_attribute_ids(schema);
+        let is_selected = |id| attribute_ids.binary_search(&id).is_ok();
+        let rows = self.read_rows(reader, ordinals).await?;
+        rows.iter().map(|row| row.decode_document(is_selected)).collect()
+    }
+
+    fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {
+        Field { data: self.open_data(reader), layout, row_count: self.row_count() }
+    }
+
+    fn find_field<'a>(
+        &'a self,
+        name: &str,
+        attribute_id: AttributeId,
+        select_field: impl FnOnce(&'a AttributeLayout) -> Option<&'a FieldLayout>,
+    ) -> Result<&'a FieldLayout> {
+        self.root
+            .find_attribute(attribute_id)
+            .map_or(Some(&EMPTY_FIELD), select_field)
+            .ok_or_else(|| IndexError::IndexNotReady { attribute: name.to_owned() })
+    }
+}
+
+/// Returns the attribute ids of `schema` in ascending order.
+pub(super) fn collect_attribute_ids(schema: &Schema) -> Vec<AttributeId> {
+    let mut ids: Vec<_> = schema.attributes.values().map(|attribute| attribute.id).collect();
+    ids.sort_unstable();
+    ids
+}

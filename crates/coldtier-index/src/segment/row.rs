@@ -1,0 +1,229 @@
+//! The row encoding: the id, the vectors, then the other attributes.
+//!
+//! An attribute is its id and a length-prefixed value, so a reader skips what it does not need.
+//! A value is a [`tag`] and a payload that extends to the value's end.
+
+use bytes::Bytes;
+use fsst::Compressor;
+use half::f16;
+
+use super::compression::SymbolTable;
+use super::encoding::{Decoder, corruption_error, write_slice, write_varint};
+use super::key::{convert_to_id, decode_string};
+use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
+
+mod tag {
+    pub(super) const NULL: u8 = 0;
+    pub(super) const BOOL: u8 = 1;
+    pub(super) const INT: u8 = 2;
+    pub(super) const UINT: u8 = 3;
+    pub(super) const FLOAT: u8 = 4;
+    pub(super) const STRING: u8 = 5;
+    pub(super) const COMPRESSED_STRING: u8 = 6;
+    pub(super) const UUID: u8 = 7;
+    pub(super) const DATETIME: u8 = 8;
+    pub(super) const BYTES: u8 = 9;
+    pub(super) const ARRAY: u8 = 10;
+    pub(super) const F32_VECTOR: u8 = 11;
+    pub(super) const F16_VECTOR: u8 = 12;
+    pub(super) const I8_VECTOR: u8 = 13;
+}
+
+/// Encodes rows, reusing one buffer.
+#[derive(Default)]
+pub(super) struct RowEncoder<'a> {
+    compressor: Option<&'a Compressor>,
+    value_buffer: Vec<u8>,
+}
+
+impl<'a> RowEncoder<'a> {
+    pub(super) fn new(compressor: Option<&'a Compressor>) -> Self {
+        Self { compressor, value_buffer: Vec::new() }
+    }
+
+    pub(super) fn write_row<'v>(
+        &mut self,
+        output: &mut Vec<u8>,
+        id: &Id,
+        attributes: impl Iterator<Item = &'v (AttributeId, Value)> + Clone,
+    ) {
+        self.write_delimited_value(output, &id.clone().into());
+        let is_vector = |(_, value): &&(AttributeId, Value)| matches!(value, Value::Vector(_));
+        let vectors = attributes.clone().filter(is_vector);
+        for (attribute_id, value) in vectors.chain(attributes.filter(|entry| !is_vector(entry))) {
+            write_varint(output, attribute_id.0.into());
+            self.write_delimited_value(output, value);
+        }
+    }
+
+    fn write_delimited_value(&mut self, output: &mut Vec<u8>, value: &Value) {
+        self.value_buffer.clear();
+        write_value(&mut self.value_buffer, value, self.compressor);
+        write_slice(output, &self.value_buffer);
+    }
+}
+
+fn write_value(output: &mut Vec<u8>, value: &Value, compressor: Option<&Compressor>) {
+    let encode_zigzag = |value: i64| (value << 1 ^ value >> 63).cast_unsigned();
+    match value {
+        Value::Null => output.push(tag::NULL),
+        Value::Bool(value) => write_integer(output, tag::BOOL, u64::from(*value)),
+        Value::Int(value) => write_integer(output, tag::INT, encode_zigzag(*value)),
+        Value::Uint(value) => write_integer(output, tag::UINT, *value),
+        Value::Datetime(value) => write_integer(output, tag::DATETIME, encode_zigzag(*value)),
+        Value::Float(value) => write_bytes(output, tag::FLOAT, &value.to_le_bytes()),
+        Value::Uuid(value) => write_bytes(output, tag::UUID, &value.to_le_bytes()),
+        Value::Bytes(value) => write_bytes(output, tag::BYTES, value),
+        Value::String(value) => write_string(output, value, compressor),
+        Value::Array(elements) => {
+            output.push(tag::ARRAY);
+            let mut encoder = RowEncoder::new(compressor);
+            elements.iter().for_each(|element| encoder.write_delimited_value(output, element));
+        }
+        Value::Vector(Vector::F32(vector)) => {
+            write_vector(output, tag::F32_VECTOR, vector, f32::to_le_bytes);
+        }
+        Value::Vector(Vector::F16(vector)) => {
+            write_vector(output, tag::F16_VECTOR, vector, f16::to_le_bytes);
+        }
+        Value::Vector(Vector::I8(vector)) => {
+            write_vector(output, tag::I8_VECTOR, vector, i8::to_le_bytes);
+        }
+    }
+}
+
+fn write_integer(output: &mut Vec<u8>, tag: u8, value: u64) {
+    output.push(tag);
+    write_varint(output, value);
+}
+
+fn write_bytes(output: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
+    output.push(tag);
+    output.extend_from_slice(bytes);
+}
+
+fn write_string(output: &mut Vec<u8>, text: &str, compressor: Option<&Compressor>) {
+    match compressor.map(|compressor| compressor.compress(text.as_bytes())) {
+        Some(codes) if codes.len() + 1 < text.len() => {
+            write_integer(output, tag::COMPRESSED_STRING, text.len() as u64);
+            output.extend_from_slice(&codes);
+        }
+        _ => write_bytes(output, tag::STRING, text.as_bytes()),
+    }
+}
+
+fn write_vector<T: Copy, const N: usize>(
+    output: &mut Vec<u8>,
+    tag: u8,
+    elements: &[T],
+    encode: impl Fn(T) -> [u8; N],
+) {
+    output.push(tag);
+    output.extend(elements.iter().flat_map(|&element| encode(element)));
+}
+
+fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -> Vec<T> {
+    bytes.as_chunks().0.iter().map(|&element| decode(element)).collect()
+}
+
+/// A stored row. Attributes are decoded on demand.
+#[derive(Clone)]
+pub struct Row<'a> {
+    pub(super) bytes: Bytes,
+    pub(super) symbols: &'a SymbolTable,
+}
+
+impl Row<'_> {
+    /// Decodes the id.
+    pub fn get_id(&self) -> Result<Id> {
+        convert_to_id(self.decode_element(Decoder::new(&self.bytes).read_slice()?)?)
+    }
+
+    /// Returns the little-endian elements of a vector attribute, without copying. They may be
+    /// unaligned.
+    pub fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
+        match self.find_value(attribute_id)? {
+            Some([tag::F32_VECTOR | tag::F16_VECTOR | tag::I8_VECTOR, elements @ ..]) => {
+                Ok(elements)
+            }
+            _ => Err(corruption_error(format!("row has no vector attribute {}", attribute_id.0))),
+        }
+    }
+
+    /// Decodes the value of `attribute_id`, if the row has one.
+    pub fn get_value(&self, attribute_id: AttributeId) -> Result<Option<Value>> {
+        self.find_value(attribute_id)?.map(|bytes| self.decode_value(bytes)).transpose()
+    }
+
+    /// Decodes the id and the attributes for which `is_selected` is true.
+    pub fn decode_document(&self, is_selected: impl Fn(AttributeId) -> bool) -> Result<Document> {
+        let mut attributes = Vec::new();
+        let mut decoder = self.open_attributes()?;
+        while let Some((attribute_id, bytes)) = read_attribute(&mut decoder)? {
+            if is_selected(attribute_id) {
+                attributes.push((attribute_id, self.decode_value(bytes)?));
+            }
+        }
+        attributes.sort_unstable_by_key(|(attribute_id, _)| *attribute_id);
+        Ok(Document { id: self.get_id()?, attributes })
+    }
+
+    fn open_attributes(&self) -> Result<Decoder<'_>> {
+        let mut decoder = Decoder::new(&self.bytes);
+        let _id = decoder.read_slice()?;
+        Ok(decoder)
+    }
+
+    fn find_value(&self, attribute_id: AttributeId) -> Result<Option<&[u8]>> {
+        let mut decoder = self.open_attributes()?;
+        while let Some((current_id, bytes)) = read_attribute(&mut decoder)? {
+            if current_id == attribute_id {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    fn decode_value(&self, bytes: &[u8]) -> Result<Value> {
+        let [tag::ARRAY, payload @ ..] = bytes else { return self.decode_element(bytes) };
+        let (mut decoder, mut elements) = (Decoder::new(payload), Vec::new());
+        while !decoder.remaining.is_empty() {
+            elements.push(self.decode_element(decoder.read_slice()?)?);
+        }
+        Ok(Value::Array(elements))
+    }
+
+    /// Decodes any value but an array, since arrays do not nest.
+    fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
+        let decode_zigzag = |code: u64| (code >> 1).cast_signed() ^ -(code & 1).cast_signed();
+        let mut decoder = Decoder::new(bytes);
+        let [tag] = decoder.read_array()?;
+        let payload = decoder.remaining;
+        Ok(match tag {
+            tag::NULL => Value::Null,
+            tag::BOOL => Value::Bool(decoder.read_varint()? != 0),
+            tag::INT => Value::Int(decode_zigzag(decoder.read_varint()?)),
+            tag::UINT => Value::Uint(decoder.read_varint()?),
+            tag::DATETIME => Value::Datetime(decode_zigzag(decoder.read_varint()?)),
+            tag::FLOAT => Value::Float(f64::from_le_bytes(decoder.read_array()?)),
+            tag::UUID => Value::Uuid(u128::from_le_bytes(decoder.read_array()?)),
+            tag::BYTES => Value::Bytes(payload.to_vec()),
+            tag::STRING => Value::String(decode_string(payload.to_vec())?),
+            tag::COMPRESSED_STRING => {
+                let length = decoder.read_varint_u32()? as usize;
+                Value::String(decode_string(self.symbols.decompress(decoder.remaining, length)?)?)
+            }
+            tag::F32_VECTOR => Value::Vector(Vector::F32(read_vector(payload, f32::from_le_bytes))),
+            tag::F16_VECTOR => Value::Vector(Vector::F16(read_vector(payload, f16::from_le_bytes))),
+            tag::I8_VECTOR => Value::Vector(Vector::I8(read_vector(payload, i8::from_le_bytes))),
+            _ => return Err(corruption_error(format!("unexpected value tag {tag}"))),
+        })
+    }
+}
+
+fn read_attribute<'a>(decoder: &mut Decoder<'a>) -> Result<Option<(AttributeId, &'a [u8])>> {
+    if decoder.remaining.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some((AttributeId(decoder.read_varint_u32()?), decoder.read_slice()?)))
+}

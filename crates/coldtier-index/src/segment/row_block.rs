@@ -1,0 +1,117 @@
+//! Row blocks and their index.
+//!
+//! A block is the end offset of each of its rows, followed by the rows. All blocks but the last
+//! have the same number of rows, and the first starts at offset 0 of the data.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::column::StoredArray;
+use super::compression::SymbolTable;
+use super::encoding::{PackedArray, corruption_error, read_offset};
+use super::row::Row;
+use crate::model::Result;
+use crate::plan::SegmentReader;
+
+/// The offset of each row block, and of the end of the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum BlockOffsets {
+    Root(PackedArray),
+    /// In a large segment, where reading rows takes a round more.
+    Data(StoredArray),
+}
+
+/// The root's description of the rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RowLayout {
+    pub(super) row_count: u32,
+    pub(super) rows_per_block: u32,
+    /// The size of all blocks in bytes.
+    pub(super) size: u64,
+    pub(super) offsets: BlockOffsets,
+    pub(super) symbols: SymbolTable,
+}
+
+impl RowLayout {
+    pub(super) fn validate(&self, data_length: u64) -> Result<()> {
+        let Self { row_count, rows_per_block, size, .. } = *self;
+        if rows_per_block == 0 || size > data_length || u64::from(row_count) > size {
+            return Err(corruption_error(format!(
+                "{row_count} rows in blocks of {rows_per_block} have {size} of {data_length} bytes"
+            )));
+        }
+        let offset_count = self.get_block_count().saturating_add(1);
+        match &self.offsets {
+            BlockOffsets::Root(offsets) => offsets.validate(offset_count.into()),
+            BlockOffsets::Data(offsets) => offsets.validate(offset_count, data_length),
+        }
+    }
+
+    pub(super) fn get_block_count(&self) -> u32 {
+        self.row_count.div_ceil(self.rows_per_block)
+    }
+
+    pub(super) fn check_ordinals(&self, ordinals: &[u32]) -> Result<()> {
+        match ordinals.iter().find(|&&ordinal| ordinal >= self.row_count) {
+            None => Ok(()),
+            Some(ordinal) => {
+                Err(corruption_error(format!("ordinal {ordinal} exceeds {} rows", self.row_count)))
+            }
+        }
+    }
+
+    pub(super) async fn read_rows(
+        &self,
+        data: SegmentReader<'_>,
+        ordinals: &[u32],
+    ) -> Result<Vec<Row<'_>>> {
+        self.check_ordinals(ordinals)?;
+        // Consecutive ordinals of one block share a read.
+        let get_block = |ordinal: u32| ordinal / self.rows_per_block;
+        let runs: Vec<_> = ordinals.chunk_by(|&a, &b| get_block(a) == get_block(b)).collect();
+        let blocks: Vec<_> = runs.iter().map(|run| get_block(run[0])).collect();
+        let contents = data.read_ranges(&self.locate_blocks(data, &blocks).await?).await?;
+        let mut rows = Vec::with_capacity(ordinals.len());
+        for (run, block) in runs.into_iter().zip(&contents) {
+            for &ordinal in run {
+                rows.push(Row { bytes: self.slice_row(block, ordinal)?, symbols: &self.symbols });
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn locate_blocks(
+        &self,
+        data: SegmentReader<'_>,
+        blocks: &[u32],
+    ) -> Result<Vec<Range<u64>>> {
+        let indexes: Vec<_> = blocks.iter().flat_map(|&block| [block, block + 1]).collect();
+        let offsets = match &self.offsets {
+            BlockOffsets::Root(offsets) => indexes.iter().map(|&i| offsets.get(i)).collect(),
+            BlockOffsets::Data(offsets) => offsets.read_elements(data, &indexes).await?,
+        };
+        let check_range = |&[start, end]: &[u64; 2]| {
+            (start < end && end <= self.size).then_some(start..end).ok_or_else(|| {
+                corruption_error(format!("row block {start}..{end} is not in 0..{}", self.size))
+            })
+        };
+        offsets.as_chunks().0.iter().map(check_range).collect()
+    }
+
+    fn slice_row(&self, block: &Bytes, ordinal: u32) -> Result<Bytes> {
+        let index = ordinal % self.rows_per_block;
+        let block_row_count = self.rows_per_block.min(self.row_count - (ordinal - index));
+        let rows_start = block_row_count as usize * size_of::<u32>();
+        let start = if index == 0 { 0 } else { read_offset(block, index as usize - 1)? };
+        let range = rows_start + start..rows_start + read_offset(block, index as usize)?;
+        if block.get(range.clone()).is_none() {
+            return Err(corruption_error(format!(
+                "row {ordinal} at {range:?} exceeds its block of {} bytes",
+                block.len()
+            )));
+        }
+        Ok(block.slice(range))
+    }
+}

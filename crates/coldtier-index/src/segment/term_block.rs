@@ -1,0 +1,196 @@
+//! Term blocks and their index.
+//!
+//! A block is an array of restart offsets followed by entries in key order. An entry has a
+//! prefix-compressed key and the term's postings. Every [`RESTART_INTERVAL`]th key is stored
+//! whole, for binary search.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::encoding::{Decoder, PackedArray, corruption_error, find_partition_point, read_offset};
+use super::postings::Postings;
+use crate::model::Result;
+
+pub(super) const RESTART_INTERVAL: u32 = 16;
+
+/// The sparse index of one dictionary. Each array has an element per block and one for the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct BlockIndex {
+    pub(super) block_count: u32,
+    /// The offset of the first block in the data.
+    pub(super) start: u64,
+    /// Block offsets, relative to `start`.
+    pub(super) offsets: PackedArray,
+    pub(super) first_ranks: PackedArray,
+    pub(super) separator_offsets: PackedArray,
+    /// For each block, a key that exceeds all earlier blocks' keys and none of its own.
+    pub(super) separators: Bytes,
+}
+
+impl BlockIndex {
+    pub(super) const EMPTY: Self = Self {
+        block_count: 0,
+        start: 0,
+        offsets: PackedArray::EMPTY,
+        first_ranks: PackedArray::EMPTY,
+        separator_offsets: PackedArray::EMPTY,
+        separators: Bytes::new(),
+    };
+
+    /// Checks the invariants on which the other methods rely.
+    pub(super) fn validate(&self, data_length: u64) -> Result<()> {
+        let arrays = [&self.offsets, &self.first_ranks, &self.separator_offsets];
+        arrays.iter().try_for_each(|array| array.validate(u64::from(self.block_count) + 1))?;
+        let is_ordered = (0..self.block_count).all(|block| {
+            self.offsets.get(block) < self.offsets.get(block + 1)
+                && self.first_ranks.get(block) < self.first_ranks.get(block + 1)
+                && self.separator_offsets.get(block) <= self.separator_offsets.get(block + 1)
+        });
+        let [size, term_count, separators_size] = arrays.map(|array| array.get(self.block_count));
+        // An entry has at least one byte, which bounds the term count.
+        if !is_ordered
+            || self.first_ranks.get(0) != 0
+            || self.start.saturating_add(size) > data_length
+            || term_count > size.min(u32::MAX.into())
+            || separators_size != self.separators.len() as u64
+        {
+            return Err(corruption_error(format!(
+                "invalid index of {} term blocks at offset {}",
+                self.block_count, self.start
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_first_rank(&self, block: u32) -> u32 {
+        self.first_ranks.get(block) as u32
+    }
+
+    pub(super) fn get_byte_range(&self, blocks: Range<u32>) -> Range<u64> {
+        self.start + self.offsets.get(blocks.start)..self.start + self.offsets.get(blocks.end)
+    }
+
+    /// Returns the only block that can hold `key`. The dictionary must not be empty.
+    pub(super) fn find_block(&self, key: &[u8]) -> Result<u32> {
+        let end = find_partition_point(self.block_count, |block| {
+            let [start, end] = [block, block + 1].map(|i| self.separator_offsets.get(i) as usize);
+            Ok(self.separators[start..end] <= *key)
+        })?;
+        Ok(end.saturating_sub(1))
+    }
+
+    /// Returns the block that holds the term with `rank`.
+    pub(super) fn find_block_by_rank(&self, rank: u32) -> Result<u32> {
+        let block =
+            find_partition_point(self.block_count, |i| Ok(self.get_first_rank(i + 1) <= rank))?;
+        if block == self.block_count {
+            let term_count = self.get_first_rank(block);
+            return Err(corruption_error(format!("rank {rank} exceeds {term_count} terms")));
+        }
+        Ok(block)
+    }
+}
+
+/// A dictionary entry.
+#[derive(Clone, Debug)]
+pub struct Term {
+    /// The number of smaller keys in the dictionary.
+    pub rank: u32,
+    /// The rows that have the term.
+    pub postings: Postings,
+}
+
+/// The bytes of a block and the ranks of its terms.
+pub(super) struct TermBlock {
+    pub(super) bytes: Bytes,
+    pub(super) ranks: Range<u32>,
+    pub(super) row_count: u32,
+}
+
+impl TermBlock {
+    /// Returns a cursor at the first term whose key is at least `key`.
+    pub(super) fn seek_key(&self, key: &[u8]) -> Result<TermCursor<'_>> {
+        let end = find_partition_point(self.get_restart_count(), |restart| {
+            let mut decoder = self.decode_restart(restart)?;
+            let _shared_length = decoder.read_varint()?;
+            Ok(decoder.read_slice()? <= key)
+        })?;
+        let mut cursor = self.open_cursor(end.saturating_sub(1))?;
+        while cursor.get_key().is_some_and(|current| current < key) {
+            cursor.advance()?;
+        }
+        Ok(cursor)
+    }
+
+    /// Returns the key of the term with `rank`, which must be in the block.
+    pub(super) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+        let mut cursor = self.open_cursor((rank - self.ranks.start) / RESTART_INTERVAL)?;
+        while cursor.rank < rank {
+            cursor.advance()?;
+        }
+        Ok(cursor.key)
+    }
+
+    fn get_restart_count(&self) -> u32 {
+        (self.ranks.end - self.ranks.start).div_ceil(RESTART_INTERVAL)
+    }
+
+    #[inline]
+    fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
+        let entries_start = self.get_restart_count() as usize * size_of::<u32>();
+        Decoder::at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
+    }
+
+    fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {
+        let mut cursor = TermCursor {
+            block: self,
+            decoder: self.decode_restart(restart)?,
+            rank: self.ranks.start + restart * RESTART_INTERVAL,
+            key: Vec::with_capacity(64),
+            document_count: 0,
+            postings: &[],
+        };
+        cursor.read_entry()?;
+        Ok(cursor)
+    }
+}
+
+/// A forward cursor over the terms of a block.
+pub(super) struct TermCursor<'a> {
+    block: &'a TermBlock,
+    decoder: Decoder<'a>,
+    pub(super) rank: u32,
+    key: Vec<u8>,
+    document_count: u32,
+    postings: &'a [u8],
+}
+
+impl TermCursor<'_> {
+    /// Returns the current key, or `None` after the last term.
+    pub(super) fn get_key(&self) -> Option<&[u8]> {
+        (self.rank < self.block.ranks.end).then_some(&self.key)
+    }
+
+    pub(super) fn get_term(&self) -> Result<Term> {
+        let bytes = self.block.bytes.slice_ref(self.postings);
+        let postings = Postings::new(bytes, self.document_count, self.block.row_count)?;
+        Ok(Term { rank: self.rank, postings })
+    }
+
+    #[inline]
+    pub(super) fn advance(&mut self) -> Result<()> {
+        self.rank += 1;
+        if self.rank < self.block.ranks.end { self.read_entry() } else { Ok(()) }
+    }
+
+    #[inline]
+    fn read_entry(&mut self) -> Result<()> {
+        self.key.truncate(self.decoder.read_varint_u32()? as usize);
+        self.key.extend_from_slice(self.decoder.read_slice()?);
+        self.document_count = self.decoder.read_varint_u32()?;
+        self.postings = self.decoder.read_slice()?;
+        Ok(())
+    }
+}
