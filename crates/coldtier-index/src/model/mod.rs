@@ -5,8 +5,10 @@
 pub mod bind;
 mod error;
 mod filter;
+pub mod limits;
 mod query;
 mod schema;
+mod text_form;
 mod value;
 mod write;
 
@@ -14,5 +16,6 @@ pub use error::*;
 pub use filter::*;
 pub use query::*;
 pub use schema::*;
+pub use text_form::*;
 pub use value::*;
 pub use write::*;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// The name under which filters and sort keys refer to the document id.
 pub const ID_ATTRIBUTE: &str = "id";
 
+/// The name of the attribute that is a vector column without a declaration.
+pub const VECTOR_ATTRIBUTE: &str = "vector";
+
 /// Identifies an attribute in stored data. A dropped attribute's id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributeId(pub u32);
@@ -21,6 +24,16 @@ pub struct Schema {
     pub attributes: BTreeMap<String, Attribute>,
     /// The id of the next new attribute.
     pub next_attribute_id: u32,
+}
+
+impl Schema {
+    /// Yields the name, id and type of each vector column.
+    pub fn iter_vector_columns(&self) -> impl Iterator<Item = (&str, AttributeId, VectorType)> {
+        self.attributes.iter().filter_map(|(name, attribute)| match attribute.value_type {
+            ValueType::Vector(vector_type) => Some((name.as_str(), attribute.id, vector_type)),
+            _ => None,
+        })
+    }
 }
 
 /// The type and index settings of an attribute.
@@ -64,6 +77,16 @@ pub enum ValueType {
     Bytes,
     /// A dense vector, which every document has.
     Vector(VectorType),
+}
+
+impl ValueType {
+    /// Returns the type of a scalar, or of an array's elements.
+    pub fn get_scalar_type(self) -> Option<ScalarType> {
+        match self {
+            Self::Scalar(scalar_type) | Self::Array(scalar_type) => Some(scalar_type),
+            Self::Bytes | Self::Vector(_) => None,
+        }
+    }
 }
 
 /// The type of a vector column.

@@ -51,6 +51,24 @@ pub enum Value {
     Vector(Vector),
 }
 
+impl Value {
+    /// Returns the size in bytes without encoding overhead.
+    pub fn get_logical_size(&self) -> usize {
+        match self {
+            Self::Null => 0,
+            Self::Bool(_) => 1,
+            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
+            Self::Uuid(_) => 16,
+            Self::String(text) => text.len(),
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Array(elements) => elements.iter().map(Self::get_logical_size).sum(),
+            Self::Vector(Vector::F32(elements)) => size_of_val(elements.as_slice()),
+            Self::Vector(Vector::F16(elements)) => size_of_val(elements.as_slice()),
+            Self::Vector(Vector::I8(elements)) => elements.len(),
+        }
+    }
+}
+
 impl From<Id> for Value {
     fn from(id: Id) -> Self {
         match id {

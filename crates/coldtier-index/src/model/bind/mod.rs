@@ -1,23 +1,67 @@
 //! Checks untyped requests against a schema and coerces their values.
+//!
+//! Binding is idempotent: it also accepts values that already have the types of the schema.
 
-use super::{BoundWrite, Filter, QueryRequest, Result, Schema, WriteRequest};
-
-/// Returns the schema after `request`, and the request's operations bound to it. `current` is
-/// `None` when the namespace does not exist. Binding again to the returned schema gives the same
-/// result.
-pub fn bind_write(
-    _current: Option<&Schema>,
-    _request: &WriteRequest,
-) -> Result<(Schema, BoundWrite)> {
-    todo!()
+/// Returns an [`IndexError::InvalidRequest`] with a formatted message.
+macro_rules! reject {
+    ($($message:tt)*) => {
+        return Err($crate::model::IndexError::InvalidRequest(format!($($message)*)))
+    };
 }
+
+mod expression;
+mod inference;
+mod query;
+mod schema;
+mod value;
+mod vector;
+mod write;
+
+use std::fmt::Display;
+
+pub use query::bind_query;
+pub use vector::decode_base64_vector;
+pub use write::bind_write;
+
+use super::limits::MAX_NAME_BYTES;
+use super::{Filter, IndexError, Result, Schema, quote_text};
 
 /// Coerces the operands of `filter` to the types of their attributes.
-pub fn bind_filter(_schema: &Schema, _filter: &Filter) -> Result<Filter> {
-    todo!()
+pub fn bind_filter(schema: &Schema, filter: &Filter) -> Result<Filter> {
+    expression::ExpressionBinder::new(schema).bind_filter(filter)
 }
 
-/// Checks `request` and coerces the operands of its filters and scores.
-pub fn bind_query(_schema: &Schema, _request: &QueryRequest) -> Result<QueryRequest> {
-    todo!()
+/// Prefixes the message of `error` with the part of the request that caused it.
+fn add_context(error: IndexError, context: impl Display) -> IndexError {
+    IndexError::InvalidRequest(format!("{context}: {error}"))
+}
+
+fn check_limit(quantity: &str, actual: usize, maximum: usize) -> Result<()> {
+    if actual > maximum {
+        reject!("{quantity} is {actual}, expected at most {maximum}");
+    }
+    Ok(())
+}
+
+/// Checks an attribute name or a label.
+fn check_name(name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.starts_with('$') {
+        let name = quote_text(name);
+        reject!("invalid name {name}, expected 1 to {MAX_NAME_BYTES} bytes and no leading $");
+    }
+    Ok(())
+}
+
+fn check_range(parameter: &str, value: f64, minimum: f64, maximum: f64) -> Result<()> {
+    if !(minimum..=maximum).contains(&value) {
+        reject!("{parameter} is {value:?}, expected {minimum:?} to {maximum:?}");
+    }
+    Ok(())
+}
+
+fn check_positive(parameter: &str, value: f64, maximum: f64) -> Result<()> {
+    if !(value > 0.0 && value <= maximum) {
+        reject!("{parameter} is {value:?}, expected a positive number up to {maximum:?}");
+    }
+    Ok(())
 }

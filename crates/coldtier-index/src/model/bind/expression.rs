@@ -1,0 +1,250 @@
+//! Binds filters and score expressions.
+
+use super::value::coerce_scalar;
+use super::{add_context, check_limit, check_positive, check_range};
+use crate::model::limits::{
+    MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, MAX_OPERATOR_COUNT, MAX_PATTERN_BYTES,
+    MAX_SCORE_PARAMETER, MAX_TEXT_QUERY_LENGTH,
+};
+use crate::model::{
+    Attribute, Comparison, Curve, Filter, ID_ATTRIBUTE, Predicate, Result, ScalarType, Schema,
+    Score, TextInput, TextQuery, TokenizerKind, Value, ValueType, quote_text,
+};
+
+pub(super) fn find_attribute<'a>(schema: &'a Schema, name: &str) -> Result<&'a Attribute> {
+    match schema.attributes.get(name) {
+        Some(attribute) => Ok(attribute),
+        None => reject!("attribute {} is not in the schema", quote_text(name)),
+    }
+}
+
+/// The type of the id or of a filterable attribute.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct ColumnType {
+    pub(super) scalar_type: ScalarType,
+    pub(super) is_array: bool,
+}
+
+/// Returns the type of the id or of a filterable attribute.
+pub(super) fn find_column_type(schema: &Schema, name: &str) -> Result<ColumnType> {
+    if name == ID_ATTRIBUTE {
+        let scalar_type = schema.id_type.unwrap_or(ScalarType::Uint);
+        return Ok(ColumnType { scalar_type, is_array: false });
+    }
+    let attribute = find_attribute(schema, name)?;
+    let is_array = matches!(attribute.value_type, ValueType::Array(_));
+    match attribute.value_type.get_scalar_type() {
+        Some(scalar_type) if attribute.filterable => Ok(ColumnType { scalar_type, is_array }),
+        _ => reject!("attribute {name:?} is not filterable"),
+    }
+}
+
+/// Like [`find_column_type`], for uses that exclude arrays.
+pub(super) fn find_scalar_type(schema: &Schema, name: &str) -> Result<ScalarType> {
+    let ColumnType { scalar_type, is_array } = find_column_type(schema, name)?;
+    if is_array {
+        reject!("attribute {name:?} has type []{scalar_type}, expected a scalar type");
+    }
+    Ok(scalar_type)
+}
+
+/// Binds the expressions of one subquery or write filter, and bounds their total size.
+pub(super) struct ExpressionBinder<'a> {
+    schema: &'a Schema,
+    is_write_condition: bool,
+    depth: usize,
+    operator_count: usize,
+}
+
+impl<'a> ExpressionBinder<'a> {
+    pub(super) fn new(schema: &'a Schema) -> Self {
+        Self { schema, is_write_condition: false, depth: 0, operator_count: 0 }
+    }
+
+    pub(super) fn for_write_condition(schema: &'a Schema) -> Self {
+        Self { is_write_condition: true, ..Self::new(schema) }
+    }
+
+    pub(super) fn bind_filter(&mut self, filter: &Filter) -> Result<Filter> {
+        self.bind_operator(|binder| {
+            Ok(match filter {
+                Filter::And(filters) => Filter::And(binder.bind_filters(filters)?),
+                Filter::Or(filters) => Filter::Or(binder.bind_filters(filters)?),
+                Filter::Not(filter) => Filter::Not(Box::new(binder.bind_filter(filter)?)),
+                Filter::Attribute(name, predicate) => {
+                    let predicate = binder.bind_predicate(name, predicate).map_err(|error| {
+                        add_context(error, format_args!("filter on {}", quote_text(name)))
+                    })?;
+                    Filter::Attribute(name.clone(), predicate)
+                }
+            })
+        })
+    }
+
+    pub(super) fn bind_score(&mut self, score: &Score) -> Result<Score> {
+        self.bind_operator(|binder| {
+            Ok(match score {
+                Score::Bm25(name, query) => {
+                    binder.check_text_query("rank_by", name, query)?;
+                    score.clone()
+                }
+                Score::Sum(scores) => Score::Sum(binder.bind_scores(scores)?),
+                Score::Max(scores) => Score::Max(binder.bind_scores(scores)?),
+                Score::Product(weight, score) => {
+                    check_range("the weight of Product", *weight, 0.0, MAX_SCORE_PARAMETER)?;
+                    Score::Product(*weight, Box::new(binder.bind_score(score)?))
+                }
+                Score::Filter(filter) => Score::Filter(binder.bind_filter(filter)?),
+                Score::Attribute(name) => {
+                    binder.find_score_type(name)?;
+                    score.clone()
+                }
+                Score::Distance(score, origin) => {
+                    let origin = binder.bind_origin(score, origin)?;
+                    Score::Distance(Box::new(binder.bind_score(score)?), origin)
+                }
+                Score::Saturate(score, curve) => {
+                    Score::Saturate(Box::new(binder.bind_score(score)?), check_curve(*curve)?)
+                }
+                Score::Decay(score, curve) => {
+                    Score::Decay(Box::new(binder.bind_score(score)?), check_curve(*curve)?)
+                }
+            })
+        })
+    }
+
+    /// Counts one operator and runs `bind_operands` one level deeper.
+    fn bind_operator<T>(
+        &mut self,
+        bind_operands: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.depth += 1;
+        self.operator_count += 1;
+        check_limit("the expression depth", self.depth, MAX_EXPRESSION_DEPTH)?;
+        check_limit("the operator count", self.operator_count, MAX_OPERATOR_COUNT)?;
+        let bound = bind_operands(self);
+        self.depth -= 1;
+        bound
+    }
+
+    fn bind_filters(&mut self, filters: &[Filter]) -> Result<Vec<Filter>> {
+        filters.iter().map(|filter| self.bind_filter(filter)).collect()
+    }
+
+    fn bind_scores(&mut self, scores: &[Score]) -> Result<Vec<Score>> {
+        scores.iter().map(|score| self.bind_score(score)).collect()
+    }
+
+    fn bind_predicate(&self, name: &str, predicate: &Predicate) -> Result<Predicate> {
+        match predicate {
+            Predicate::Compare(Comparison::Eq, Value::Null) => {
+                find_column_type(self.schema, name)?;
+            }
+            Predicate::Compare(comparison, operand) => {
+                let operand = coerce_operand(operand, find_scalar_type(self.schema, name)?)?;
+                return Ok(Predicate::Compare(*comparison, operand));
+            }
+            Predicate::In(operands) => {
+                check_limit("the list length", operands.len(), MAX_LIST_LENGTH)?;
+                let scalar_type = find_column_type(self.schema, name)?.scalar_type;
+                let operands = operands.iter().map(|operand| coerce_operand(operand, scalar_type));
+                return Ok(Predicate::In(operands.collect::<Result<_>>()?));
+            }
+            Predicate::AnyCompare(comparison, operand) => {
+                let ColumnType { scalar_type, is_array } = find_column_type(self.schema, name)?;
+                if !is_array {
+                    reject!("Any{comparison:?} requires an array attribute, not {scalar_type}");
+                }
+                let operand = coerce_scalar(operand, scalar_type)?;
+                return Ok(Predicate::AnyCompare(*comparison, operand));
+            }
+            Predicate::CompareWithNew(_, new_name) => self.check_reference(name, new_name)?,
+            Predicate::Glob { pattern, .. } => self.check_glob(name, pattern)?,
+            Predicate::Regex(pattern) => {
+                check_limit("the pattern's size in bytes", pattern.len(), MAX_PATTERN_BYTES)?;
+                if !find_attribute(self.schema, name)?.regex {
+                    reject!("Regex requires \"regex\": true in the attribute's schema");
+                }
+            }
+            Predicate::ContainsAllTokens(query)
+            | Predicate::ContainsAnyToken(query)
+            | Predicate::ContainsTokenSequence(query) => {
+                self.check_text_query("filters", name, query)?;
+            }
+        }
+        Ok(predicate.clone())
+    }
+
+    fn check_reference(&self, name: &str, new_name: &str) -> Result<()> {
+        if !self.is_write_condition {
+            reject!("$ref_new is valid only in a write condition");
+        }
+        let expected = find_scalar_type(self.schema, name)?;
+        let actual = find_scalar_type(self.schema, new_name)?;
+        if actual != expected {
+            reject!("$ref_new {new_name:?} has type {actual}, expected {expected}");
+        }
+        Ok(())
+    }
+
+    fn check_glob(&self, name: &str, pattern: &str) -> Result<()> {
+        check_limit("the pattern's size in bytes", pattern.len(), MAX_PATTERN_BYTES)?;
+        if self.schema.attributes.get(name).is_some_and(|attribute| attribute.glob) {
+            return Ok(());
+        }
+        match find_column_type(self.schema, name)?.scalar_type {
+            ScalarType::String => Ok(()),
+            other => reject!("Glob requires type string or []string, not {other}"),
+        }
+    }
+
+    fn check_text_query(&self, field: &str, name: &str, query: &TextQuery) -> Result<()> {
+        let Some(options) = &find_attribute(self.schema, name)?.full_text else {
+            reject!("attribute {name:?} does not have full_text_search enabled");
+        };
+        let length = match &query.input {
+            TextInput::Text(text) => text.chars().count(),
+            TextInput::Tokens(tokens) => tokens.iter().map(|t| t.chars().count().max(1)).sum(),
+        };
+        check_limit("the full-text query length", length, MAX_TEXT_QUERY_LENGTH)?;
+        if let (TokenizerKind::PreTokenizedArray, TextInput::Text(text)) =
+            (options.tokenizer, &query.input)
+        {
+            reject!("invalid input '{text}' for {field} field {name:?}, expecting []string");
+        }
+        Ok(())
+    }
+
+    fn find_score_type(&self, name: &str) -> Result<ScalarType> {
+        match find_scalar_type(self.schema, name)? {
+            scalar_type @ (ScalarType::Bool | ScalarType::String | ScalarType::Uuid) => {
+                reject!("attribute {name:?} has type {scalar_type}, expected a number or datetime")
+            }
+            scalar_type => Ok(scalar_type),
+        }
+    }
+
+    /// The origin is a datetime for a datetime attribute, and otherwise a float.
+    fn bind_origin(&self, score: &Score, origin: &Value) -> Result<Value> {
+        let origin_type = match score {
+            Score::Attribute(name) if self.find_score_type(name)? == ScalarType::Datetime => {
+                ScalarType::Datetime
+            }
+            _ => ScalarType::Float,
+        };
+        coerce_scalar(origin, origin_type).map_err(|error| add_context(error, "origin of Dist"))
+    }
+}
+
+fn coerce_operand(operand: &Value, scalar_type: ScalarType) -> Result<Value> {
+    match operand {
+        Value::Null => Ok(Value::Null),
+        _ => coerce_scalar(operand, scalar_type),
+    }
+}
+
+fn check_curve(curve: Curve) -> Result<Curve> {
+    check_positive("midpoint", curve.midpoint, f64::MAX)?;
+    check_positive("exponent", curve.exponent, MAX_SCORE_PARAMETER)?;
+    Ok(curve)
+}

@@ -1,0 +1,85 @@
+//! Infers the types of the id and of attributes that are neither known nor declared.
+
+use std::collections::BTreeMap;
+
+use super::add_context;
+use super::vector::read_elements;
+use crate::model::{
+    DeclaredType, ElementType, Result, ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest,
+    quote_text,
+};
+
+pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
+    match id {
+        Value::Int(_) | Value::Uint(_) => Ok(ScalarType::Uint),
+        Value::String(_) => Ok(ScalarType::String),
+        Value::Uuid(_) => Ok(ScalarType::Uuid),
+        _ => reject!("id is {id}, expected an unsigned integer or a string"),
+    }
+}
+
+/// Returns the type of each new attribute's first value that is neither null nor an empty array.
+pub(super) fn infer_attribute_types<'a>(
+    schema: &Schema,
+    request: &'a WriteRequest,
+) -> Result<BTreeMap<&'a str, DeclaredType>> {
+    let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
+    let filter_patch = request.patch_by_filter.iter().map(|(_, patch)| patch);
+    let mut types = BTreeMap::new();
+    for (name, value) in rows.chain(filter_patch).flatten() {
+        let is_declared = request.schema.get(name).is_some_and(|c| c.declared_type.is_some());
+        if is_declared || schema.attributes.contains_key(name) {
+            continue;
+        }
+        let inferred = infer_value_type(name, value)
+            .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
+        if let Some(inferred) = inferred {
+            let first = types.entry(name.as_str()).or_insert(inferred);
+            *first = widen_type(*first, inferred);
+        }
+    }
+    Ok(types)
+}
+
+fn infer_value_type(name: &str, value: &Value) -> Result<Option<DeclaredType>> {
+    Ok(match value {
+        Value::Null => None,
+        _ if name == VECTOR_ATTRIBUTE || matches!(value, Value::Vector(_)) => {
+            let dimension_count = read_elements(value)?.len().try_into().unwrap_or(u32::MAX);
+            Some(DeclaredType::Vector(dimension_count, ElementType::F32))
+        }
+        Value::Bytes(_) => Some(DeclaredType::Bytes),
+        Value::Array(elements) if elements.is_empty() => None,
+        Value::Array(elements) => {
+            let types = elements.iter().filter_map(infer_scalar_type).map(DeclaredType::Array);
+            match types.reduce(widen_type) {
+                None => reject!("array element is {}, expected a scalar", elements[0]),
+                array_type => array_type,
+            }
+        }
+        _ => infer_scalar_type(value).map(DeclaredType::Scalar),
+    })
+}
+
+fn infer_scalar_type(value: &Value) -> Option<ScalarType> {
+    match value {
+        Value::Bool(_) => Some(ScalarType::Bool),
+        Value::Int(_) => Some(ScalarType::Int),
+        Value::Uint(_) => Some(ScalarType::Uint),
+        Value::Float(_) => Some(ScalarType::Float),
+        Value::String(_) => Some(ScalarType::String),
+        Value::Uuid(_) => Some(ScalarType::Uuid),
+        Value::Datetime(_) => Some(ScalarType::Datetime),
+        Value::Null | Value::Bytes(_) | Value::Array(_) | Value::Vector(_) => None,
+    }
+}
+
+/// JavaScript writes `1.0` as `1`, so a later fraction makes a new integer attribute a float.
+fn widen_type(first: DeclaredType, later: DeclaredType) -> DeclaredType {
+    use DeclaredType::{Array, Scalar};
+    use ScalarType::{Float, Int};
+    match (first, later) {
+        (Scalar(Int), Scalar(Float)) | (Array(Int), Array(Float)) => later,
+        _ => first,
+    }
+}

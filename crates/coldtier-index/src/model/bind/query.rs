@@ -1,0 +1,218 @@
+//! Binds queries.
+
+use super::expression::{ExpressionBinder, find_attribute, find_column_type, find_scalar_type};
+use super::vector::check_elements;
+use super::{add_context, check_limit, check_name, check_positive, check_range};
+use crate::model::limits::{
+    MAX_AGGREGATE_COUNT, MAX_COMPUTED_ATTRIBUTE_COUNT, MAX_KEY_ATTRIBUTE_COUNT,
+    MAX_RESULT_ROW_COUNT, MAX_SCORE_PARAMETER, MAX_SUBQUERY_COUNT,
+};
+use crate::model::{
+    Aggregate, AggregateQuery, ComputedAttribute, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
+    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, ValueType,
+    VectorQuery,
+};
+
+/// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
+/// only attributes of the schema, each once.
+pub fn bind_query(schema: &Schema, request: &QueryRequest) -> Result<QueryRequest> {
+    let query_count = request.queries.len();
+    check_count("the subquery count", query_count, MAX_SUBQUERY_COUNT)?;
+    if let Some(fusion) = &request.fusion {
+        check_fusion(fusion, &request.queries).map_err(|error| add_context(error, "rerank_by"))?;
+    }
+    let queries = request.queries.iter().enumerate().map(|(index, query)| {
+        let bound = match query {
+            Query::Rows(query) => bind_row_query(schema, query).map(Query::Rows),
+            Query::Aggregate(query) => bind_aggregate_query(schema, query).map(Query::Aggregate),
+        };
+        bound.map_err(|error| match query_count {
+            1 => error,
+            _ => add_context(error, format_args!("queries[{index}]")),
+        })
+    });
+    Ok(QueryRequest { queries: queries.collect::<Result<_>>()?, fusion: request.fusion.clone() })
+}
+
+fn check_count(quantity: &str, count: usize, maximum: usize) -> Result<()> {
+    if !(1..=maximum).contains(&count) {
+        reject!("{quantity} is {count}, expected 1 to {maximum}");
+    }
+    Ok(())
+}
+
+fn check_page(limit: usize, offset: usize) -> Result<()> {
+    check_count("limit (top_k)", limit, MAX_RESULT_ROW_COUNT)?;
+    check_limit("limit plus offset", limit.saturating_add(offset), MAX_RESULT_ROW_COUNT)
+}
+
+fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
+    if queries.len() < 2 || queries.iter().any(|query| matches!(query, Query::Aggregate(_))) {
+        reject!("RRF requires two or more subqueries, none with aggregate_by");
+    }
+    if fusion.weights.len() != queries.len() {
+        reject!("weights has {} elements, expected {}", fusion.weights.len(), queries.len());
+    }
+    for weight in &fusion.weights {
+        check_positive("weight", *weight, MAX_SCORE_PARAMETER)?;
+    }
+    check_range("rank_constant", fusion.rank_constant, 0.0, MAX_SCORE_PARAMETER)?;
+    check_page(fusion.limit.unwrap_or(1), fusion.offset)
+}
+
+fn bind_row_query(schema: &Schema, query: &RowQuery) -> Result<RowQuery> {
+    check_page(query.limit, query.offset)?;
+    if let Some(limit_per_key) = &query.limit_per_key {
+        check_limit_per_key(schema, limit_per_key)
+            .map_err(|error| add_context(error, "limit.per"))?;
+    }
+    let mut binder = ExpressionBinder::new(schema);
+    let projection = bind_projection(schema, &query.projection)?;
+    Ok(RowQuery {
+        ranking: bind_ranking(schema, &mut binder, &query.ranking)
+            .map_err(|error| add_context(error, "rank_by"))?,
+        filter: query.filter.as_ref().map(|filter| binder.bind_filter(filter)).transpose()?,
+        limit: query.limit,
+        offset: query.offset,
+        limit_per_key: query.limit_per_key.clone(),
+        computed_attributes: bind_computed_attributes(schema, &mut binder, query, &projection)
+            .map_err(|error| add_context(error, "compute_attributes"))?,
+        projection,
+    })
+}
+
+fn check_limit_per_key(schema: &Schema, limit_per_key: &LimitPerKey) -> Result<()> {
+    check_count("limit", limit_per_key.limit, MAX_RESULT_ROW_COUNT)?;
+    check_key_attributes(schema, limit_per_key.attributes.iter())
+}
+
+fn check_key_attributes<'a>(
+    schema: &Schema,
+    mut names: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<()> {
+    check_count("the attribute count", names.len(), MAX_KEY_ATTRIBUTE_COUNT)?;
+    names.try_for_each(|name| find_scalar_type(schema, name).map(drop))
+}
+
+fn bind_ranking(
+    schema: &Schema,
+    binder: &mut ExpressionBinder<'_>,
+    ranking: &Ranking,
+) -> Result<Ranking> {
+    match ranking {
+        Ranking::ApproximateNearest(query) | Ranking::ExactNearest(query) => {
+            check_vector_query(schema, query)?;
+        }
+        Ranking::Attributes(keys) => {
+            check_key_attributes(schema, keys.iter().map(|key| &key.attribute))?;
+        }
+        Ranking::Score(score) => return binder.bind_score(score).map(Ranking::Score),
+    }
+    Ok(ranking.clone())
+}
+
+fn check_vector_query(schema: &Schema, query: &VectorQuery) -> Result<()> {
+    let name = &query.attribute;
+    match find_attribute(schema, name)?.value_type {
+        ValueType::Vector(vector_type) => check_elements(&query.vector, vector_type)
+            .map_err(|error| add_context(error, format_args!("attribute {name:?}"))),
+        other => reject!("attribute {name:?} has type {other}, expected a vector type"),
+    }
+}
+
+fn bind_projection(schema: &Schema, projection: &Projection) -> Result<Projection> {
+    let (Projection::Include(names) | Projection::Exclude(names)) = projection;
+    let is_inclusion = matches!(projection, Projection::Include(_));
+    let mut bound = Vec::new();
+    for name in names.iter().filter(|name| *name != ID_ATTRIBUTE) {
+        match find_attribute(schema, name) {
+            Ok(_) if !bound.contains(name) => bound.push(name.clone()),
+            Err(error) if is_inclusion => return Err(add_context(error, "include_attributes")),
+            _ => {}
+        }
+    }
+    Ok(if is_inclusion { Projection::Include(bound) } else { Projection::Exclude(bound) })
+}
+
+fn bind_computed_attributes(
+    schema: &Schema,
+    binder: &mut ExpressionBinder<'_>,
+    query: &RowQuery,
+    projection: &Projection,
+) -> Result<Vec<(String, ComputedAttribute)>> {
+    let computed_attributes = &query.computed_attributes;
+    check_limit("the attribute count", computed_attributes.len(), MAX_COMPUTED_ATTRIBUTE_COUNT)?;
+    check_labels(computed_attributes.iter().map(|(label, _)| label))?;
+    let bound = computed_attributes.iter().map(|(label, computed)| {
+        let is_returned = match projection {
+            Projection::Include(names) => names.contains(label),
+            Projection::Exclude(names) => {
+                schema.attributes.contains_key(label) && !names.contains(label)
+            }
+        };
+        if is_returned || label == ID_ATTRIBUTE {
+            reject!("label {label:?} is also the name of a returned attribute");
+        }
+        let computed = match computed {
+            ComputedAttribute::VectorDistance(query) => {
+                check_vector_query(schema, query)?;
+                computed.clone()
+            }
+            ComputedAttribute::Score(score) => ComputedAttribute::Score(binder.bind_score(score)?),
+        };
+        Ok((label.clone(), computed))
+    });
+    bound.collect()
+}
+
+fn check_labels<'a>(labels: impl Iterator<Item = &'a String>) -> Result<()> {
+    let mut unique_labels = Vec::new();
+    for label in labels {
+        check_name(label)?;
+        if unique_labels.contains(&label) {
+            reject!("label {label:?} occurs twice");
+        }
+        unique_labels.push(label);
+    }
+    Ok(())
+}
+
+fn bind_aggregate_query(schema: &Schema, query: &AggregateQuery) -> Result<AggregateQuery> {
+    check_count("the aggregate count", query.aggregates.len(), MAX_AGGREGATE_COUNT)?;
+    check_limit("the group_by key count", query.group_by.len(), MAX_KEY_ATTRIBUTE_COUNT)?;
+    if !query.group_by.is_empty() {
+        check_page(query.limit, 0)?;
+    }
+    let aggregate_labels = query.aggregates.iter().map(|(label, _)| label);
+    check_labels(aggregate_labels.chain(query.group_by.iter().map(|key| &key.label)))?;
+    for (_, aggregate) in &query.aggregates {
+        check_aggregate(schema, aggregate).map_err(|error| add_context(error, "aggregate_by"))?;
+    }
+    for key in &query.group_by {
+        check_group_key(schema, key).map_err(|error| add_context(error, "group_by"))?;
+    }
+    let filter = query.filter.as_ref().map(|filter| super::bind_filter(schema, filter));
+    Ok(AggregateQuery {
+        aggregates: query.aggregates.clone(),
+        filter: filter.transpose()?,
+        group_by: query.group_by.clone(),
+        limit: query.limit,
+    })
+}
+
+fn check_aggregate(schema: &Schema, aggregate: &Aggregate) -> Result<()> {
+    let Aggregate::Sum(name) = aggregate else { return Ok(()) };
+    match find_scalar_type(schema, name)? {
+        ScalarType::Int | ScalarType::Uint | ScalarType::Float => Ok(()),
+        other => reject!("attribute {name:?} has type {other}, expected a number for Sum"),
+    }
+}
+
+fn check_group_key(schema: &Schema, key: &GroupKey) -> Result<()> {
+    let name = &key.attribute;
+    match (find_column_type(schema, name)?.is_array, key.for_each_unique) {
+        (true, false) => reject!("attribute {name:?} is an array, which requires ForEachUnique"),
+        (false, true) => reject!("ForEachUnique requires an array, but {name:?} is a scalar"),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,203 @@
+//! Schema evolution: applies a write's declarations and inferred types.
+
+use super::inference::{infer_attribute_types, infer_id_type};
+use super::{add_context, check_limit, check_name, check_range};
+use crate::model::limits::{
+    MAX_ATTRIBUTE_COUNT, MAX_DIMENSION_COUNT, MAX_SCORE_PARAMETER, MAX_VECTOR_COLUMN_COUNT,
+};
+use crate::model::{
+    Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, FullTextOptions,
+    ID_ATTRIBUTE, Result, ScalarType, Schema, TokenizerKind, VECTOR_ATTRIBUTE, ValueType,
+    VectorType, WriteRequest, quote_text,
+};
+
+/// Returns the schema after `request`.
+pub(super) fn evolve_schema(current: Option<&Schema>, request: &WriteRequest) -> Result<Schema> {
+    let mut schema = current.cloned().unwrap_or_default();
+    let inferred_types = infer_attribute_types(&schema, request)?;
+    let no_change = AttributeChange::default();
+    let declared = request.schema.iter().map(|(name, change)| (name.as_str(), change));
+    let undeclared = inferred_types.keys().filter(|name| !request.schema.contains_key(**name));
+    let changes = declared.chain(undeclared.map(|name| (*name, &no_change)));
+
+    for (name, change) in changes.filter(|(name, _)| *name != ID_ATTRIBUTE) {
+        let declared_type = change.declared_type.or(inferred_types.get(name).copied());
+        let metric = change.distance_metric.or(request.distance_metric);
+        apply_change(&mut schema, name, change, declared_type, metric)
+            .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
+    }
+    schema.id_type = resolve_id_type(schema.id_type, request)?;
+    check_limit("the attribute count", schema.attributes.len(), MAX_ATTRIBUTE_COUNT)?;
+    check_vector_columns(&schema, request.distance_metric)?;
+    Ok(schema)
+}
+
+fn resolve_id_type(
+    current: Option<ScalarType>,
+    request: &WriteRequest,
+) -> Result<Option<ScalarType>> {
+    let declared = request.schema.get(ID_ATTRIBUTE).map(read_id_declaration).transpose()?.flatten();
+    match (current, declared, request.upserts.first()) {
+        (Some(current), Some(declared), _) if current != declared => {
+            reject!("the type of id cannot change from {current} to {declared}")
+        }
+        (None, None, Some(row)) => infer_id_type(&row.id).map(Some),
+        (None, None, None) if request.create_namespace == Some(true) => {
+            reject!("create_namespace without documents requires the type of id in schema")
+        }
+        _ => Ok(current.or(declared)),
+    }
+}
+
+fn read_id_declaration(change: &AttributeChange) -> Result<Option<ScalarType>> {
+    let enables_index = [change.glob, change.regex, change.ann].contains(&Some(true))
+        || matches!(change.full_text, Some(Some(_)));
+    if change.drop || enables_index || change.filterable == Some(false) {
+        reject!("schema.id accepts only a type");
+    }
+    match change.declared_type {
+        None => Ok(None),
+        Some(DeclaredType::Scalar(
+            id_type @ (ScalarType::Uint | ScalarType::String | ScalarType::Uuid),
+        )) => Ok(Some(id_type)),
+        Some(other) => reject!("the type of id is {other}, expected uint, string or uuid"),
+    }
+}
+
+fn apply_change(
+    schema: &mut Schema,
+    name: &str,
+    change: &AttributeChange,
+    declared_type: Option<DeclaredType>,
+    metric: Option<DistanceMetric>,
+) -> Result<()> {
+    check_name(name)?;
+    let current = schema.attributes.remove(name);
+    if change.drop {
+        if *change != (AttributeChange { drop: true, ..AttributeChange::default() }) {
+            reject!("drop cannot be combined with other settings");
+        }
+        if current.is_some_and(|attribute| matches!(attribute.value_type, ValueType::Vector(_))) {
+            reject!("a vector column cannot be dropped");
+        }
+        return Ok(());
+    }
+    let mut attribute = match (current, declared_type) {
+        (Some(current), Some(declared)) if declared != current.value_type.into() => {
+            reject!("the type cannot change from {} to {declared}", current.value_type)
+        }
+        (Some(current), _) => current,
+        (None, Some(declared)) => create_attribute(schema, name, change, declared, metric)?,
+        (None, None) => reject!("a new attribute requires a type"),
+    };
+    attribute.filterable = change.filterable.unwrap_or(attribute.filterable);
+    attribute.full_text = change.full_text.clone().unwrap_or(attribute.full_text);
+    attribute.glob = change.glob.unwrap_or(attribute.glob);
+    attribute.regex = change.regex.unwrap_or(attribute.regex);
+    check_index_settings(&attribute)?;
+    check_ann_settings(attribute.value_type, change)?;
+    schema.attributes.insert(name.to_owned(), attribute);
+    Ok(())
+}
+
+fn create_attribute(
+    schema: &mut Schema,
+    name: &str,
+    change: &AttributeChange,
+    declared_type: DeclaredType,
+    metric: Option<DistanceMetric>,
+) -> Result<Attribute> {
+    let value_type = match declared_type {
+        DeclaredType::Vector(dimension_count, element_type) => {
+            // Existing documents, which imply an id type, would have no vector.
+            if schema.id_type.is_some() {
+                reject!("vector columns are fixed when the namespace is created");
+            }
+            if !(1..=MAX_DIMENSION_COUNT).contains(&(dimension_count as usize)) {
+                reject!(
+                    "vector has {dimension_count} dimensions, expected 1 to {MAX_DIMENSION_COUNT}"
+                );
+            }
+            let Some(metric) = metric else { reject!("a vector column requires distance_metric") };
+            ValueType::Vector(VectorType { dimension_count, element_type, metric })
+        }
+        _ if name == VECTOR_ATTRIBUTE => {
+            reject!("the type is {declared_type}, expected a vector type such as [768]f32")
+        }
+        DeclaredType::Scalar(scalar_type) => ValueType::Scalar(scalar_type),
+        DeclaredType::Array(scalar_type) => ValueType::Array(scalar_type),
+        DeclaredType::Bytes => ValueType::Bytes,
+    };
+    let has_text_index = matches!(change.full_text, Some(Some(_)))
+        || [change.glob, change.regex].contains(&Some(true));
+    let filterable = value_type.get_scalar_type().is_some() && !has_text_index;
+    let id = AttributeId(schema.next_attribute_id);
+    let Some(next_attribute_id) = id.0.checked_add(1) else {
+        reject!("the namespace has used every attribute id");
+    };
+    schema.next_attribute_id = next_attribute_id;
+    Ok(Attribute { id, value_type, filterable, full_text: None, glob: false, regex: false })
+}
+
+fn check_index_settings(attribute: &Attribute) -> Result<()> {
+    let value_type = attribute.value_type;
+    if attribute.filterable && value_type.get_scalar_type().is_none() {
+        reject!("type {value_type} cannot be filterable");
+    }
+    let text_indexes = [
+        ("full_text_search", attribute.full_text.is_some()),
+        ("glob", attribute.glob),
+        ("regex", attribute.regex),
+    ];
+    for (setting, is_enabled) in text_indexes {
+        if is_enabled && value_type.get_scalar_type() != Some(ScalarType::String) {
+            reject!("{setting} requires type string or []string, not {value_type}");
+        }
+    }
+    attribute.full_text.iter().try_for_each(|options| check_full_text_options(options, value_type))
+}
+
+fn check_full_text_options(options: &FullTextOptions, value_type: ValueType) -> Result<()> {
+    check_range("k1", options.k1, 0.0, MAX_SCORE_PARAMETER)?;
+    check_range("b", options.b, 0.0, 1.0)?;
+    check_range("k3", options.k3, 0.0, MAX_SCORE_PARAMETER)?;
+    if !(1..=254).contains(&options.max_token_length) {
+        reject!("max_token_length is {}, expected 1 to 254", options.max_token_length);
+    }
+    let uses_language = options.stemming || options.remove_stopwords;
+    match options.tokenizer {
+        TokenizerKind::PreTokenizedArray if !matches!(value_type, ValueType::Array(_)) => {
+            reject!("tokenizer pre_tokenized_array requires type []string, not {value_type}")
+        }
+        TokenizerKind::PreTokenizedArray if uses_language || !options.case_sensitive => reject!(
+            "tokenizer pre_tokenized_array requires case_sensitive, and supports neither stemming \
+             nor remove_stopwords"
+        ),
+        TokenizerKind::Whitespace if uses_language => {
+            reject!("tokenizer whitespace supports neither stemming nor remove_stopwords")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_ann_settings(value_type: ValueType, change: &AttributeChange) -> Result<()> {
+    match (value_type, change.ann, change.distance_metric) {
+        (ValueType::Vector(_), Some(false), _) => reject!("ann cannot be false on a vector column"),
+        (ValueType::Vector(vector), _, Some(metric)) if metric != vector.metric => {
+            reject!("distance_metric cannot change from {} to {metric}", vector.metric)
+        }
+        (ValueType::Vector(_), ..) | (_, None | Some(false), None) => Ok(()),
+        _ => reject!("ann requires a vector type, not {value_type}"),
+    }
+}
+
+fn check_vector_columns(schema: &Schema, request_metric: Option<DistanceMetric>) -> Result<()> {
+    let metrics: Vec<_> = schema.iter_vector_columns().map(|(.., vector)| vector.metric).collect();
+    check_limit("the vector column count", metrics.len(), MAX_VECTOR_COLUMN_COUNT)?;
+    match (request_metric, metrics.first()) {
+        (Some(metric), Some(expected)) if !metrics.contains(&metric) => {
+            reject!("distance_metric is {metric}, but the namespace uses {expected}")
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,99 @@
+//! Coercion of ids and attribute values.
+
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+
+use super::vector::coerce_vector;
+use super::{add_context, check_limit};
+use crate::model::limits::{MAX_FILTERABLE_VALUE_BYTES, MAX_ID_BYTES, MAX_VALUE_BYTES};
+use crate::model::{
+    Attribute, Id, Result, ScalarType, Value, ValueType, parse_datetime, parse_uuid,
+};
+
+/// Every integer of smaller magnitude has an exact `f64`, so a whole `f64` below it was not rounded.
+const EXACT_FLOAT_BOUND: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
+    match convert_scalar(value, id_type) {
+        Some(Value::Uint(id)) => Ok(Id::Uint(id)),
+        Some(Value::Uuid(id)) => Ok(Id::Uuid(id)),
+        Some(Value::String(id)) if id.len() <= MAX_ID_BYTES => Ok(Id::String(id)),
+        Some(Value::String(id)) => {
+            reject!("id {value} has {} bytes, expected at most {MAX_ID_BYTES}", id.len())
+        }
+        _ => reject!("id is {value}, expected type {id_type}"),
+    }
+}
+
+/// Converts a value that is not null to `scalar_type`.
+pub(super) fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Value> {
+    match convert_scalar(value, scalar_type) {
+        Some(value) => Ok(value),
+        None => reject!("value is {value}, expected type {scalar_type}"),
+    }
+}
+
+fn convert_scalar(value: &Value, scalar_type: ScalarType) -> Option<Value> {
+    match (scalar_type, value) {
+        (ScalarType::Bool, Value::Bool(_))
+        | (ScalarType::String, Value::String(_))
+        | (ScalarType::Uuid, Value::Uuid(_))
+        | (ScalarType::Datetime, Value::Datetime(_)) => Some(value.clone()),
+        (ScalarType::Int, _) => read_integer(value)?.try_into().ok().map(Value::Int),
+        (ScalarType::Uint, _) => read_integer(value)?.try_into().ok().map(Value::Uint),
+        (ScalarType::Float, Value::Int(number)) => Some(Value::Float(*number as f64)),
+        (ScalarType::Float, Value::Uint(number)) => Some(Value::Float(*number as f64)),
+        // Adding zero turns -0 into +0, so that equal numbers have equal index terms.
+        (ScalarType::Float, Value::Float(number)) => {
+            number.is_finite().then_some(Value::Float(number + 0.0))
+        }
+        (ScalarType::Uuid, Value::String(text)) => parse_uuid(text).map(Value::Uuid),
+        (ScalarType::Datetime, Value::String(text)) => parse_datetime(text).map(Value::Datetime),
+        _ => None,
+    }
+}
+
+fn read_integer(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Int(number) => Some(number.into()),
+        Value::Uint(number) => Some(number.into()),
+        Value::Float(number) if number.fract() == 0.0 && number.abs() < EXACT_FLOAT_BOUND => {
+            Some(number as i128)
+        }
+        _ => None,
+    }
+}
+
+/// Converts `value` to the type of `attribute` and checks its size. Null stays null.
+pub(super) fn coerce_attribute_value(value: &Value, attribute: &Attribute) -> Result<Value> {
+    let coerce_element = |element, scalar_type| {
+        let element = coerce_scalar(element, scalar_type)?;
+        if attribute.filterable && element.get_logical_size() > MAX_FILTERABLE_VALUE_BYTES {
+            reject!(
+                "value {element} exceeds the {MAX_FILTERABLE_VALUE_BYTES} bytes of a filterable \
+                 value; set \"filterable\": false in the schema"
+            );
+        }
+        Ok(element)
+    };
+    let coerced = match (attribute.value_type, value) {
+        (_, Value::Null) => Value::Null,
+        (ValueType::Scalar(scalar_type), _) => coerce_element(value, scalar_type)?,
+        (ValueType::Array(scalar_type), Value::Array(elements)) => {
+            let elements = elements.iter().enumerate().map(|(index, element)| {
+                coerce_element(element, scalar_type)
+                    .map_err(|error| add_context(error, format_args!("element {index}")))
+            });
+            Value::Array(elements.collect::<Result<_>>()?)
+        }
+        (ValueType::Bytes, Value::Bytes(_)) => value.clone(),
+        (ValueType::Bytes, Value::String(text)) => match BASE64_STANDARD.decode(text) {
+            Ok(bytes) => Value::Bytes(bytes),
+            Err(_) => reject!("value is {value}, expected base64 for type bytes"),
+        },
+        (ValueType::Vector(vector_type), _) => Value::Vector(coerce_vector(value, vector_type)?),
+        (value_type, _) => reject!("value is {value}, expected type {value_type}"),
+    };
+    check_limit("the value's size in bytes", coerced.get_logical_size(), MAX_VALUE_BYTES)?;
+    Ok(coerced)
+}

@@ -1,0 +1,147 @@
+//! Binds the operations of a write.
+
+use rustc_hash::FxHashSet;
+
+use super::expression::ExpressionBinder;
+use super::schema::evolve_schema;
+use super::value::{coerce_attribute_value, coerce_id};
+use super::{add_context, bind_filter, check_limit};
+use crate::model::limits::MAX_DOCUMENT_BYTES;
+use crate::model::{
+    BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
+    UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
+};
+
+/// Returns the schema after `request`, and the request's operations bound to it. `current` is
+/// `None` when the namespace does not exist. Binding again to the returned schema gives the same
+/// result.
+pub fn bind_write(
+    current: Option<&Schema>,
+    request: &WriteRequest,
+) -> Result<(Schema, BoundWrite)> {
+    let schema = evolve_schema(current, request)?;
+    let write = match schema.id_type {
+        Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request)?,
+        // No document has ever existed, so patches and deletes match nothing.
+        None => BoundWrite::default(),
+    };
+    check_unique_ids(&write)?;
+    Ok((schema, write))
+}
+
+fn check_unique_ids(write: &BoundWrite) -> Result<()> {
+    let upsert_ids = write.upserts.iter().map(|document| &document.id);
+    let mut ids = upsert_ids.chain(write.patches.iter().map(|(id, _)| id)).chain(&write.deletes);
+    let mut unique_ids = FxHashSet::default();
+    match ids.find(|id| !unique_ids.insert(*id)) {
+        Some(id) => reject!("duplicate id {id}: an id may occur only once in a write"),
+        None => Ok(()),
+    }
+}
+
+struct WriteBinder<'a> {
+    schema: &'a Schema,
+    id_type: ScalarType,
+}
+
+impl WriteBinder<'_> {
+    fn bind_operations(&self, request: &WriteRequest) -> Result<BoundWrite> {
+        let vector_columns: Vec<_> = self.schema.iter_vector_columns().collect();
+        let bind_upsert = |row| {
+            self.bind_row("upsert", row, |id, mut attributes| {
+                attributes.retain(|(_, value)| *value != Value::Null);
+                let document = Document { id, attributes };
+                match vector_columns.iter().find(|(_, id, _)| document.get_value(*id).is_none()) {
+                    Some((name, ..)) => reject!("vector attribute {name:?} is missing"),
+                    None => Ok(document),
+                }
+            })
+        };
+        let bind_patch =
+            |row| self.bind_row("patch", row, |id, patch| Ok((id, self.check_patch(patch)?)));
+        let bind_delete =
+            |id| coerce_id(id, self.id_type).map_err(|error| add_context(error, "deletes"));
+        Ok(BoundWrite {
+            upserts: request.upserts.iter().map(bind_upsert).collect::<Result<_>>()?,
+            patches: request.patches.iter().map(bind_patch).collect::<Result<_>>()?,
+            deletes: request.deletes.iter().map(bind_delete).collect::<Result<_>>()?,
+            delete_by_filter: (request.delete_by_filter.as_ref())
+                .map(|filter| bind_filter(self.schema, filter))
+                .transpose()
+                .map_err(|error| add_context(error, "delete_by_filter"))?,
+            patch_by_filter: (request.patch_by_filter.as_ref())
+                .map(|(filter, values)| self.bind_patch_by_filter(filter, values))
+                .transpose()
+                .map_err(|error| add_context(error, "patch_by_filter"))?,
+            conditions: WriteConditions {
+                upsert: self.bind_condition("upsert_condition", &request.conditions.upsert)?,
+                patch: self.bind_condition("patch_condition", &request.conditions.patch)?,
+                delete: self.bind_condition("delete_condition", &request.conditions.delete)?,
+            },
+        })
+    }
+
+    /// Binds the id and values of `row` and passes them to `build_operation`.
+    fn bind_row<T>(
+        &self,
+        operation: &str,
+        row: &UntypedRow,
+        build_operation: impl FnOnce(Id, Patch) -> Result<T>,
+    ) -> Result<T> {
+        let id = coerce_id(&row.id, self.id_type).map_err(|error| add_context(error, operation))?;
+        self.bind_values(&row.attributes)
+            .and_then(|values| build_operation(id, values))
+            .map_err(|error| add_context(error, format_args!("{operation} of id {}", row.id)))
+    }
+
+    /// Returns the coerced values, nulls included, in ascending order of attribute id.
+    fn bind_values(&self, values: &NamedValues) -> Result<Patch> {
+        let mut bound = Patch::with_capacity(values.len());
+        for (name, value) in values {
+            if name == ID_ATTRIBUTE {
+                reject!("id cannot be set as an attribute");
+            }
+            let Some(attribute) = self.schema.attributes.get(name) else {
+                match value {
+                    // These values imply no type, so the attribute stays out of the schema.
+                    Value::Null => continue,
+                    Value::Array(elements) if elements.is_empty() => continue,
+                    _ => reject!("attribute {name:?} is dropped by the same write"),
+                }
+            };
+            let Err(index) = bound.binary_search_by_key(&attribute.id, |(id, _)| *id) else {
+                reject!("attribute {name:?} occurs twice");
+            };
+            let value = coerce_attribute_value(value, attribute).map_err(|error| {
+                add_context(error, format_args!("attribute {}", quote_text(name)))
+            })?;
+            bound.insert(index, (attribute.id, value));
+        }
+        let size = bound.iter().map(|(_, value)| value.get_logical_size()).sum();
+        check_limit("the document's size in bytes", size, MAX_DOCUMENT_BYTES)?;
+        Ok(bound)
+    }
+
+    fn check_patch(&self, patch: Patch) -> Result<Patch> {
+        for (name, column_id, _) in self.schema.iter_vector_columns() {
+            if patch.iter().any(|(id, _)| *id == column_id) {
+                reject!("vector attribute {name:?} cannot be patched");
+            }
+        }
+        Ok(patch)
+    }
+
+    fn bind_patch_by_filter(
+        &self,
+        filter: &Filter,
+        values: &NamedValues,
+    ) -> Result<(Filter, Patch)> {
+        Ok((bind_filter(self.schema, filter)?, self.check_patch(self.bind_values(values)?)?))
+    }
+
+    fn bind_condition(&self, field: &str, condition: &Option<Filter>) -> Result<Option<Filter>> {
+        let Some(condition) = condition else { return Ok(None) };
+        let bound = ExpressionBinder::for_write_condition(self.schema).bind_filter(condition);
+        bound.map(Some).map_err(|error| add_context(error, field))
+    }
+}
