@@ -1,5 +1,12 @@
 //! Corpus generator, load generator, oracle and history checker.
 
+mod local_cluster;
+pub mod model;
+pub mod oracle;
+pub mod random;
+
+pub use local_cluster::{Disk, LocalCluster, LocalClusterConfig};
+
 /// Arguments of `coldtier bench`.
 #[derive(Debug, clap::Args)]
 pub struct BenchArgs {}

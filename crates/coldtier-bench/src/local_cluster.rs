@@ -1,0 +1,308 @@
+//! A simulated store and nodes as child processes on loopback.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use coldtier_simstore::admin::AdminClient;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Options of a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct LocalClusterConfig {
+    /// The `coldtier` binary.
+    pub executable: PathBuf,
+    /// The number of nodes.
+    pub node_count: usize,
+    /// Holds the store, caches and logs, and is kept. If absent, a temporary directory is used.
+    pub data_directory: Option<PathBuf>,
+    /// Further arguments of `coldtier simstore`, such as `--profile=instant`.
+    pub store_arguments: Vec<String>,
+    /// Further arguments of `coldtier serve`, such as `--threads=2`.
+    pub node_arguments: Vec<String>,
+}
+
+impl LocalClusterConfig {
+    /// Returns the options for `node_count` default nodes in a temporary directory.
+    pub fn new(executable: impl Into<PathBuf>, node_count: usize) -> Self {
+        Self {
+            executable: executable.into(),
+            node_count,
+            data_directory: None,
+            store_arguments: Vec::new(),
+            node_arguments: Vec::new(),
+        }
+    }
+}
+
+/// The state of a node's disk cache after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// As the previous process left it.
+    Kept,
+    /// Deleted.
+    Empty,
+}
+
+/// A running cluster. Each node keeps its port across restarts. Dropping it kills all processes.
+pub struct LocalCluster {
+    // Fields drop in order: the processes exit before their directory is removed.
+    nodes: Vec<Process>,
+    store: Process,
+    config: LocalClusterConfig,
+    data_directory: PathBuf,
+    http: reqwest::Client,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl LocalCluster {
+    /// Starts the store and the nodes, and waits until every node is ready.
+    pub async fn start(config: LocalClusterConfig) -> Result<Self> {
+        let (data_directory, temporary_directory) = match &config.data_directory {
+            Some(directory) => (directory.clone(), None),
+            None => {
+                let directory = TempDir::with_prefix("coldtier-")?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        fs::create_dir_all(&data_directory)
+            .with_context(|| format!("creating {}", data_directory.display()))?;
+        let names = (0..config.node_count).map(|index| format!("node{index}"));
+        let mut cluster = Self {
+            nodes: names.map(|name| Process::new(&data_directory, &name)).collect::<Result<_>>()?,
+            store: Process::new(&data_directory, "store")?,
+            config,
+            data_directory,
+            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
+            _temporary_directory: temporary_directory,
+        };
+        cluster.restart_store().await?;
+        cluster.restart_all_nodes(Disk::Kept).await?;
+        Ok(cluster)
+    }
+
+    /// Returns the base URL of each node.
+    pub fn get_node_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(Process::get_url).collect()
+    }
+
+    /// Returns the store's endpoint.
+    pub fn get_store_url(&self) -> String {
+        self.store.get_url()
+    }
+
+    /// Creates a client of the store's admin API.
+    pub fn create_store_client(&self) -> Result<AdminClient> {
+        Ok(AdminClient::new(&self.get_store_url())?)
+    }
+
+    /// Returns the directory that holds `store`, `store.log`, `node0`, `node0.log` and so on.
+    pub fn get_data_directory(&self) -> &Path {
+        &self.data_directory
+    }
+
+    /// Sends SIGKILL to a node, if it runs, and waits for it to exit.
+    pub fn kill_node(&mut self, node_index: usize) {
+        self.nodes[node_index].kill_child();
+    }
+
+    /// Sends SIGSTOP to a node.
+    pub fn pause_node(&self, node_index: usize) -> Result<()> {
+        self.nodes[node_index].send_signal(Signal::STOP)
+    }
+
+    /// Sends SIGCONT to a node.
+    pub fn resume_node(&self, node_index: usize) -> Result<()> {
+        self.nodes[node_index].send_signal(Signal::CONT)
+    }
+
+    /// Sends SIGTERM to a node and waits until it has drained and exited.
+    pub async fn drain_node(&mut self, node_index: usize) -> Result<ExitStatus> {
+        let node = &mut self.nodes[node_index];
+        node.send_signal(Signal::TERM)?;
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(status) = node.poll_exit()? {
+                return Ok(status);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        bail!("node {node_index} did not exit within {EXIT_TIMEOUT:?} of SIGTERM")
+    }
+
+    /// Kills a node if it runs, starts it again and waits until it is ready.
+    pub async fn restart_node(&mut self, node_index: usize, disk: Disk) -> Result<()> {
+        self.restart_nodes(&[node_index], disk).await
+    }
+
+    /// Kills all nodes, then starts them together and waits until they are ready.
+    pub async fn restart_all_nodes(&mut self, disk: Disk) -> Result<()> {
+        self.restart_nodes(&Vec::from_iter(0..self.nodes.len()), disk).await
+    }
+
+    /// Kills the store if it runs, starts it again on its data and waits until it answers.
+    pub async fn restart_store(&mut self) -> Result<()> {
+        self.store.kill_child();
+        let mut command = Command::new(&self.config.executable);
+        command.args(["simstore", "--data-dir"]).arg(&self.store.directory);
+        self.store.spawn_child(command, &self.config.store_arguments)?;
+        self.store.wait_until_ready(&self.http, "/_admin/settings").await
+    }
+
+    /// Returns the CPU time of the running node processes. Needs Linux's `/proc`.
+    pub fn measure_node_cpu_time(&self) -> Option<Duration> {
+        self.nodes.iter().filter_map(|node| node.child.as_ref()).map(measure_cpu_time).sum()
+    }
+
+    async fn restart_nodes(&mut self, node_indexes: &[usize], disk: Disk) -> Result<()> {
+        node_indexes.iter().for_each(|&index| self.kill_node(index));
+        for directory in node_indexes.iter().map(|&index| &self.nodes[index].directory) {
+            if disk == Disk::Empty && directory.exists() {
+                fs::remove_dir_all(directory)
+                    .with_context(|| format!("removing {}", directory.display()))?;
+            }
+        }
+        for &index in node_indexes {
+            let command = self.build_node_command(index);
+            self.nodes[index].spawn_child(command, &self.config.node_arguments)?;
+        }
+        for &index in node_indexes {
+            self.nodes[index].wait_until_ready(&self.http, "/readyz").await?;
+        }
+        Ok(())
+    }
+
+    /// The access key id is `node<index>`, so that a store fault can select one node.
+    fn build_node_command(&self, node_index: usize) -> Command {
+        let mut command = Command::new(&self.config.executable);
+        command.args(["serve", "--store", "s3://coldtier", "--cache-dir"]);
+        command.arg(&self.nodes[node_index].directory).envs([
+            ("AWS_ENDPOINT_URL", self.get_store_url().as_str()),
+            ("AWS_ACCESS_KEY_ID", &format!("node{node_index}")),
+            ("AWS_SECRET_ACCESS_KEY", "local"),
+            ("AWS_REGION", "us-east-1"),
+            ("AWS_ALLOW_HTTP", "true"),
+        ]);
+        command
+    }
+}
+
+/// A child process that may be restarted on the same port and directory.
+struct Process {
+    port: u16,
+    directory: PathBuf,
+    child: Option<Child>,
+}
+
+impl Process {
+    fn new(data_directory: &Path, name: &str) -> Result<Self> {
+        Ok(Self { port: choose_port()?, directory: data_directory.join(name), child: None })
+    }
+
+    fn get_url(&self) -> String {
+        format!("http://127.0.0.1:{}", self.port)
+    }
+
+    fn get_log_path(&self) -> PathBuf {
+        self.directory.with_extension("log")
+    }
+
+    fn spawn_child(&mut self, mut command: Command, arguments: &[String]) -> Result<()> {
+        // The parent's options must not become the child's.
+        for (name, _) in std::env::vars_os() {
+            if name.to_string_lossy().starts_with("COLDTIER_") {
+                command.env_remove(name);
+            }
+        }
+        let log = File::options().create(true).append(true).open(self.get_log_path())?;
+        command.arg(format!("--listen=127.0.0.1:{}", self.port)).args(arguments);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child =
+            command.spawn().with_context(|| format!("starting {:?}", command.get_program()));
+        self.child = Some(child?);
+        Ok(())
+    }
+
+    fn send_signal(&self, signal: Signal) -> Result<()> {
+        let child = self.child.as_ref();
+        let child =
+            child.with_context(|| format!("process at {} is not running", self.get_url()))?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    fn poll_exit(&mut self) -> Result<Option<ExitStatus>> {
+        let status = self.child.as_mut().map(Child::try_wait).transpose()?.flatten();
+        if status.is_some() {
+            self.child = None;
+        }
+        Ok(status)
+    }
+
+    fn kill_child(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            // Both calls fail only if the process is already gone.
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+
+    async fn wait_until_ready(&mut self, http: &reqwest::Client, route: &str) -> Result<()> {
+        let url = self.get_url() + route;
+        let deadline = Instant::now() + START_TIMEOUT;
+        let failure = loop {
+            if let Some(status) = self.poll_exit()? {
+                break format!("the process exited with {status}");
+            }
+            if http.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
+                return Ok(());
+            }
+            if Instant::now() > deadline {
+                break format!("timed out after {START_TIMEOUT:?}");
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
+        let log = fs::read_to_string(self.get_log_path())?;
+        let last_lines = log.lines().skip(log.lines().count().saturating_sub(20));
+        bail!(
+            "waiting for {url}: {failure}; its log ends:\n{}",
+            Vec::from_iter(last_lines).join("\n")
+        )
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill_child();
+    }
+}
+
+/// Returns a free port below the ephemeral range, so that no outgoing connection takes it while
+/// its process is down. Successive calls return different ports.
+fn choose_port() -> Result<u16> {
+    const PORTS: std::ops::Range<u64> = 10_000..32_000;
+    static ATTEMPT_COUNT: AtomicU64 = AtomicU64::new(0);
+    let first_offset = crate::random::derive_seed(std::process::id().into(), 0) >> 1;
+    let get_next_port = |_| {
+        let offset = first_offset + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed);
+        (PORTS.start + offset % (PORTS.end - PORTS.start)) as u16
+    };
+    let port =
+        PORTS.map(get_next_port).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    port.with_context(|| format!("no port in {PORTS:?} is free on 127.0.0.1"))
+}
+
+fn measure_cpu_time(child: &Child) -> Option<Duration> {
+    let status = fs::read_to_string(format!("/proc/{}/stat", child.id())).ok()?;
+    // User and system time are the 12th and 13th fields after the command name.
+    let fields = status.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count: f64 = fields.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
+    Some(Duration::from_secs_f64(tick_count / rustix::param::clock_ticks_per_second() as f64))
+}
