@@ -24,6 +24,8 @@ mod row;
 mod row_block;
 mod snapshot;
 mod term_block;
+#[cfg(test)]
+mod tests;
 
 pub use build::{BuiltSegment, SegmentBuilder};
 pub use column::{Column, ColumnValues};

@@ -193,10 +193,11 @@ impl Postings {
 
     /// Returns a cursor at the first posting.
     pub fn open_cursor(&self) -> Result<PostingCursor> {
+        let block = self.get_first_block()?;
         let mut cursor = PostingCursor {
             postings: self.clone(),
-            block: self.get_first_block()?,
-            decoded_block_index: 0,
+            block,
+            lookahead_block: block,
             position: 0,
             length: 0,
             ordinals: [0; BLOCK_LENGTH],
@@ -278,9 +279,10 @@ struct Block {
 #[derive(Clone)]
 pub struct PostingCursor {
     postings: Postings,
-    /// The decoded block, or a later one after [`Self::seek_block`].
+    /// The decoded block.
     block: Block,
-    decoded_block_index: usize,
+    /// The block of the last [`Self::seek_block`].
+    lookahead_block: Block,
     position: usize,
     length: usize,
     ordinals: [u32; BLOCK_LENGTH],
@@ -322,13 +324,7 @@ impl PostingCursor {
 
     /// Moves to the first posting of the next block and returns its ordinal.
     pub fn advance_block(&mut self) -> Result<u32> {
-        let next_index = self.decoded_block_index + 1;
-        if self.block.index > next_index {
-            self.block = self.postings.get_first_block()?;
-        }
-        while self.block.index < next_index {
-            self.block = self.postings.get_next_block(&self.block)?;
-        }
+        self.block = self.postings.get_next_block(&self.block)?;
         self.decode_block()?;
         Ok(self.ordinal())
     }
@@ -341,33 +337,34 @@ impl PostingCursor {
         }
         if self.ordinals[self.length - 1] < target {
             self.seek_block(target)?;
-            if self.block.index != self.decoded_block_index {
+            if self.lookahead_block.index != self.block.index {
+                self.block = self.lookahead_block;
                 self.decode_block()?;
             }
         }
         self.advance_by(self.get_block().0.partition_point(|&ordinal| ordinal < target))
     }
 
-    /// Returns the bounds of the block that would hold `target`, using only the skip table: the
-    /// current posting stays. Beyond the last block, `last_ordinal` is [`END_ORDINAL`] and
-    /// `max_frequency` is 0. It takes constant amortized time while targets ascend.
+    /// Returns the bounds of the block in which [`Self::seek`] would search for `target`, using
+    /// only the skip table: the cursor does not move. Beyond the last block, `last_ordinal` is
+    /// [`END_ORDINAL`] and `max_frequency` is 0.
     #[inline]
     pub fn seek_block(&mut self, target: u32) -> Result<BlockBounds> {
-        if self.block.previous_ordinal.is_some_and(|previous| previous >= target) {
-            self.block = self.postings.get_first_block()?;
+        let lookahead = &mut self.lookahead_block;
+        if lookahead.index < self.block.index || lookahead.previous_ordinal >= Some(target) {
+            *lookahead = self.block;
         }
-        while self.block.bounds.last_ordinal < target {
-            self.block = self.postings.get_next_block(&self.block)?;
+        while lookahead.bounds.last_ordinal < target {
+            *lookahead = self.postings.get_next_block(lookahead)?;
         }
-        Ok(self.block.bounds)
+        Ok(lookahead.bounds)
     }
 
     fn decode_block(&mut self) -> Result<()> {
         let Block { index, start, end, previous_ordinal, bounds } = self.block;
         let remaining =
             (self.postings.document_count as usize).saturating_sub(index * BLOCK_LENGTH);
-        (self.decoded_block_index, self.position) = (index, 0);
-        self.length = remaining.min(BLOCK_LENGTH);
+        (self.position, self.length) = (0, remaining.min(BLOCK_LENGTH));
         if self.length == 0 {
             (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
             return Ok(());

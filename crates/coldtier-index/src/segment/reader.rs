@@ -81,7 +81,7 @@ impl Segment {
     /// Reports whether the segment has every index of `schema` and none of its dropped attributes.
     pub fn is_built_for(&self, schema: &Schema) -> bool {
         let is_current = |attribute: &&Attribute| {
-            let layout = self.root.find_attribute(attribute.id);
+            let layout = self.root.attributes.get(&attribute.id);
             layout.is_some_and(|layout| layout.is_built_for(attribute))
         };
         schema.attributes.values().filter(is_current).count() == self.root.attributes.len()
@@ -126,7 +126,7 @@ impl Segment {
     /// Returns the root part of a vector column and the range of its section in the data, or
     /// `None` if no row has the attribute.
     pub fn get_vector_section(&self, attribute_id: AttributeId) -> Option<(&Bytes, Range<u64>)> {
-        let layout = self.root.find_attribute(attribute_id)?.vector.as_ref()?;
+        let layout = self.root.attributes.get(&attribute_id)?.vector.as_ref()?;
         Some((&layout.root, layout.data_range.clone()))
     }
 
@@ -222,7 +222,8 @@ impl Segment {
         select_field: impl FnOnce(&'a AttributeLayout) -> Option<&'a FieldLayout>,
     ) -> Result<&'a FieldLayout> {
         self.root
-            .find_attribute(attribute_id)
+            .attributes
+            .get(&attribute_id)
             .map_or(Some(&EMPTY_FIELD), select_field)
             .ok_or_else(|| IndexError::IndexNotReady { attribute: name.to_owned() })
     }

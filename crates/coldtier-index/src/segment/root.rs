@@ -1,5 +1,6 @@
 //! The root: everything that is needed to locate bytes in the data.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -22,14 +23,13 @@ pub(super) struct Root {
     pub(super) rows: RowLayout,
     pub(super) id_type: ScalarType,
     pub(super) ids: FieldLayout,
-    /// The attributes that some row has, in ascending order of id.
-    pub(super) attributes: Vec<AttributeLayout>,
+    /// The attributes that some row has.
+    pub(super) attributes: BTreeMap<AttributeId, AttributeLayout>,
 }
 
 /// The indexes of one attribute.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct AttributeLayout {
-    pub(super) id: AttributeId,
     pub(super) values: Option<FieldLayout>,
     pub(super) text: Option<(FullTextOptions, FieldLayout)>,
     pub(super) vector: Option<VectorLayout>,
@@ -86,17 +86,12 @@ impl Root {
         Ok(root)
     }
 
-    pub(super) fn find_attribute(&self, id: AttributeId) -> Option<&AttributeLayout> {
-        let index = self.attributes.binary_search_by_key(&id, |attribute| attribute.id).ok()?;
-        Some(&self.attributes[index])
-    }
-
     fn validate(&self) -> Result<()> {
         let validate_field =
             |field: &FieldLayout| field.validate(self.rows.row_count, self.data_length);
         self.rows.validate(self.data_length)?;
         validate_field(&self.ids)?;
-        for attribute in &self.attributes {
+        for attribute in self.attributes.values() {
             attribute.values.iter().try_for_each(validate_field)?;
             attribute.text.iter().try_for_each(|(_, field)| validate_field(field))?;
             if let Some(VectorLayout { data_range, .. }) = &attribute.vector

@@ -1,12 +1,37 @@
 //! Builds segments.
+//!
+//! Added documents are staged uncompressed. [`SegmentBuilder::finish`] clusters the vectors, makes
+//! one pass over the rows in cluster order that writes them and inverts them into sorted runs, and
+//! merges the runs of each field. Staged rows and runs spill to files, so memory grows only by a
+//! few integers per row.
 
+mod dictionary;
+mod fields;
+mod invert;
+mod output;
+mod rows;
+mod spill;
+mod staging;
+
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::model::{Document, Result, Schema};
+use self::fields::write_field;
+use self::invert::FieldSource;
+use self::output::DataWriter;
+use self::rows::RowWriter;
+use self::spill::SpillBuffer;
+use self::staging::StagedRows;
+use super::field::EMPTY_FIELD;
+use super::postings::END_ORDINAL;
+use super::reader::collect_attribute_ids;
+use super::root::{AttributeLayout, Root, needs_value_field};
+use super::row::RowEncoder;
+use crate::model::{AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType};
 
 /// The result of [`SegmentBuilder::finish`].
 #[derive(Clone, Debug)]
@@ -19,22 +44,119 @@ pub struct BuiltSegment {
     pub ordinals: Vec<u32>,
 }
 
-/// Builds a segment from documents with distinct ids.
-pub struct SegmentBuilder {}
+/// Builds a segment from documents with distinct ids. The output depends only on the schema and
+/// the sequence of documents.
+pub struct SegmentBuilder {
+    schema: Arc<Schema>,
+    scratch_directory: Option<PathBuf>,
+    /// For each attribute of the schema, whether some document has it.
+    has_values: BTreeMap<AttributeId, bool>,
+    id_type: Option<ScalarType>,
+    rows: StagedRows,
+}
 
 impl SegmentBuilder {
-    /// Creates a builder.
-    pub fn new(_schema: Arc<Schema>, _scratch_directory: Option<PathBuf>) -> Self {
-        todo!()
+    /// Creates a builder. Without a `scratch_directory`, it keeps all documents in memory.
+    pub fn new(schema: Arc<Schema>, scratch_directory: Option<PathBuf>) -> Self {
+        Self {
+            has_values: collect_attribute_ids(&schema).into_iter().map(|id| (id, false)).collect(),
+            id_type: schema.id_type,
+            rows: StagedRows::new(scratch_directory.clone()),
+            schema,
+            scratch_directory,
+        }
     }
 
-    /// Adds a document.
-    pub fn add(&mut self, _document: &Document) -> Result<()> {
-        todo!()
+    /// Adds a document, without the attributes that the schema lacks.
+    pub fn add(&mut self, document: &Document) -> Result<()> {
+        self.check_id(&document.id)?;
+        let attributes =
+            document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
+        let mut row = Vec::new();
+        RowEncoder::default().write_row(&mut row, &document.id, attributes);
+        self.rows.append(&row)?;
+        for (id, _) in &document.attributes {
+            self.has_values.entry(*id).and_modify(|has_values| *has_values = true);
+        }
+        Ok(())
     }
 
     /// Writes the data to `output`.
-    pub fn finish(self, _output: &mut dyn Write) -> Result<BuiltSegment> {
-        todo!()
+    pub fn finish(self, output: &mut dyn Write) -> Result<BuiltSegment> {
+        let mut output = DataWriter::new(output);
+        let order: Vec<u32> = (0..self.rows.row_count()).collect();
+        let ordinals = invert_permutation(&order);
+        let mut root = self.write_rows_and_fields(&mut output, &order)?;
+        output.flush()?;
+        root.data_length = output.offset();
+        Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
     }
+
+    fn check_id(&mut self, id: &Id) -> Result<()> {
+        let id_type = match id {
+            Id::Uint(_) => ScalarType::Uint,
+            Id::String(_) => ScalarType::String,
+            Id::Uuid(_) => ScalarType::Uuid,
+        };
+        let expected_type = *self.id_type.get_or_insert(id_type);
+        if id_type != expected_type {
+            return Err(IndexError::InvalidRequest(format!(
+                "id {id:?} has type {id_type:?}, expected {expected_type:?}"
+            )));
+        }
+        if self.rows.row_count() == END_ORDINAL - 1 {
+            return Err(IndexError::InvalidRequest(format!(
+                "id {id:?} exceeds the limit of {} rows in a segment",
+                self.rows.row_count()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the fields in stored order, which puts those of a keyword query next to one another
+    /// and to the vector codes.
+    fn list_fields(&self) -> Vec<FieldSource<'_>> {
+        let attributes = self.schema.attributes.values().filter(|a| self.has_values[&a.id]);
+        let values =
+            attributes.clone().filter(|a| needs_value_field(a)).map(|a| match a.value_type {
+                ValueType::Array(_) => FieldSource::Array(a.id),
+                _ => FieldSource::Scalar(a.id),
+            });
+        let texts = attributes.filter_map(|a| Some(FieldSource::Text(a.id, a.full_text.as_ref()?)));
+        values.chain([FieldSource::Id]).chain(texts).collect()
+    }
+
+    fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
+        let fields = self.list_fields();
+        let mut spill = SpillBuffer::new(self.scratch_directory.clone());
+        let (rows, runs_by_field) =
+            RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
+        let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
+        let mut root = Root {
+            data_length: 0,
+            rows,
+            id_type: self.id_type.unwrap_or(ScalarType::Uint),
+            ids: EMPTY_FIELD.clone(),
+            attributes: stored_ids.map(|(&id, _)| (id, AttributeLayout::default())).collect(),
+        };
+        for (source, runs) in fields.into_iter().zip(runs_by_field) {
+            let field = write_field(output, source, &spill, &runs, self.rows.row_count())?;
+            match source {
+                FieldSource::Id => root.ids = field,
+                FieldSource::Scalar(id) | FieldSource::Array(id) => {
+                    root.attributes.entry(id).or_default().values = Some(field);
+                }
+                FieldSource::Text(id, options) => {
+                    root.attributes.entry(id).or_default().text = Some((options.clone(), field));
+                }
+            }
+        }
+        Ok(root)
+    }
+}
+
+fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
+    let mut inverse = vec![0; permutation.len()];
+    (0..).zip(permutation).for_each(|(index, &value)| inverse[value as usize] = index);
+    inverse
 }

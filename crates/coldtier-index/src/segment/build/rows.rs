@@ -1,0 +1,139 @@
+//! The pass over the rows in their final order, which writes row blocks and inverts fields.
+
+use std::io::Write;
+use std::ops::Range;
+
+use fsst::Compressor;
+use rayon::prelude::*;
+
+use super::invert::{FieldSource, Inverter};
+use super::output::DataWriter;
+use super::spill::SpillBuffer;
+use super::staging::StagedRows;
+use crate::model::Result;
+use crate::segment::compression::SymbolTable;
+use crate::segment::encoding::{PackedArray, write_offset};
+use crate::segment::row::RowEncoder;
+use crate::segment::row_block::{BlockOffsets, RowLayout};
+
+/// Smaller blocks waste fewer bytes per row read, and enlarge the root by 3.5 bytes each.
+const TARGET_BLOCK_SIZE: u64 = 32 << 10;
+const MIN_ROWS_PER_BLOCK: u64 = 4;
+const MAX_ROWS_PER_BLOCK: u64 = 32;
+
+/// Above this row count, block offsets are in the data, to keep the root small.
+const MAX_ROWS_WITH_ROOT_OFFSETS: u32 = 250_000;
+
+/// A batch ends at the first block that reaches either limit.
+const BATCH_SIZE: u64 = 8 << 20;
+const BATCH_ROW_COUNT: u32 = 32 << 10;
+
+/// The batches in memory at once. Builds with fewer stay on the calling thread.
+const PARALLEL_BATCH_COUNT: usize = 8;
+
+/// The output for a range of whole blocks.
+struct EncodedBatch {
+    blocks: Vec<Vec<u8>>,
+    /// One run for each field.
+    runs: Vec<Vec<u8>>,
+}
+
+/// Writes the row section.
+pub(super) struct RowWriter<'a> {
+    staged: &'a StagedRows,
+    /// The staged index of each ordinal.
+    order: &'a [u32],
+    fields: &'a [FieldSource<'a>],
+    compressor: Option<Compressor>,
+    rows_per_block: u32,
+}
+
+impl<'a> RowWriter<'a> {
+    pub(super) fn new(
+        staged: &'a StagedRows,
+        order: &'a [u32],
+        fields: &'a [FieldSource<'a>],
+    ) -> Result<Self> {
+        let row_count = staged.row_count();
+        let rows_per_block = (TARGET_BLOCK_SIZE * u64::from(row_count))
+            .div_ceil(staged.get_size(0..row_count).max(1))
+            .clamp(MIN_ROWS_PER_BLOCK, MAX_ROWS_PER_BLOCK) as u32;
+        Ok(Self { staged, order, fields, compressor: staged.train_compressor()?, rows_per_block })
+    }
+
+    /// Writes the blocks to `output` and the runs to `spill`. Returns the layout, and for each
+    /// field the ranges of its runs in ordinal order.
+    pub(super) fn write(
+        &self,
+        output: &mut DataWriter,
+        spill: &mut SpillBuffer,
+    ) -> Result<(RowLayout, Vec<Vec<Range<u64>>>)> {
+        let mut block_offsets = vec![0];
+        let mut runs_by_field = vec![Vec::new(); self.fields.len()];
+        let batches = self.split_into_batches();
+        let is_parallel = batches.len() >= PARALLEL_BATCH_COUNT;
+        for group in batches.chunks(if is_parallel { PARALLEL_BATCH_COUNT } else { 1 }) {
+            let encoded: Vec<_> = match group {
+                [batch] => vec![self.encode_batch(batch)?],
+                _ => {
+                    group.par_iter().map(|batch| self.encode_batch(batch)).collect::<Result<_>>()?
+                }
+            };
+            for batch in encoded {
+                for block in batch.blocks {
+                    output.write_all(&block)?;
+                    block_offsets.push(output.offset());
+                }
+                for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
+                    runs.push(spill.append(&run)?);
+                }
+            }
+        }
+        Ok((self.write_layout(output, &block_offsets)?, runs_by_field))
+    }
+
+    fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
+        let (row_count, size) = (self.staged.row_count(), output.offset());
+        let offsets = if row_count <= MAX_ROWS_WITH_ROOT_OFFSETS {
+            BlockOffsets::Root(PackedArray::pack(block_offsets))
+        } else {
+            BlockOffsets::Data(output.write_array(block_offsets)?)
+        };
+        let symbols =
+            self.compressor.as_ref().map(SymbolTable::from_compressor).unwrap_or_default();
+        Ok(RowLayout { row_count, rows_per_block: self.rows_per_block, size, offsets, symbols })
+    }
+
+    fn split_into_batches(&self) -> Vec<Range<u32>> {
+        let mut batches = Vec::new();
+        let (mut start, mut size) = (0, 0);
+        for (end, &index) in (1..).zip(self.order) {
+            size += self.staged.get_size(index..index + 1);
+            let is_full = size >= BATCH_SIZE || end - start >= BATCH_ROW_COUNT;
+            if (is_full && end % self.rows_per_block == 0) || end == self.staged.row_count() {
+                batches.push(start..end);
+                (start, size) = (end, 0);
+            }
+        }
+        batches
+    }
+
+    fn encode_batch(&self, ordinals: &Range<u32>) -> Result<EncodedBatch> {
+        let mut inverters: Vec<_> = self.fields.iter().copied().map(Inverter::new).collect();
+        let mut encoder = RowEncoder::new(self.compressor.as_ref());
+        let (mut blocks, mut row_ends, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+        for ordinal in ordinals.clone() {
+            let document = self.staged.read_document(self.order[ordinal as usize])?;
+            inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
+            encoder.write_row(&mut rows, &document.id, document.attributes.iter());
+            write_offset(&mut row_ends, rows.len())?;
+            if (ordinal + 1) % self.rows_per_block == 0 || ordinal + 1 == ordinals.end {
+                blocks.push([&row_ends[..], &rows].concat());
+                row_ends.clear();
+                rows.clear();
+            }
+        }
+        let runs = inverters.into_iter().map(Inverter::encode_run).collect::<Result<_>>()?;
+        Ok(EncodedBatch { blocks, runs })
+    }
+}

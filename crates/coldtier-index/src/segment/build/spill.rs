@@ -1,0 +1,66 @@
+//! Temporary storage that moves from memory to a file as it grows.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+const MEMORY_LIMIT: usize = 32 << 20;
+
+/// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
+pub(super) struct SpillBuffer {
+    /// Without a directory, everything stays in memory.
+    directory: Option<PathBuf>,
+    file: Option<File>,
+    file_length: u64,
+    /// The records after those in the file.
+    memory: Vec<u8>,
+}
+
+impl SpillBuffer {
+    pub(super) fn new(directory: Option<PathBuf>) -> Self {
+        Self { directory, file: None, file_length: 0, memory: Vec::new() }
+    }
+
+    /// Appends `record` and returns its range.
+    pub(super) fn append(&mut self, record: &[u8]) -> io::Result<Range<u64>> {
+        if let Some(directory) = &self.directory
+            && self.memory.len() + record.len() > MEMORY_LIMIT
+        {
+            let file = match &mut self.file {
+                Some(file) => file,
+                None => self.file.insert(tempfile::tempfile_in(directory)?),
+            };
+            file.write_all(&self.memory)?;
+            self.file_length += self.memory.len() as u64;
+            self.memory.clear();
+        }
+        let start = self.file_length + self.memory.len() as u64;
+        self.memory.extend_from_slice(record);
+        Ok(start..start + record.len() as u64)
+    }
+
+    /// Fills `output` from `offset`. The bytes must lie within one record.
+    pub(super) fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        match &self.file {
+            Some(file) if offset < self.file_length => file.read_exact_at(output, offset),
+            _ => (&self.memory[(offset - self.file_length) as usize..]).read_exact(output),
+        }
+    }
+}
+
+/// A sequential reader of one record.
+pub(super) struct RecordReader<'a> {
+    pub(super) spill: &'a SpillBuffer,
+    pub(super) remaining: Range<u64>,
+}
+
+impl Read for RecordReader<'_> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let length = (output.len() as u64).min(self.remaining.end - self.remaining.start);
+        self.spill.read_at(self.remaining.start, &mut output[..length as usize])?;
+        self.remaining.start += length;
+        Ok(length as usize)
+    }
+}

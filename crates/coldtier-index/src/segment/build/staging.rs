@@ -1,0 +1,84 @@
+//! The added documents, before their order is known.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use fsst::Compressor;
+
+use super::spill::SpillBuffer;
+use crate::model::{Document, Result, Value};
+use crate::segment::compression::SymbolTable;
+use crate::segment::row::Row;
+
+/// The rows whose strings train the compressor.
+const SAMPLE_ROW_COUNT: usize = 256;
+
+/// The library trains on at most 16 KiB, so a long string contributes only a prefix.
+const MAX_SAMPLE_STRING_SIZE: usize = 4 << 10;
+
+/// With less text in the sample, the symbol table (2.3 KB) and its training do not pay off.
+const MIN_SAMPLE_SIZE: usize = 8 << 10;
+
+/// Uncompressed rows, by the index at which they were added.
+pub(super) struct StagedRows {
+    pub(super) spill: SpillBuffer,
+    /// The start of each row, and the end of the last.
+    offsets: Vec<u64>,
+}
+
+impl StagedRows {
+    pub(super) fn new(scratch_directory: Option<PathBuf>) -> Self {
+        Self { spill: SpillBuffer::new(scratch_directory), offsets: vec![0] }
+    }
+
+    pub(super) fn row_count(&self) -> u32 {
+        (self.offsets.len() - 1) as u32
+    }
+
+    /// Appends an encoded row and returns its offset in the spill buffer.
+    pub(super) fn append(&mut self, row: &[u8]) -> Result<u64> {
+        let range = self.spill.append(row)?;
+        self.offsets.push(range.end);
+        Ok(range.start)
+    }
+
+    /// Returns the size in bytes of the rows at `indexes`.
+    pub(super) fn get_size(&self, indexes: Range<u32>) -> u64 {
+        self.offsets[indexes.end as usize] - self.offsets[indexes.start as usize]
+    }
+
+    pub(super) fn read_document(&self, index: u32) -> Result<Document> {
+        let mut bytes = vec![0; self.get_size(index..index + 1) as usize];
+        self.spill.read_at(self.offsets[index as usize], &mut bytes)?;
+        Row { bytes: bytes.into(), symbols: &SymbolTable::default() }.decode_document(|_| true)
+    }
+
+    /// Returns a compressor for the strings of the rows, or `None` if there are too few.
+    pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
+        if self.get_size(0..self.row_count()) < MIN_SAMPLE_SIZE as u64 {
+            return Ok(None);
+        }
+        let stride = (self.row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
+        let mut sample = Vec::new();
+        for index in (0..self.row_count()).step_by(stride) {
+            for (_, value) in self.read_document(index)?.attributes {
+                collect_strings(&value, &mut sample);
+            }
+        }
+        let sample_size: usize = sample.iter().map(Vec::len).sum();
+        Ok((sample_size * stride >= MIN_SAMPLE_SIZE)
+            .then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect())))
+    }
+}
+
+fn collect_strings(value: &Value, sample: &mut Vec<Vec<u8>>) {
+    match value {
+        Value::String(text) => {
+            sample.push(text.as_bytes()[..text.len().min(MAX_SAMPLE_STRING_SIZE)].to_vec());
+        }
+        Value::Array(elements) => {
+            elements.iter().take(SAMPLE_ROW_COUNT).for_each(|value| collect_strings(value, sample));
+        }
+        _ => {}
+    }
+}
