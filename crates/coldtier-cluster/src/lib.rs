@@ -1,1 +1,29 @@
 //! Routing map, leases, failure detection and placement.
+//!
+//! Nodes coordinate through one object, the [`RoutingMap`], which assigns every slot to a member.
+//! Two mechanisms are built on it:
+//!
+//! - **Leases** decide which node may commit to a slot and answer for it from memory. They depend
+//!   only on reads of the map and on bounded clock drift.
+//! - **Membership** decides how the map changes. It depends on peer messages and timeouts, and a
+//!   wrong decision costs time but never correctness.
+//!
+//! [`Cluster`] is one node's view of both.
+
+mod cluster;
+mod context;
+mod lease;
+mod map;
+mod peer;
+mod state;
+mod tasks;
+mod timing;
+mod transport;
+
+pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
+pub use lease::Lease;
+pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot};
+pub use peer::{CONTROL_PATH, SECRET_HEADER};
+pub use state::AdmissionError;
+pub use timing::LEASE_DURATION;
+pub use transport::{PeerTransport, TransportError};

@@ -1,0 +1,238 @@
+//! The public handle of a node's cluster membership and leases.
+
+use std::num::NonZeroU16;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::Storage;
+use futures::future::RemoteHandle;
+use http::{HeaderMap, HeaderValue, Request, Response, StatusCode};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::context::Context;
+use crate::lease::{Lease, Tenure};
+use crate::map::{Incarnation, Member, RoutingMap};
+use crate::peer::{Peers, SECRET_HEADER, encode_message, encode_secret};
+use crate::state::{AdmissionError, Phase, State};
+use crate::tasks::spawn_tasks;
+use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL};
+use crate::transport::PeerTransport;
+
+/// The identity of a node.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The stable name, unique in the cluster. Placement follows it across restarts.
+    pub name: String,
+    /// The `host:port` at which peers reach this node.
+    pub address: String,
+    /// The number of slots if this node creates the map. An existing map keeps its own.
+    pub slot_count: NonZeroU16,
+}
+
+/// The failure of [`Cluster::acquire_permit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PermitError {
+    /// The map assigns the slot to another node.
+    #[error("this node does not own the slot")]
+    NotOwner,
+    /// The tenure was not active and leased at any time before the deadline.
+    #[error("the lease on the slot was not acquired before the deadline")]
+    DeadlineExceeded,
+}
+
+/// One node's membership and leases. Dropping the last clone stops its tasks, as a crash would.
+///
+/// A `key_slot` parameter is the result of [`compute_slot`](coldtier_storage::keys::compute_slot).
+#[derive(Clone)]
+pub struct Cluster {
+    context: Arc<Context>,
+    _tasks: Arc<Vec<RemoteHandle<()>>>,
+}
+
+impl Cluster {
+    /// Starts to join, or create, the cluster of `storage`. Joining completes only once
+    /// [`CONTROL_PATH`](crate::CONTROL_PATH) is served at the configured address.
+    pub fn start(
+        config: ClusterConfig,
+        runtime: Runtime,
+        storage: Storage,
+        transport: Arc<dyn PeerTransport>,
+    ) -> Self {
+        let ClusterConfig { name, address, slot_count } = config;
+        let incarnation = Incarnation::from_bits(runtime.generate_u64());
+        let identity = Member { name, address, incarnation, is_draining: false };
+        let map = RoutingMap::new(slot_count, runtime.generate_u128());
+        let context = Arc::new(Context {
+            storage,
+            peers: Peers::new(runtime.clone(), transport),
+            state: RwLock::new(State::new(identity, map, runtime.now())),
+            state_changed: Notify::new(),
+            inbox: Mutex::default(),
+            inbox_changed: Notify::new(),
+            runtime,
+        });
+        Self { _tasks: Arc::new(spawn_tasks(&context)), context }
+    }
+
+    /// Returns the newest map that this node has seen.
+    pub fn get_map(&self) -> Arc<RoutingMap> {
+        self.context.get_map()
+    }
+
+    /// Returns this node's incarnation, which changes when the node is evicted.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.context.get_incarnation()
+    }
+
+    /// Returns the time since the last successful read of the map was sent.
+    pub fn get_lease_age(&self) -> Duration {
+        self.context.get_status().lease_age
+    }
+
+    /// Returns whether this node is a member that reaches storage, has activated its initial
+    /// tenures and is not draining.
+    pub fn is_ready(&self) -> bool {
+        self.context.state.read().is_ready(self.context.runtime.now())
+    }
+
+    /// Completes when this node has seen a map newer than `epoch`.
+    pub async fn wait_for_newer_map(&self, epoch: u64) {
+        self.context.wait_until(|state, _| state.map.epoch > epoch).await;
+    }
+
+    /// Reads the map if this node has not seen `epoch`. Returns whether it has by `deadline`.
+    pub async fn refresh_map(&self, epoch: u64, deadline: Instant) -> bool {
+        self.context.refresh_map(epoch, deadline).await
+    }
+
+    /// Returns the lease on the slot if this node holds it now under an active tenure.
+    pub fn get_lease(&self, key_slot: u16) -> Option<Lease> {
+        let state = self.context.state.read();
+        state.leases.get_lease(state.get_tenure(key_slot), self.context.runtime.now())
+    }
+
+    /// Waits for the activation and the lease of this node's tenure on the slot.
+    pub async fn acquire_permit(
+        &self,
+        key_slot: u16,
+        deadline: Instant,
+    ) -> Result<CommitPermit, PermitError> {
+        let Context { runtime, state, state_changed, .. } = &*self.context;
+        loop {
+            let changed = state_changed.notified();
+            let wake_at = {
+                let mut state = state.write();
+                let (tenure, now) = (state.get_tenure(key_slot), runtime.now());
+                if let Some(lease) = state.leases.acquire_permit(tenure, now) {
+                    return Ok(CommitPermit { context: self.context.clone(), tenure, lease });
+                }
+                let activates_at =
+                    state.leases.get_activation(tenure).ok_or(PermitError::NotOwner)?;
+                if now >= deadline {
+                    return Err(PermitError::DeadlineExceeded);
+                }
+                if now < activates_at { activates_at.min(deadline) } else { deadline }
+            };
+            let _ = runtime.run_until(wake_at, changed).await;
+        }
+    }
+
+    /// Decides whether this node accepts a write that arrives now. The write must be refused later
+    /// if the node's incarnation is no longer the returned one.
+    pub fn admit_write(&self) -> Result<Incarnation, AdmissionError> {
+        self.context.state.read().admit_write(self.context.runtime.now())
+    }
+
+    /// Returns whether `member` answers a probe within half a second. Results are shared between
+    /// concurrent callers and reused for a tenth of a second.
+    pub async fn is_reachable(&self, member: &Member) -> bool {
+        self.context.peers.probe(&self.get_map(), member).await.is_some()
+    }
+
+    /// Returns the value of [`SECRET_HEADER`] for requests to peers.
+    pub fn get_secret(&self) -> HeaderValue {
+        encode_secret(&self.context.state.read().map)
+    }
+
+    /// Returns whether `headers` prove that the sender can read the cluster's store.
+    pub fn is_peer_request(&self, headers: &HeaderMap) -> bool {
+        let parse = |value: &HeaderValue| u128::from_str_radix(value.to_str().ok()?, 16).ok();
+        // Unlike a string comparison, an integer comparison does not reveal a matching prefix.
+        headers.get(SECRET_HEADER).and_then(parse) == Some(self.context.state.read().map.secret)
+    }
+
+    /// Serves a request for [`CONTROL_PATH`](crate::CONTROL_PATH).
+    pub async fn handle_message(&self, request: Request<Bytes>) -> Response<Bytes> {
+        let mut response = Response::default();
+        if !self.is_peer_request(request.headers()) {
+            *response.status_mut() = StatusCode::FORBIDDEN;
+        } else if let Ok(message) = postcard::from_bytes(request.body()) {
+            self.context.process_message(message).await;
+            *response.body_mut() = encode_message(&self.context.get_status());
+        } else {
+            *response.status_mut() = StatusCode::BAD_REQUEST;
+        }
+        response
+    }
+
+    /// Hands this node's slots to the other members, and waits until those no longer forward to it.
+    /// The node stays a member, so it can still forward its clients' requests.
+    pub async fn drain(&self) {
+        let context = &self.context;
+        context.update_state(|state, _| state.phase = Phase::Draining);
+        let released = context.wait_until(|state, _| {
+            let has_successor = state.map.members.iter().any(|member| !member.is_draining);
+            state.get_required_change().is_none() && (state.leases.is_empty() || !has_successor)
+        });
+        let deadline = context.runtime.now() + DRAIN_TIMEOUT;
+        if context.runtime.run_until(deadline, released).await.is_err() {
+            tracing::warn!("the slots were not handed over within {DRAIN_TIMEOUT:?}");
+        }
+        if self.get_map().members.iter().any(|member| !member.is_draining) {
+            context.runtime.sleep(POLL_INTERVAL * 2).await;
+        }
+    }
+
+    /// Removes this node from the map. Call it after the last request has been answered.
+    pub async fn leave(&self) {
+        let context = &self.context;
+        context.update_state(|state, _| state.phase = Phase::Leaving);
+        let removed =
+            context.wait_until(|state, now| !state.is_member() || !state.leases.is_valid(now));
+        let _ = context.runtime.run_until(context.runtime.now() + DRAIN_TIMEOUT, removed).await;
+    }
+}
+
+/// The right to commit under one active tenure. The tenure is not released while a permit exists,
+/// so hold it until the commit has been acknowledged or has failed.
+pub struct CommitPermit {
+    context: Arc<Context>,
+    tenure: Tenure,
+    lease: Lease,
+}
+
+impl CommitPermit {
+    /// Returns the lease that was held when the permit was acquired.
+    pub fn get_lease(&self) -> Lease {
+        self.lease
+    }
+
+    /// Returns whether the lease on the permit's tenure is held at some time between now and
+    /// `deadline`. Only then may a commit whose swap has returned be acknowledged.
+    pub async fn confirm_lease(&self, deadline: Instant) -> bool {
+        let decision =
+            self.context.wait_for(|state, now| state.leases.may_acknowledge(self.tenure, now));
+        self.context.runtime.run_until(deadline, decision).await == Ok(true)
+    }
+}
+
+impl Drop for CommitPermit {
+    fn drop(&mut self) {
+        if self.context.state.write().leases.return_permit(self.tenure) {
+            self.context.state_changed.notify_waiters();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The state and the dependencies that a node's tasks share, and their access to the stored map.
+
+use std::sync::Arc;
+
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::keys::MAP_KEY;
+use coldtier_storage::{
+    ETag, GetOutcome, Priority, RequestContext, Storage, StorageError, SwapOutcome,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::map::{Incarnation, MapDecodeError, RoutingMap};
+use crate::peer::Peers;
+use crate::state::State;
+use crate::tasks::coordinator::Inbox;
+use crate::timing::LEASE_DURATION;
+
+/// An edit that loses this many races is abandoned. Its requesters submit it again.
+const EDIT_ATTEMPT_COUNT: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+enum ReadError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Decode(#[from] MapDecodeError),
+    #[error("object {MAP_KEY} was deleted or replaced by another cluster's; restart this node")]
+    Replaced,
+}
+
+pub(crate) struct Context {
+    pub(crate) runtime: Runtime,
+    pub(crate) storage: Storage,
+    pub(crate) peers: Peers,
+    pub(crate) state: RwLock<State>,
+    /// Signaled after each change of `state`, which includes each lease renewal.
+    pub(crate) state_changed: Notify,
+    pub(crate) inbox: Mutex<Inbox>,
+    pub(crate) inbox_changed: Notify,
+}
+
+impl Context {
+    pub(crate) fn get_map(&self) -> Arc<RoutingMap> {
+        self.state.read().map.clone()
+    }
+
+    pub(crate) fn get_incarnation(&self) -> Incarnation {
+        self.state.read().identity.incarnation
+    }
+
+    pub(crate) fn update_state(&self, update: impl FnOnce(&mut State, Instant)) {
+        update(&mut self.state.write(), self.runtime.now());
+        self.state_changed.notify_waiters();
+    }
+
+    /// Evaluates `select` now and after each state change until it returns a value.
+    pub(crate) async fn wait_for<T>(&self, select: impl Fn(&State, Instant) -> Option<T>) -> T {
+        loop {
+            let changed = self.state_changed.notified();
+            if let Some(value) = select(&self.state.read(), self.runtime.now()) {
+                return value;
+            }
+            changed.await;
+        }
+    }
+
+    pub(crate) async fn wait_until(&self, condition: impl Fn(&State, Instant) -> bool) {
+        self.wait_for(|state, now| condition(state, now).then_some(())).await;
+    }
+
+    /// Starts a map read if this node has not seen `epoch`.
+    pub(crate) fn request_epoch(&self, epoch: u64) {
+        if self.state.read().map.epoch < epoch {
+            self.update_state(|state, _| state.requested_epoch = state.requested_epoch.max(epoch));
+        }
+    }
+
+    /// Returns whether this node has seen `epoch` by `deadline`.
+    pub(crate) async fn refresh_map(&self, epoch: u64, deadline: Instant) -> bool {
+        self.request_epoch(epoch);
+        let refreshed = self.wait_until(|state, _| state.map.epoch >= epoch);
+        self.runtime.run_until(deadline, refreshed).await.is_ok()
+    }
+
+    /// Reads the map once. Success renews the lease.
+    pub(crate) async fn read_map(&self) {
+        if let Err(error) = self.try_read_map().await {
+            tracing::warn!(%error, "cannot read the routing map");
+        }
+    }
+
+    async fn try_read_map(&self) -> Result<(), ReadError> {
+        let (known_map, etag) = self.get_map_version();
+        let sent_at = self.runtime.now();
+        match self.storage.get(MAP_KEY, etag.as_ref(), &create_request_context(sent_at)).await? {
+            GetOutcome::Found { bytes, etag } => {
+                let map = RoutingMap::decode(&bytes)?;
+                if known_map.epoch > 0 && map.secret != known_map.secret {
+                    return Err(ReadError::Replaced);
+                }
+                self.accept_map(map, etag, sent_at);
+            }
+            GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
+            GetOutcome::NotFound | GetOutcome::NotModified => self.update_state(|state, _| {
+                if state.map.epoch == known_map.epoch {
+                    state.confirm_map(sent_at);
+                }
+            }),
+        }
+        Ok(())
+    }
+
+    /// Swaps in the result of `edit`, which runs again on the newer map after a lost race. Returns
+    /// the replaced version, or `None` if `edit` declined or no swap is known to have committed.
+    pub(crate) async fn edit_map(
+        &self,
+        edit: impl Fn(&RoutingMap) -> Option<RoutingMap>,
+    ) -> Option<Arc<RoutingMap>> {
+        for _ in 0..EDIT_ATTEMPT_COUNT {
+            let (map, etag) = self.get_map_version();
+            let next = edit(&map)?;
+            let sent_at = self.runtime.now();
+            let request_context = create_request_context(sent_at);
+            match self.storage.swap(MAP_KEY, next.encode(), etag.as_ref(), &request_context).await {
+                SwapOutcome::Committed(etag) => {
+                    self.accept_map(next, etag, sent_at);
+                    return Some(map);
+                }
+                SwapOutcome::Rejected => self.read_map().await,
+                // Edits are idempotent and conditional, so an unknown outcome needs no resolution.
+                SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
+                    tracing::warn!(%error, "cannot swap the routing map");
+                    self.read_map().await;
+                }
+            }
+        }
+        None
+    }
+
+    fn get_map_version(&self) -> (Arc<RoutingMap>, Option<ETag>) {
+        let state = self.state.read();
+        (state.map.clone(), state.etag.clone())
+    }
+
+    /// Handles `map`, which was current at some time after `sent_at`. Replies can be reordered.
+    fn accept_map(&self, map: RoutingMap, etag: ETag, sent_at: Instant) {
+        self.update_state(|state, now| {
+            let epoch = map.epoch;
+            if epoch > state.map.epoch {
+                tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
+                let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
+                state.install_map(map, etag, spare_incarnation, now);
+            }
+            if epoch == state.map.epoch {
+                state.confirm_map(sent_at);
+            }
+        });
+    }
+}
+
+/// A reply that takes longer than a lease duration would give an expired lease.
+fn create_request_context(sent_at: Instant) -> RequestContext {
+    RequestContext::new(Priority::Lease, 0, sent_at + LEASE_DURATION)
+}

@@ -1,0 +1,107 @@
+//! The stored format: a version byte, a postcard payload and an XXH3 checksum of both.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Incarnation, Member, RoutingMap, Slot, Takeover};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The failure of [`RoutingMap::decode`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapDecodeError {
+    /// The object is truncated or corrupt.
+    #[error("routing map has a wrong checksum")]
+    Checksum,
+    /// The object was written by an incompatible release.
+    #[error("routing map has format version {0}, expected {FORMAT_VERSION}")]
+    Version(u8),
+    /// The payload does not parse.
+    #[error("routing map is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// The payload violates an invariant.
+    #[error("routing map has an invalid {0}")]
+    Invalid(&'static str),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredMap {
+    epoch: u64,
+    secret: u128,
+    editor: Option<Incarnation>,
+    takeover: Option<Takeover>,
+    members: Vec<Member>,
+    slots: Vec<StoredSlot>,
+}
+
+/// Three variable-length integers. Epochs are differences, which stay small as the map ages.
+#[derive(Serialize, Deserialize)]
+struct StoredSlot {
+    /// The owner's index plus one, or 0 for a vacant slot.
+    owner_number: usize,
+    /// The map's epoch minus the slot's.
+    age: u64,
+    /// The slot's epoch minus its previous epoch.
+    previous_duration: u64,
+}
+
+impl StoredSlot {
+    fn decode(&self, map: &StoredMap) -> Option<Slot> {
+        let owner = match self.owner_number.checked_sub(1) {
+            Some(index) => Some(map.members.get(index)?.incarnation),
+            None => None,
+        };
+        let epoch = map.epoch.checked_sub(self.age)?;
+        Some(Slot { owner, epoch, previous_epoch: epoch.checked_sub(self.previous_duration)? })
+    }
+}
+
+impl RoutingMap {
+    /// Returns the stored representation.
+    pub fn encode(&self) -> Bytes {
+        let encode_slot = |slot: &Slot| StoredSlot {
+            owner_number: slot
+                .owner
+                .and_then(|owner| self.find_member_index(owner))
+                .map_or(0, |index| index + 1),
+            age: self.epoch - slot.epoch,
+            previous_duration: slot.epoch - slot.previous_epoch,
+        };
+        let stored = StoredMap {
+            epoch: self.epoch,
+            secret: self.secret,
+            editor: self.editor,
+            takeover: self.takeover,
+            members: self.members.clone(),
+            slots: self.slots.iter().map(encode_slot).collect(),
+        };
+        let mut bytes = postcard::to_extend(&stored, vec![FORMAT_VERSION])
+            .expect("serializing into a vector does not fail");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Verifies and parses the output of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, MapDecodeError> {
+        let (content, checksum) = bytes.split_last_chunk().ok_or(MapDecodeError::Checksum)?;
+        if xxh3_64(content) != u64::from_le_bytes(*checksum) {
+            return Err(MapDecodeError::Checksum);
+        }
+        let (&version, payload) = content.split_first().ok_or(MapDecodeError::Checksum)?;
+        if version != FORMAT_VERSION {
+            return Err(MapDecodeError::Version(version));
+        }
+        let stored: StoredMap = postcard::from_bytes(payload)?;
+        if !stored.members.is_sorted_by(|left, right| left.incarnation < right.incarnation) {
+            return Err(MapDecodeError::Invalid("member order"));
+        }
+        if !(1..=usize::from(u16::MAX)).contains(&stored.slots.len()) {
+            return Err(MapDecodeError::Invalid("slot count"));
+        }
+        let slots: Option<_> = stored.slots.iter().map(|slot| slot.decode(&stored)).collect();
+        let slots = slots.ok_or(MapDecodeError::Invalid("slot"))?;
+        let StoredMap { epoch, secret, editor, takeover, members, .. } = stored;
+        Ok(Self { epoch, secret, editor, takeover, members, slots })
+    }
+}

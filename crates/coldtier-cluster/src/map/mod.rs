@@ -1,0 +1,170 @@
+//! The routing map and its edits. Nothing here performs I/O or reads a clock.
+
+mod codec;
+mod edit;
+mod placement;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::num::{NonZeroU16, NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+pub use codec::MapDecodeError;
+pub(crate) use edit::Change;
+
+/// The number of members that send heartbeats to each member.
+const OBSERVER_COUNT: usize = 4;
+
+/// Identifies one period of membership of one process. A restart or an eviction ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(NonZeroU64);
+
+impl Incarnation {
+    /// Converts random `bits`. Zero is mapped to one.
+    pub fn from_bits(bits: u64) -> Self {
+        Self(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MIN))
+    }
+
+    /// Returns the inverse of [`Self::from_bits`].
+    pub fn to_bits(self) -> u64 {
+        self.0.get()
+    }
+}
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// A node in the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The stable name, which placement follows across restarts.
+    pub name: String,
+    /// The `host:port` at which peers reach the node.
+    pub address: String,
+    /// The current period of membership.
+    pub incarnation: Incarnation,
+    /// A draining member forwards requests but is assigned no slots.
+    pub is_draining: bool,
+}
+
+/// The assignment of one slot. Within a slot, an epoch identifies a tenure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slot {
+    /// The owner, or `None` if the slot is vacant.
+    pub owner: Option<Incarnation>,
+    /// The epoch at which the latest tenure began, or 0 if the slot never had one.
+    pub epoch: u64,
+    /// The epoch of the tenure before it, or 0 if there was none.
+    pub previous_epoch: u64,
+}
+
+/// A request to replace the members, by a node that cannot reach a majority of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Takeover {
+    pub(crate) requester: Incarnation,
+    /// The epoch that recorded the request.
+    pub(crate) epoch: u64,
+}
+
+/// The members of a cluster and the owner of each slot.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RoutingMap {
+    /// Rises by one with every swap. Epoch 0 stands for an absent object.
+    pub(crate) epoch: u64,
+    /// Authenticates peers: only a node with access to the store knows it.
+    pub(crate) secret: u128,
+    /// The author of this version, and so a member that was recently alive.
+    pub(crate) editor: Option<Incarnation>,
+    pub(crate) takeover: Option<Takeover>,
+    /// Sorted by incarnation, which is a random order.
+    pub(crate) members: Vec<Member>,
+    pub(crate) slots: Vec<Slot>,
+}
+
+impl RoutingMap {
+    /// Creates the map of a cluster that does not exist yet.
+    pub(crate) fn new(slot_count: NonZeroU16, secret: u128) -> Self {
+        let slots = vec![Slot::default(); usize::from(slot_count.get())];
+        Self { epoch: 0, secret, editor: None, takeover: None, members: Vec::new(), slots }
+    }
+
+    /// Returns the version of the map.
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Returns all members.
+    pub fn get_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns all slots.
+    pub fn get_slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// Returns the slot of the namespaces for which `compute_slot` yields `key_slot`.
+    pub fn get_slot(&self, key_slot: u16) -> Slot {
+        self.slots[self.get_slot_index(key_slot)]
+    }
+
+    pub(crate) fn get_slot_index(&self, key_slot: u16) -> usize {
+        usize::from(key_slot) % self.slots.len()
+    }
+
+    /// Returns the member with `incarnation`.
+    pub fn find_member(&self, incarnation: Incarnation) -> Option<&Member> {
+        self.find_member_index(incarnation).map(|index| &self.members[index])
+    }
+
+    /// Returns whether `incarnation` is a member.
+    pub fn has_member(&self, incarnation: Incarnation) -> bool {
+        self.find_member_index(incarnation).is_some()
+    }
+
+    pub(crate) fn find_member_index(&self, incarnation: Incarnation) -> Option<usize> {
+        self.members.binary_search_by_key(&incarnation, |member| member.incarnation).ok()
+    }
+
+    pub(crate) fn find_member_by_name(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    /// Returns the number of slots of each member, in the order of [`Self::get_members`].
+    pub fn count_slots_by_member(&self) -> Vec<usize> {
+        let mut slot_counts = vec![0; self.members.len()];
+        for index in self.slots.iter().filter_map(|slot| self.find_member_index(slot.owner?)) {
+            slot_counts[index] += 1;
+        }
+        slot_counts
+    }
+
+    /// Returns the members that `observer` sends heartbeats to: its successors on the ring.
+    pub(crate) fn get_observed_members(
+        &self,
+        observer: Incarnation,
+    ) -> impl Iterator<Item = &Member> {
+        let member_count = self.members.len();
+        self.find_member_index(observer).into_iter().flat_map(move |index| {
+            (1..member_count.min(OBSERVER_COUNT + 1))
+                .map(move |distance| &self.members[(index + distance) % member_count])
+        })
+    }
+}
+
+/// Omits the secret and the slots.
+impl fmt::Debug for RoutingMap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("RoutingMap")
+            .field("epoch", &self.epoch)
+            .field("takeover", &self.takeover)
+            .field("members", &self.members)
+            .finish_non_exhaustive()
+    }
+}

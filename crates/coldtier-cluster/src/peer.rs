@@ -1,0 +1,187 @@
+//! The messages between nodes, and probes of their reachability.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_runtime::{Instant, Runtime, TaskClass};
+use futures::StreamExt;
+use futures::future::{FutureExt, RemoteHandle, Shared};
+use futures::stream::FuturesUnordered;
+use http::{HeaderName, HeaderValue, Request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::lease::Tenure;
+use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::timing::{LEASE_DURATION, PROBE_REUSE_DURATION, PROBE_TIMEOUT};
+use crate::transport::PeerTransport;
+
+/// The route of membership messages, whose handler is
+/// [`Cluster::handle_message`](crate::Cluster::handle_message).
+pub const CONTROL_PATH: &str = "/internal/cluster";
+
+/// The header that authenticates a request from a peer.
+pub const SECRET_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-secret");
+
+/// A request to a peer. Every reply is the peer's [`Status`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Heartbeat,
+    /// The map has a version `epoch` that concerns the receiver.
+    Refresh {
+        epoch: u64,
+    },
+    /// The sender has ended `tenures`, which version `epoch` of the map assigns to the receiver.
+    Release {
+        epoch: u64,
+        tenures: Vec<Tenure>,
+    },
+    /// Asks the receiver to include a change in its next edit.
+    Submit(Change),
+    /// `observer` has had no healthy reply from `suspects`.
+    Report {
+        observer: Incarnation,
+        suspects: Vec<Incarnation>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub(crate) incarnation: Incarnation,
+    /// The time since the node sent its last successful map read.
+    pub(crate) lease_age: Duration,
+    /// All the node's tenures that began at or before this epoch are active.
+    pub(crate) active_epoch: u64,
+}
+
+impl Status {
+    pub(crate) fn is_healthy(&self) -> bool {
+        self.lease_age < LEASE_DURATION
+    }
+}
+
+pub(crate) fn encode_message(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("serializing into a vector does not fail").into()
+}
+
+pub(crate) fn encode_secret(map: &RoutingMap) -> HeaderValue {
+    let mut value = HeaderValue::try_from(format!("{:032x}", map.secret))
+        .expect("hex digits are a valid header value");
+    value.set_sensitive(true);
+    value
+}
+
+type ProbeResult = Shared<RemoteHandle<Option<Status>>>;
+
+struct Probe {
+    started_at: Instant,
+    result: ProbeResult,
+}
+
+impl Probe {
+    fn is_reusable(&self, now: Instant) -> bool {
+        let is_pending = self.result.peek().is_none();
+        now - self.started_at < if is_pending { PROBE_TIMEOUT } else { PROBE_REUSE_DURATION }
+    }
+}
+
+/// The client for [`CONTROL_PATH`].
+pub(crate) struct Peers {
+    runtime: Runtime,
+    transport: Arc<dyn PeerTransport>,
+    probes: Mutex<BTreeMap<Incarnation, Probe>>,
+}
+
+impl Peers {
+    pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
+        Self { runtime, transport, probes: Mutex::default() }
+    }
+
+    /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`.
+    pub(crate) fn send(
+        &self,
+        map: &RoutingMap,
+        member: &Member,
+        message: &Message,
+        timeout: Duration,
+    ) -> impl Future<Output = Option<Status>> + use<> {
+        let request = Request::post(CONTROL_PATH)
+            .header(SECRET_HEADER, encode_secret(map))
+            .body(encode_message(message));
+        let (runtime, transport) = (self.runtime.clone(), self.transport.clone());
+        let (address, incarnation) = (member.address.clone(), member.incarnation);
+        async move {
+            let response = transport.send(&address, request.ok()?);
+            let response = runtime.run_until(runtime.now() + timeout, response).await.ok()?.ok()?;
+            let body = response.status().is_success().then(|| response.body())?;
+            postcard::from_bytes(body)
+                .ok()
+                .filter(|status: &Status| status.incarnation == incarnation)
+        }
+    }
+
+    /// Fetches the status of `member` on the control thread. Concurrent callers share one request.
+    pub(crate) fn probe(&self, map: &RoutingMap, member: &Member) -> ProbeResult {
+        let now = self.runtime.now();
+        let mut probes = self.probes.lock();
+        if let Some(probe) = probes.get(&member.incarnation).filter(|probe| probe.is_reusable(now))
+        {
+            return probe.result.clone();
+        }
+        let request = self.send(map, member, &Message::Heartbeat, PROBE_TIMEOUT);
+        let result = self.runtime.spawn_scoped(TaskClass::Control, request).shared();
+        probes.insert(member.incarnation, Probe { started_at: now, result: result.clone() });
+        result
+    }
+
+    pub(crate) fn remove_expired_probes(&self, now: Instant) {
+        self.probes.lock().retain(|_, probe| now - probe.started_at < PROBE_TIMEOUT);
+    }
+
+    /// Probes all `members` at once and returns the statuses of those that answer, stopping at
+    /// `enough_count` answers or after `timeout`.
+    pub(crate) async fn collect_statuses(
+        &self,
+        map: &RoutingMap,
+        members: Vec<&Member>,
+        enough_count: usize,
+        timeout: Duration,
+    ) -> BTreeMap<Incarnation, Status> {
+        let mut probes: FuturesUnordered<_> =
+            members.into_iter().map(|member| self.probe(map, member)).collect();
+        let mut statuses = BTreeMap::new();
+        let collect = async {
+            while statuses.len() < enough_count
+                && let Some(result) = probes.next().await
+            {
+                statuses.extend(result.map(|status| (status.incarnation, status)));
+            }
+        };
+        let _ = self.runtime.run_until(self.runtime.now() + timeout, collect).await;
+        statuses
+    }
+
+    /// Returns the first of `candidates` that is healthy. They are probed in groups of doubling
+    /// size, so the usual case costs one message and n failures cost log n timeouts.
+    pub(crate) async fn find_healthy<'a>(
+        &self,
+        map: &RoutingMap,
+        mut candidates: &[&'a Member],
+    ) -> Option<&'a Member> {
+        let mut group_size = 1;
+        while !candidates.is_empty() {
+            let group;
+            (group, candidates) = candidates.split_at(candidates.len().min(group_size));
+            let probes: Vec<_> = group.iter().map(|member| self.probe(map, member)).collect();
+            for (member, probe) in group.iter().zip(probes) {
+                if probe.await.is_some_and(|status| status.is_healthy()) {
+                    return Some(member);
+                }
+            }
+            group_size *= 2;
+        }
+        None
+    }
+}

@@ -1,0 +1,163 @@
+//! One node's view of the cluster. Callers supply the time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::ETag;
+
+use crate::lease::{LeaseTable, Tenure};
+use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::timing::{LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, TAKEOVER_BACKOFF};
+
+/// The reason why a node refuses a new write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    /// No read of the map has succeeded for a lease duration.
+    #[error("object storage is unreachable: the routing map was last read {0:.1?} ago")]
+    StorageUnreachable(Duration),
+    /// The write may have waited in a socket buffer for any length of time.
+    #[error("the node has just resumed from a pause, so the age of the request is unknown")]
+    RecentlyPaused,
+}
+
+/// The membership that the node aims for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Serving,
+    Draining,
+    Leaving,
+}
+
+pub(crate) struct State {
+    /// This node. The incarnation changes on eviction.
+    pub(crate) identity: Member,
+    pub(crate) phase: Phase,
+    /// The newest version that this node has seen.
+    pub(crate) map: Arc<RoutingMap>,
+    pub(crate) etag: Option<ETag>,
+    pub(crate) leases: LeaseTable,
+    /// A peer has reported this epoch, so the map is read without waiting for the next poll.
+    pub(crate) requested_epoch: u64,
+    /// When the last successful map read was sent; before the first one, when the node started.
+    pub(crate) confirmed_at: Instant,
+    pub(crate) was_evicted: bool,
+    /// The current incarnation has had all its tenures active at some time.
+    was_fully_active: bool,
+    last_tick_at: Instant,
+    quarantine_ends_at: Instant,
+    /// After an own pause or storage failure, this node suspects nobody until this instant.
+    pub(crate) suspicion_resumes_at: Instant,
+    /// Since when this node has seen the map's takeover request without interruption.
+    pub(crate) takeover_seen_at: Instant,
+    pub(crate) takeover_allowed_at: Instant,
+}
+
+impl State {
+    pub(crate) fn new(identity: Member, map: RoutingMap, now: Instant) -> Self {
+        Self {
+            identity,
+            phase: Phase::Serving,
+            map: Arc::new(map),
+            etag: None,
+            leases: LeaseTable::default(),
+            requested_epoch: 0,
+            confirmed_at: now,
+            was_evicted: false,
+            was_fully_active: false,
+            last_tick_at: now,
+            quarantine_ends_at: now,
+            suspicion_resumes_at: now,
+            takeover_seen_at: now,
+            takeover_allowed_at: now,
+        }
+    }
+
+    /// Replaces the map by the newer `map`. If it evicts this node, the node continues as
+    /// `spare_incarnation`.
+    pub(crate) fn install_map(
+        &mut self,
+        map: RoutingMap,
+        etag: ETag,
+        spare_incarnation: Incarnation,
+        now: Instant,
+    ) {
+        self.was_fully_active |= self.is_member() && self.leases.is_fully_active(now);
+        if self.is_member() && !map.has_member(self.identity.incarnation) {
+            if self.phase != Phase::Leaving {
+                tracing::warn!(epoch = map.epoch, "this node was evicted");
+            }
+            self.identity.incarnation = spare_incarnation;
+            self.was_evicted = true;
+            self.was_fully_active = false;
+        }
+        if map.takeover != self.map.takeover {
+            self.takeover_seen_at = now;
+            if map.takeover.is_none() {
+                self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
+            }
+        }
+        self.leases.apply_map(&map, self.identity.incarnation, now);
+        self.map = Arc::new(map);
+        self.etag = Some(etag);
+    }
+
+    /// Records that a request sent at `sent_at` showed the installed map.
+    pub(crate) fn confirm_map(&mut self, sent_at: Instant) {
+        self.confirmed_at = self.confirmed_at.max(sent_at);
+        self.leases.renew(sent_at + LEASE_DURATION);
+    }
+
+    /// Detects this node's own pauses and storage failures, which distort what it observes.
+    pub(crate) fn record_tick(&mut self, now: Instant) {
+        let was_paused = now - self.last_tick_at >= PAUSE_THRESHOLD;
+        self.last_tick_at = now;
+        if was_paused {
+            self.quarantine_ends_at = now + PAUSE_QUARANTINE;
+        }
+        if was_paused || now - self.confirmed_at >= LEASE_DURATION {
+            self.suspicion_resumes_at = now + LEASE_DURATION;
+            self.takeover_seen_at = now;
+        }
+    }
+
+    pub(crate) fn admit_write(&self, now: Instant) -> Result<Incarnation, AdmissionError> {
+        if now - self.last_tick_at >= PAUSE_THRESHOLD || now < self.quarantine_ends_at {
+            return Err(AdmissionError::RecentlyPaused);
+        }
+        match now - self.confirmed_at {
+            age if age >= LEASE_DURATION => Err(AdmissionError::StorageUnreachable(age)),
+            _ => Ok(self.identity.incarnation),
+        }
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        self.map.has_member(self.identity.incarnation)
+    }
+
+    pub(crate) fn is_ready(&self, now: Instant) -> bool {
+        self.phase == Phase::Serving
+            && self.is_member()
+            && self.admit_write(now).is_ok()
+            && (self.was_fully_active || self.leases.is_fully_active(now))
+    }
+
+    /// Returns the latest tenure of the slot of `key_slot`, whoever owns it.
+    pub(crate) fn get_tenure(&self, key_slot: u16) -> Tenure {
+        let slot_index = self.map.get_slot_index(key_slot);
+        Tenure { slot_index, epoch: self.map.slots[slot_index].epoch }
+    }
+
+    /// Returns the change that makes the map agree with this node's phase.
+    pub(crate) fn get_required_change(&self) -> Option<Change> {
+        let incarnation = self.identity.incarnation;
+        match (self.phase, self.map.find_member(incarnation)) {
+            (Phase::Serving, None) => Some(Change::Join(self.identity.clone())),
+            (Phase::Draining, Some(member)) if !member.is_draining => {
+                Some(Change::Drain(incarnation))
+            }
+            (Phase::Leaving, Some(_)) => Some(Change::Remove(incarnation)),
+            _ => None,
+        }
+    }
+}

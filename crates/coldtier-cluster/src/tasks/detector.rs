@@ -1,0 +1,64 @@
+//! Sends heartbeats to a fixed number of members and reports those that fail.
+//!
+//! The cost per node does not depend on the size of the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use coldtier_runtime::Instant;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+
+use super::coordinator::send_to_coordinator;
+use super::run_periodically;
+use crate::context::Context;
+use crate::map::{Incarnation, Member, RoutingMap};
+use crate::peer::Message;
+use crate::timing::{HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
+
+struct Detector {
+    context: Arc<Context>,
+    /// For each observed member, its last healthy reply or else the start of the observation.
+    healthy_at: Mutex<BTreeMap<Incarnation, Instant>>,
+}
+
+pub(super) async fn detect_failures(context: Arc<Context>) {
+    let detector = Detector { context, healthy_at: Mutex::default() };
+    run_periodically(&detector.context.runtime, HEARTBEAT_INTERVAL, || detector.run_tick()).await;
+}
+
+impl Detector {
+    async fn run_tick(&self) {
+        let now = self.context.runtime.now();
+        self.context.state.write().record_tick(now);
+        self.context.peers.remove_expired_probes(now);
+        let (map, observer) = (self.context.get_map(), self.context.get_incarnation());
+        let observed: Vec<_> = map.get_observed_members(observer).collect();
+        let suspects = self.find_suspects(&observed, now);
+        let heartbeats = join_all(observed.iter().map(|member| self.send_heartbeat(&map, member)));
+        let report = async {
+            if !suspects.is_empty() {
+                let message = Message::Report { observer, suspects: suspects.clone() };
+                send_to_coordinator(&self.context, &suspects, message).await;
+            }
+        };
+        join(heartbeats, report).await;
+    }
+
+    fn find_suspects(&self, observed: &[&Member], now: Instant) -> Vec<Incarnation> {
+        let is_suspicion_suspended = now < self.context.state.read().suspicion_resumes_at;
+        let mut healthy_at = self.healthy_at.lock();
+        healthy_at.retain(|&key, _| observed.iter().any(|member| member.incarnation == key));
+        (observed.iter().map(|member| member.incarnation))
+            .filter(|&member| now - *healthy_at.entry(member).or_insert(now) >= SUSPICION_TIMEOUT)
+            .filter(|_| !is_suspicion_suspended)
+            .collect()
+    }
+
+    async fn send_heartbeat(&self, map: &RoutingMap, member: &Member) {
+        let reply = self.context.peers.send(map, member, &Message::Heartbeat, SUSPICION_TIMEOUT);
+        if reply.await.is_some_and(|status| status.is_healthy()) {
+            self.healthy_at.lock().insert(member.incarnation, self.context.runtime.now());
+        }
+    }
+}

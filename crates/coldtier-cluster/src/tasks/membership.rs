@@ -1,0 +1,79 @@
+//! Keeps this node's entry in the map in line with its phase: joins, rejoins, drains and leaves.
+
+use std::sync::Arc;
+
+use super::coordinator::send_to_coordinator;
+use super::takeover::advance_takeover;
+use crate::context::Context;
+use crate::map::{Change, Member, RoutingMap};
+use crate::peer::Message;
+use crate::timing::{POLL_INTERVAL, PROBE_TIMEOUT};
+
+/// The number of members that one join attempt tries. The limit keeps a full restart from costing
+/// a quadratic number of probes.
+const JOIN_CANDIDATE_COUNT: usize = 3;
+
+pub(super) async fn maintain_membership(context: Arc<Context>) {
+    let mut was_isolated = false;
+    loop {
+        let change = context
+            .wait_for(|state, now| {
+                state.get_required_change().filter(|_| state.leases.is_valid(now))
+            })
+            .await;
+        let map = context.get_map();
+        if let Change::Join(identity) = change {
+            let is_isolated = !attempt_join(&context, &map, identity).await;
+            if is_isolated && was_isolated {
+                advance_takeover(&context).await;
+            }
+            was_isolated = is_isolated;
+        } else {
+            send_to_coordinator(&context, &[], Message::Submit(change)).await;
+        }
+        let retry_at = context.runtime.now() + context.runtime.add_jitter(POLL_INTERVAL);
+        let map_changed = context.wait_until(|state, _| state.map.epoch != map.epoch);
+        let _ = context.runtime.run_until(retry_at, map_changed).await;
+    }
+}
+
+/// Returns false if this node found no way to join.
+async fn attempt_join(context: &Context, map: &RoutingMap, identity: Member) -> bool {
+    let has_predecessor = map.find_member_by_name(&identity.name).is_some();
+    // A newer process has taken the name. Replacing it would make the two evict each other in turn.
+    let is_superseded = has_predecessor && context.state.read().was_evicted;
+    let candidates = select_candidates(context, map, &identity.name);
+    let editor = identity.incarnation;
+    let change = Change::Join(identity);
+    if let Some(member) = context.peers.find_healthy(map, &candidates).await {
+        if !is_superseded {
+            context.peers.send(map, member, &Message::Submit(change), PROBE_TIMEOUT * 2).await;
+        }
+        return true;
+    }
+    if is_superseded || !(has_predecessor || map.members.is_empty()) {
+        return false;
+    }
+    // The losers of this race join in a batch through the winner.
+    let changes = [change];
+    let edit = |current: &RoutingMap| {
+        let is_unchanged = current.epoch == map.epoch;
+        is_unchanged.then(|| current.apply_changes(editor, &changes, |_| false)).flatten()
+    };
+    context.edit_map(edit).await;
+    true
+}
+
+/// Returns the map's last editor, its first member and random ones. All joiners thus choose the
+/// same member, even when it is the only one alive.
+fn select_candidates<'a>(context: &Context, map: &'a RoutingMap, name: &str) -> Vec<&'a Member> {
+    let mut others: Vec<_> = map.members.iter().filter(|member| member.name != name).collect();
+    if let [_, rest @ ..] = others.as_mut_slice()
+        && !rest.is_empty()
+    {
+        rest.rotate_left((context.runtime.generate_u64() % rest.len() as u64) as usize);
+    }
+    others.sort_by_key(|member| Some(member.incarnation) != map.editor);
+    others.truncate(JOIN_CANDIDATE_COUNT);
+    others
+}

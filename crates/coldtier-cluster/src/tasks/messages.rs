@@ -1,0 +1,33 @@
+//! Handles the messages of peers.
+
+use super::coordinator::{receive_change, receive_report};
+use crate::context::Context;
+use crate::peer::{Message, Status};
+use crate::timing::LEASE_DURATION;
+
+impl Context {
+    pub(crate) async fn process_message(&self, message: Message) {
+        match message {
+            Message::Heartbeat => {}
+            Message::Refresh { epoch } => self.request_epoch(epoch),
+            Message::Release { epoch, tenures } => {
+                self.refresh_map(epoch, self.runtime.now() + LEASE_DURATION).await;
+                self.update_state(|state, now| {
+                    state.leases.apply_release(&state.map, &tenures, now)
+                });
+            }
+            Message::Submit(change) => receive_change(self, change).await,
+            Message::Report { observer, suspects } => receive_report(self, observer, &suspects),
+        }
+    }
+
+    pub(crate) fn get_status(&self) -> Status {
+        let state = self.state.read();
+        let now = self.runtime.now();
+        Status {
+            incarnation: state.identity.incarnation,
+            lease_age: now - state.confirmed_at,
+            active_epoch: if state.leases.is_fully_active(now) { state.map.epoch } else { 0 },
+        }
+    }
+}

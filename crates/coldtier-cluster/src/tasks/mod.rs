@@ -1,0 +1,50 @@
+//! The background tasks of a node. All run on the control thread.
+
+pub(crate) mod coordinator;
+mod detector;
+mod membership;
+mod messages;
+mod renewal;
+mod takeover;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::{Runtime, TaskClass};
+use futures::StreamExt;
+use futures::future::{FutureExt, RemoteHandle};
+use futures::stream::FuturesUnordered;
+
+use crate::context::Context;
+
+/// Starts the tasks. They run until their handles are dropped.
+pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
+    [
+        renewal::poll_map(context.clone()).boxed(),
+        renewal::refresh_map(context.clone()).boxed(),
+        renewal::release_tenures(context.clone()).boxed(),
+        detector::detect_failures(context.clone()).boxed(),
+        membership::maintain_membership(context.clone()).boxed(),
+        coordinator::coordinate(context.clone()).boxed(),
+    ]
+    .into_iter()
+    .map(|task| context.runtime.spawn_scoped(TaskClass::Control, task))
+    .collect()
+}
+
+/// Calls `start` every `interval`. Its futures overlap, so a slow one never delays the next.
+async fn run_periodically<F: Future<Output = ()>>(
+    runtime: &Runtime,
+    interval: Duration,
+    mut start: impl FnMut() -> F,
+) {
+    let mut running = FuturesUnordered::new();
+    loop {
+        let next_start = runtime.now() + interval;
+        running.push(start());
+        let finish_all = async { while running.next().await.is_some() {} };
+        if runtime.run_until(next_start, finish_all).await.is_ok() {
+            runtime.sleep_until(next_start).await;
+        }
+    }
+}

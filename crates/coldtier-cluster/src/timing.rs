@@ -1,0 +1,52 @@
+//! The protocol's durations.
+//!
+//! Writes to the slots of a failed node resume after at most [`SUSPICION_TIMEOUT`] +
+//! [`HEARTBEAT_INTERVAL`] + [`VETO_TIMEOUT`] + [`ACTIVATION_DELAY`] = 3.85 s, plus one swap and one
+//! read of the map.
+
+use std::time::Duration;
+
+/// A map read sent at time t gives a lease on the tenures that it shows until t plus this duration.
+pub const LEASE_DURATION: Duration = Duration::from_secs(2);
+
+/// The delay from first seeing a tenure to activating it. At 1.25 lease durations, every earlier
+/// lease has expired if clock rates differ by less than 10%.
+pub(crate) const ACTIVATION_DELAY: Duration = Duration::from_millis(2500);
+
+/// The interval between map reads. A lease survives two lost reads in a row.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The interval between heartbeats to each observed member.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An observer reports a member that sent no healthy reply for this long. A report also expires
+/// after this duration.
+pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The timeout of a single check that a member is reachable.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The result of a probe is reused for this long.
+pub(crate) const PROBE_REUSE_DURATION: Duration = Duration::from_millis(100);
+
+/// A reported member is not evicted if it answers the coordinator within this duration.
+pub(crate) const VETO_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A gap of this length between heartbeat ticks means that the process was paused.
+pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// After a pause, new writes are refused for this long: they may have waited in a socket buffer
+/// while their clients retried elsewhere.
+pub(crate) const PAUSE_QUARANTINE: Duration = Duration::from_millis(500);
+
+/// A takeover proceeds when its request has stayed in the map for three lease durations.
+pub(crate) const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
+
+/// The minimum interval between a cleared takeover request and the next one.
+pub(crate) const TAKEOVER_BACKOFF: Duration = Duration::from_secs(10);
+
+/// The member at index i checks a takeover request after i times this duration.
+pub(crate) const TAKEOVER_CHECK_STAGGER: Duration = Duration::from_millis(150);
+
+/// The limit on each of the two phases of a shutdown.
+pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);

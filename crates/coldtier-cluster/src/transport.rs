@@ -1,0 +1,28 @@
+//! The injected network between nodes.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http::{Request, Response};
+
+/// The failure of [`PeerTransport::send`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    /// The peer has not received the request and never will.
+    #[error("request was not sent: {0}")]
+    NotSent(String),
+    /// The peer may have received the request, or may receive it later.
+    #[error("no response was received: {0}")]
+    OutcomeUnknown(String),
+}
+
+/// Sends HTTP requests to other nodes.
+#[async_trait]
+pub trait PeerTransport: Send + Sync + 'static {
+    /// Sends `request`, whose URI is a path and query, at most once to `address` (`host:port`).
+    /// There is no timeout. Dropping the future closes the request's connection.
+    async fn send(
+        &self,
+        address: &str,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError>;
+}
