@@ -2,5 +2,6 @@
 
 pub mod model;
 pub mod plan;
+pub mod query;
 pub mod segment;
 pub mod text;
