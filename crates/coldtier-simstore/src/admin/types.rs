@@ -176,6 +176,8 @@ pub struct LogEntry {
     pub request_bytes: u64,
     /// Body bytes sent.
     pub response_bytes: u64,
+    /// The `x-coldtier-priority` request header, which tells query reads from prefetch.
+    pub priority: Option<String>,
     /// The injected fault, if any.
     pub fault: Option<FaultKind>,
 }

@@ -1,0 +1,108 @@
+//! What a real object store would do to a request: delay it, throttle it, fail it and bill it.
+
+mod accounting;
+mod body;
+mod throttle;
+mod timing;
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::{Fault, FaultKind, Operation, Profile, Settings};
+pub(crate) use accounting::{Accounting, RequestTrace};
+pub(crate) use body::{ResponseBody, build_paced_body};
+use throttle::Throttle;
+pub(crate) use timing::wait_until;
+
+/// The decisions about one request.
+pub(crate) struct Admission {
+    pub(crate) profile: Profile,
+    pub(crate) latency: Duration,
+    pub(crate) partition: String,
+    pub(crate) is_throttled: bool,
+    pub(crate) fault: Option<FaultKind>,
+}
+
+pub(crate) struct Simulation {
+    pub(crate) settings: Settings,
+    pub(crate) faults: Vec<Fault>,
+    throttle: Throttle,
+}
+
+impl Simulation {
+    pub(crate) fn new(settings: Settings) -> Self {
+        Self { settings, faults: Vec::new(), throttle: Throttle::default() }
+    }
+
+    pub(crate) fn admit_request(
+        &mut self,
+        operation: Operation,
+        key: &str,
+        access_key_id: Option<&str>,
+    ) -> Admission {
+        let profile = self.settings.profile;
+        let partition = self.settings.get_partition(key);
+        let fault = self
+            .faults
+            .iter_mut()
+            .filter(|fault| fault.matches_request(operation, key, access_key_id))
+            .find_map(Fault::try_trigger);
+        let reaches_partition = !matches!(fault, Some(FaultKind::Outage | FaultKind::Error { .. }));
+        let is_throttled = reaches_partition
+            && !self.throttle.admit_request(&self.settings, partition, operation, Instant::now());
+        let mut latency = profile.sample_latency(&mut rand::rng());
+        if let Some(FaultKind::Delay { delay_ms }) = fault {
+            latency += Duration::from_millis(delay_ms);
+        }
+        Admission { profile, latency, partition: partition.to_owned(), is_throttled, fault }
+    }
+}
+
+impl Fault {
+    /// Returns a message that names the first value that is out of range.
+    pub(crate) fn validate_values(&self) -> Result<(), String> {
+        const DELAY_MS_MAX: u64 = 86_400_000;
+        match (self.kind, self.probability) {
+            (_, Some(probability)) if !(0.0..=1.0).contains(&probability) => {
+                Err(format!("probability is {probability}, expected 0 to 1"))
+            }
+            (FaultKind::Error { status }, _) if !(400..600).contains(&status) => {
+                Err(format!("status is {status}, expected 400 to 599"))
+            }
+            (FaultKind::Delay { delay_ms } | FaultKind::LateWrite { delay_ms }, _)
+                if delay_ms > DELAY_MS_MAX =>
+            {
+                Err(format!("delay_ms is {delay_ms}, expected at most {DELAY_MS_MAX}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn matches_request(
+        &self,
+        operation: Operation,
+        key: &str,
+        access_key_id: Option<&str>,
+    ) -> bool {
+        let is_applicable = match self.kind {
+            FaultKind::LateWrite { .. } => !operation.is_read(),
+            FaultKind::TruncateBody | FaultKind::CorruptBody => operation == Operation::Get,
+            _ => true,
+        };
+        is_applicable
+            && (self.operations.is_empty() || self.operations.contains(&operation))
+            && self.key_contains.as_deref().is_none_or(|substring| key.contains(substring))
+            && self.access_key_id.as_deref().is_none_or(|id| access_key_id == Some(id))
+    }
+
+    fn try_trigger(&mut self) -> Option<FaultKind> {
+        if !self.probability.is_none_or(rand::random_bool) {
+            return None;
+        }
+        if let Some(count) = &mut self.remaining_count {
+            *count = count.checked_sub(1)?;
+        }
+        Some(self.kind)
+    }
+}

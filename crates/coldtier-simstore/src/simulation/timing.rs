@@ -1,0 +1,63 @@
+//! The latency and bandwidth of each profile.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand_distr::StandardNormal;
+use tokio::time::Instant;
+
+use crate::Profile;
+
+const MEDIAN_LATENCY: Duration = Duration::from_millis(80);
+const TAIL_P99_LATENCY: Duration = Duration::from_millis(200);
+const STANDARD_NORMAL_P99: f64 = 2.326_348;
+const BYTES_PER_SECOND: f64 = 90e6;
+
+impl Profile {
+    /// Draws the time from the end of a request to the first byte of its response.
+    pub(crate) fn sample_latency(self, generator: &mut impl Rng) -> Duration {
+        match self {
+            Self::Brief | Self::Throttled => MEDIAN_LATENCY,
+            Self::Instant => Duration::ZERO,
+            Self::Tail => {
+                let sigma =
+                    TAIL_P99_LATENCY.div_duration_f64(MEDIAN_LATENCY).ln() / STANDARD_NORMAL_P99;
+                MEDIAN_LATENCY.mul_f64((sigma * generator.sample::<f64, _>(StandardNormal)).exp())
+            }
+        }
+    }
+
+    /// Returns the time that `byte_count` bytes take on one connection, in either direction.
+    pub(crate) fn get_transfer_time(self, byte_count: u64) -> Duration {
+        match self {
+            Self::Instant => Duration::ZERO,
+            _ => Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND),
+        }
+    }
+}
+
+/// Never returns early. Unlike a bare Tokio timer, it does not wait for the next 1 ms tick when
+/// `deadline` has passed.
+pub(crate) async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        tokio::time::sleep_until(deadline).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn tail_profile_has_the_stated_quantiles() {
+        let mut generator = rand::rngs::StdRng::seed_from_u64(1);
+        let mut samples: Vec<_> = (0..100_000)
+            .map(|_| Profile::Tail.sample_latency(&mut generator).as_millis())
+            .collect();
+        samples.sort_unstable();
+        assert!((79..=80).contains(&samples[50_000]), "median {}", samples[50_000]);
+        assert!((196..=204).contains(&samples[99_000]), "p99 {}", samples[99_000]);
+    }
+}

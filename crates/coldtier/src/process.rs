@@ -1,0 +1,74 @@
+//! Process-wide set-up: logging, resource limits and the async runtime.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Options of every command.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub(crate) struct ProcessArgs {
+    /// Log filter, such as `debug` or `info,coldtier_engine=debug`.
+    #[arg(long, env = "COLDTIER_LOG", global = true, default_value = "info")]
+    log: String,
+    /// Format of the log lines on standard error.
+    #[arg(long, env = "COLDTIER_LOG_FORMAT", global = true, value_enum, default_value = "text")]
+    log_format: LogFormat,
+    /// Exit at the end of standard input. A parent that holds the pipe thereby stops its children
+    /// even if it is killed.
+    #[arg(long, env = "COLDTIER_EXIT_ON_STDIN_CLOSE", global = true, hide = true)]
+    exit_on_stdin_close: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub(crate) fn configure_process(args: &ProcessArgs) {
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(&args.log))
+        .with_writer(io::stderr);
+    match args.log_format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+    raise_descriptor_limit();
+    if args.exit_on_stdin_close {
+        std::thread::spawn(|| {
+            io::copy(&mut io::stdin(), &mut io::sink()).ok();
+            std::process::exit(0)
+        });
+    }
+}
+
+/// Every storage request in flight holds a connection, and the usual soft limit is 1,024.
+fn raise_descriptor_limit() {
+    // macOS reports no hard limit but refuses an unlimited soft one.
+    const FALLBACK_LIMIT: u64 = 10_240;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = maximum.or(current.map(|limit| limit.max(FALLBACK_LIMIT)));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum }) {
+        tracing::warn!(?current, ?raised, %error, "cannot raise the file descriptor limit");
+    }
+}
+
+/// Runs `command` on a runtime with `thread_count` workers, by default one per core.
+pub(crate) fn run_async<E: Into<anyhow::Error>>(
+    thread_count: Option<NonZeroUsize>,
+    command: impl Future<Output = Result<(), E>>,
+) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(count) = thread_count {
+        builder.worker_threads(count.get());
+    }
+    let runtime = builder.enable_all().build().context("cannot start the async runtime")?;
+    let result = runtime.block_on(command);
+    // Background work holds nothing that was acknowledged, so the exit does not wait for it.
+    runtime.shutdown_background();
+    result.map_err(Into::into)
+}
