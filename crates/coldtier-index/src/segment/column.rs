@@ -10,7 +10,7 @@ use crate::model::Result;
 use crate::plan::SegmentReader;
 
 /// Values are read separately only when they are, on average, further apart than this many bytes.
-const SPARSE_READ_SPACING: u64 = 16 << 10;
+const SPARSE_READ_SPACING: u64 = 1 << 10;
 
 /// The location of a packed array in the data.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
