@@ -5,3 +5,4 @@ pub mod plan;
 pub mod query;
 pub mod segment;
 pub mod text;
+pub mod vector;

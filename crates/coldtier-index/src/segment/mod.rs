@@ -32,6 +32,7 @@ pub use column::{Column, ColumnValues};
 pub use field::{Field, FieldTotals};
 pub use key::{KeyRange, decode_key, encode_id_key, encode_key};
 pub use postings::{BLOCK_LENGTH, BlockBounds, END_ORDINAL, PostingCursor, Postings};
+pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use row::Row;
 pub use snapshot::{LiveSegment, Snapshot};

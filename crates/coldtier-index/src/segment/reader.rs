@@ -15,6 +15,7 @@ use super::row_block::BlockOffsets;
 use super::term_block::Term;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
+use crate::vector::VectorIndex;
 
 /// Data up to this size transfers in less time than a round trip takes.
 const SMALL_DATA_SIZE: u64 = 4 << 20;
@@ -23,6 +24,7 @@ const SMALL_DATA_SIZE: u64 = 4 << 20;
 pub struct Segment {
     encoded_root: Bytes,
     root: Root,
+    vector_indexes: Vec<(AttributeId, VectorIndex)>,
     location: DataLocation,
 }
 
@@ -39,7 +41,14 @@ impl fmt::Debug for Segment {
 impl Segment {
     /// Validates `root` and opens the segment whose data is at `location`.
     pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
-        let segment = Self { root: Root::decode(&root)?, encoded_root: root, location };
+        let (encoded_root, root) = (root.clone(), Root::decode(&root)?);
+        let mut vector_indexes = Vec::new();
+        for (&id, attribute) in &root.attributes {
+            if let Some(section) = &attribute.vector {
+                vector_indexes.push((id, VectorIndex::open(section.root.clone(), section.start)?));
+            }
+        }
+        let segment = Self { encoded_root, root, vector_indexes, location };
         if let DataLocation::Inline(data) = &segment.location
             && data.len() as u64 != segment.data_length()
         {
@@ -123,11 +132,9 @@ impl Segment {
         Ok(self.open_field(reader, layout))
     }
 
-    /// Returns the root part of a vector column and the range of its section in the data, or
-    /// `None` if no row has the attribute.
-    pub fn get_vector_section(&self, attribute_id: AttributeId) -> Option<(&Bytes, Range<u64>)> {
-        let layout = self.root.attributes.get(&attribute_id)?.vector.as_ref()?;
-        Some((&layout.root, layout.data_range.clone()))
+    /// Returns the index of a vector column, or `None` if no row has the attribute.
+    pub fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
+        self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)
     }
 
     /// Adds all the data to the next round if it is small, so that no later read needs a round.

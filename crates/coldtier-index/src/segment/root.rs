@@ -1,7 +1,6 @@
 //! The root: everything that is needed to locate bytes in the data.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,9 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encoding::{Decoder, corruption_error};
 use super::field::FieldLayout;
 use super::row_block::RowLayout;
-use crate::model::{
-    Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType, VectorType,
-};
+use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -32,15 +29,15 @@ pub(super) struct Root {
 pub(super) struct AttributeLayout {
     pub(super) values: Option<FieldLayout>,
     pub(super) text: Option<(FullTextOptions, FieldLayout)>,
-    pub(super) vector: Option<VectorLayout>,
+    pub(super) vector: Option<VectorSection>,
 }
 
 /// The index of a vector column.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct VectorLayout {
-    pub(super) vector_type: VectorType,
+pub(super) struct VectorSection {
     pub(super) root: Bytes,
-    pub(super) data_range: Range<u64>,
+    /// The offset of the section in the data.
+    pub(super) start: u64,
 }
 
 /// Reports whether `attribute` has a dictionary of its values.
@@ -94,11 +91,11 @@ impl Root {
         for attribute in self.attributes.values() {
             attribute.values.iter().try_for_each(validate_field)?;
             attribute.text.iter().try_for_each(|(_, field)| validate_field(field))?;
-            if let Some(VectorLayout { data_range, .. }) = &attribute.vector
-                && (data_range.start > data_range.end || data_range.end > self.data_length)
+            if let Some(VectorSection { start, .. }) = attribute.vector
+                && start > self.data_length
             {
                 return Err(corruption_error(format!(
-                    "vector section {data_range:?} exceeds {} bytes",
+                    "vector section at offset {start} exceeds {} bytes",
                     self.data_length
                 )));
             }

@@ -142,12 +142,19 @@ impl Row<'_> {
     /// Returns the little-endian elements of a vector attribute, without copying. They may be
     /// unaligned.
     pub fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
-        match self.find_value(attribute_id)? {
+        self.find_vector_bytes(attribute_id)?.ok_or_else(|| {
+            corruption_error(format!("row has no vector attribute {}", attribute_id.0))
+        })
+    }
+
+    /// Like [`Self::get_vector_bytes`], for a row that may lack the vector.
+    pub fn find_vector_bytes(&self, attribute_id: AttributeId) -> Result<Option<&[u8]>> {
+        Ok(match self.find_value(attribute_id)? {
             Some([tag::F32_VECTOR | tag::F16_VECTOR | tag::I8_VECTOR, elements @ ..]) => {
-                Ok(elements)
+                Some(elements)
             }
-            _ => Err(corruption_error(format!("row has no vector attribute {}", attribute_id.0))),
-        }
+            _ => None,
+        })
     }
 
     /// Decodes the value of `attribute_id`, if the row has one.

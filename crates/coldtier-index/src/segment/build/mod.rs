@@ -12,6 +12,7 @@ mod output;
 mod rows;
 mod spill;
 mod staging;
+mod vectors;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -26,12 +27,16 @@ use self::output::DataWriter;
 use self::rows::RowWriter;
 use self::spill::SpillBuffer;
 use self::staging::StagedRows;
+use self::vectors::VectorColumn;
+use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::reader::collect_attribute_ids;
 use super::root::{AttributeLayout, Root, needs_value_field};
-use super::row::RowEncoder;
-use crate::model::{AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType};
+use super::row::{Row, RowEncoder};
+use crate::model::{
+    Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
+};
 
 /// The result of [`SegmentBuilder::finish`].
 #[derive(Clone, Debug)]
@@ -53,15 +58,25 @@ pub struct SegmentBuilder {
     has_values: BTreeMap<AttributeId, bool>,
     id_type: Option<ScalarType>,
     rows: StagedRows,
+    /// In ascending order of attribute id. The first that is not empty orders the rows.
+    vector_columns: Vec<VectorColumn>,
 }
 
 impl SegmentBuilder {
     /// Creates a builder. Without a `scratch_directory`, it keeps all documents in memory.
     pub fn new(schema: Arc<Schema>, scratch_directory: Option<PathBuf>) -> Self {
+        let create_column = |attribute: &Attribute| match attribute.value_type {
+            ValueType::Vector(vector_type) => Some(VectorColumn::new(attribute.id, vector_type)),
+            _ => None,
+        };
+        let mut vector_columns: Vec<_> =
+            schema.attributes.values().filter_map(create_column).collect();
+        vector_columns.sort_unstable_by_key(|column| column.attribute_id);
         Self {
             has_values: collect_attribute_ids(&schema).into_iter().map(|id| (id, false)).collect(),
             id_type: schema.id_type,
             rows: StagedRows::new(scratch_directory.clone()),
+            vector_columns,
             schema,
             scratch_directory,
         }
@@ -70,11 +85,16 @@ impl SegmentBuilder {
     /// Adds a document, without the attributes that the schema lacks.
     pub fn add(&mut self, document: &Document) -> Result<()> {
         self.check_id(&document.id)?;
+        self.vector_columns.iter().try_for_each(|column| column.check_type(document))?;
         let attributes =
             document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
         let mut row = Vec::new();
         RowEncoder::default().write_row(&mut row, &document.id, attributes);
-        self.rows.append(&row)?;
+        let (row_index, row_offset) = (self.rows.row_count(), self.rows.append(&row)?);
+        let row = Row { bytes: row.into(), symbols: &SymbolTable::default() };
+        for column in &mut self.vector_columns {
+            column.add(&row, row_index, row_offset)?;
+        }
         for (id, _) in &document.attributes {
             self.has_values.entry(*id).and_modify(|has_values| *has_values = true);
         }
@@ -84,9 +104,23 @@ impl SegmentBuilder {
     /// Writes the data to `output`.
     pub fn finish(self, output: &mut dyn Write) -> Result<BuiltSegment> {
         let mut output = DataWriter::new(output);
-        let order: Vec<u32> = (0..self.rows.row_count()).collect();
+        let mut vector_columns = self.vector_columns.iter().filter(|column| !column.is_empty());
+        let first_column = vector_columns.next();
+        let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
+        let order = match &clustered {
+            Some(clustered) => clustered.compute_row_order(self.rows.row_count()),
+            None => (0..self.rows.row_count()).collect(),
+        };
         let ordinals = invert_permutation(&order);
         let mut root = self.write_rows_and_fields(&mut output, &order)?;
+        if let Some((column, clustered)) = first_column.zip(clustered) {
+            let section = clustered.write(&mut output, None)?;
+            root.attributes.entry(column.attribute_id).or_default().vector = Some(section);
+        }
+        for column in vector_columns {
+            let section = column.cluster(&self.rows)?.write(&mut output, Some(&ordinals))?;
+            root.attributes.entry(column.attribute_id).or_default().vector = Some(section);
+        }
         output.flush()?;
         root.data_length = output.offset();
         Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })

@@ -1,0 +1,114 @@
+//! The vector columns of the staged rows.
+
+use super::output::DataWriter;
+use super::spill::SpillBuffer;
+use super::staging::StagedRows;
+use crate::model::{
+    AttributeId, Document, ElementType, IndexError, Result, Value, Vector, VectorType,
+};
+use crate::segment::root::VectorSection;
+use crate::segment::row::Row;
+use crate::vector::{VectorLayout, VectorSource};
+
+/// The locations of a column's vectors in the staged rows.
+pub(super) struct VectorColumn {
+    pub(super) attribute_id: AttributeId,
+    vector_type: VectorType,
+    /// The staged index of each row that has a vector.
+    row_indexes: Vec<u32>,
+    /// The offset of each vector in the spill buffer.
+    offsets: Vec<u64>,
+}
+
+impl VectorColumn {
+    pub(super) fn new(attribute_id: AttributeId, vector_type: VectorType) -> Self {
+        Self { attribute_id, vector_type, row_indexes: Vec::new(), offsets: Vec::new() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.offsets.is_empty()
+    }
+
+    /// Checks that the vector of `document`, if any, has the column's type.
+    pub(super) fn check_type(&self, document: &Document) -> Result<()> {
+        let actual = match document.get_value(self.attribute_id) {
+            None => return Ok(()),
+            Some(Value::Vector(Vector::F32(vector))) => Some((vector.len(), ElementType::F32)),
+            Some(Value::Vector(Vector::F16(vector))) => Some((vector.len(), ElementType::F16)),
+            Some(Value::Vector(Vector::I8(vector))) => Some((vector.len(), ElementType::I8)),
+            Some(_) => None,
+        };
+        let expected = (self.vector_type.dimension_count as usize, self.vector_type.element_type);
+        if actual != Some(expected) {
+            return Err(IndexError::InvalidRequest(format!(
+                "attribute {} of id {} has vector type {actual:?}, expected {expected:?}",
+                self.attribute_id.0, document.id
+            )));
+        }
+        Ok(())
+    }
+
+    /// Records the vector, if any, of the row that was staged as `row_index` at `row_offset`.
+    pub(super) fn add(&mut self, row: &Row, row_index: u32, row_offset: u64) -> Result<()> {
+        if let Some(vector) = row.find_vector_bytes(self.attribute_id)? {
+            self.row_indexes.push(row_index);
+            self.offsets
+                .push(row_offset + (vector.as_ptr().addr() - row.bytes.as_ptr().addr()) as u64);
+        }
+        Ok(())
+    }
+
+    pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
+        let source = StagedVectors { column: self, spill: &rows.spill };
+        Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
+    }
+}
+
+struct StagedVectors<'a> {
+    column: &'a VectorColumn,
+    spill: &'a SpillBuffer,
+}
+
+impl VectorSource for StagedVectors<'_> {
+    fn get_vector_count(&self) -> u32 {
+        self.column.offsets.len() as u32
+    }
+
+    fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()> {
+        Ok(self.spill.read_at(self.column.offsets[index as usize], output)?)
+    }
+}
+
+/// A column whose cluster order is known.
+pub(super) struct ClusteredColumn<'a> {
+    source: StagedVectors<'a>,
+    layout: VectorLayout,
+}
+
+impl ClusteredColumn<'_> {
+    /// Returns all staged row indexes: those with a vector in cluster order, then the others.
+    pub(super) fn compute_row_order(&self, row_count: u32) -> Vec<u32> {
+        let row_indexes = &self.source.column.row_indexes;
+        let mut order: Vec<_> =
+            self.layout.get_order().iter().map(|&index| row_indexes[index as usize]).collect();
+        if order.len() < row_count as usize {
+            order.extend((0..row_count).filter(|index| row_indexes.binary_search(index).is_err()));
+        }
+        order
+    }
+
+    /// Writes the index. `ordinals` is by staged row index, or `None` if the rows are in the order
+    /// of [`Self::compute_row_order`].
+    pub(super) fn write(
+        &self,
+        output: &mut DataWriter,
+        ordinals: Option<&[u32]>,
+    ) -> Result<VectorSection> {
+        let row_indexes = &self.source.column.row_indexes;
+        let ordinals: Option<Vec<_>> = ordinals
+            .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
+        let start = output.offset();
+        let built = self.layout.write(&self.source, ordinals.as_deref(), output)?;
+        Ok(VectorSection { root: built.root.into(), start })
+    }
+}

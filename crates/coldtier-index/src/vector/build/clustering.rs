@@ -1,0 +1,115 @@
+//! Hierarchical balanced k-means.
+//!
+//! A column that exceeds the memory limit is split into partitions by streaming passes. Each
+//! partition is then loaded, split recursively into clusters, and refined as a whole. Clusters are
+//! in depth-first order, with siblings along a short path, so a query's clusters form few ranges.
+
+use super::kmeans::{Centroids, refine_clusters};
+use super::loader::{Parallelism, VectorLoader, select_sample};
+use super::points::Points;
+use crate::model::Result;
+
+/// The number of rows per cluster that a split aims for.
+const CLUSTER_SIZE: usize = 96;
+
+/// A column of at most this many rows is one cluster.
+const SINGLE_CLUSTER_SIZE_MAX: usize = 512;
+
+const BRANCH_COUNT_MAX: usize = 16;
+
+/// Bounds the recursion on data from which k-means separates only a few points at a time.
+const LEVEL_COUNT_MAX: usize = 12;
+
+/// The limits of the points in memory. Refinement is quadratic in their number of clusters.
+const PARTITION_LENGTH_MAX: usize = 64 << 20;
+const PARTITION_SIZE_MAX: usize = 128 << 10;
+
+/// The number of vectors from which the centroids of partitions are trained.
+const PARTITION_SAMPLE_COUNT: usize = 2048;
+
+/// Groups `indexes` into non-empty clusters, each in ascending order.
+pub(super) fn cluster_vectors(
+    loader: &VectorLoader<'_>,
+    indexes: Vec<u32>,
+) -> Result<Vec<Vec<u32>>> {
+    let mut clusters = Vec::new();
+    if indexes.len() > SINGLE_CLUSTER_SIZE_MAX {
+        add_clusters(loader, &indexes, 0, &mut clusters)?;
+    } else if !indexes.is_empty() {
+        clusters.push(indexes);
+    }
+    Ok(clusters)
+}
+
+fn add_clusters(
+    loader: &VectorLoader<'_>,
+    indexes: &[u32],
+    level: usize,
+    clusters: &mut Vec<Vec<u32>>,
+) -> Result<()> {
+    let center = loader.compute_center(indexes)?;
+    let partition_size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
+    if indexes.len() <= partition_size_max {
+        let points = loader.load_points(indexes, &center)?;
+        for mut cluster in cluster_points(&points, loader.parallelism) {
+            cluster.sort_unstable();
+            clusters.push(cluster.into_iter().map(|index| indexes[index as usize]).collect());
+        }
+        return Ok(());
+    }
+
+    let sample = loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), &center)?;
+    let branch_count = (2 * indexes.len()).div_ceil(partition_size_max).min(2 * BRANCH_COUNT_MAX);
+    let centroids = Centroids::train(&sample, &sample.list_indexes(), branch_count);
+    let labels = loader.parallelism.map_chunks(indexes, |chunk| {
+        let points = loader.load_points(chunk, &center)?;
+        Ok(centroids.label_points(&points, &points.list_indexes()))
+    });
+    let labels = labels.into_iter().collect::<Result<Vec<_>>>()?.concat();
+    for partition in form_branches(&centroids, indexes, labels, level, partition_size_max) {
+        add_clusters(loader, &partition, level + 1, clusters)?;
+    }
+    Ok(())
+}
+
+fn cluster_points(points: &Points, parallelism: Parallelism) -> Vec<Vec<u32>> {
+    let mut clusters = split_points(points, &points.list_indexes(), 0, parallelism);
+    let size = CLUSTER_SIZE;
+    refine_clusters(points, &mut clusters, size / 3, 2 * size, parallelism);
+    clusters
+}
+
+fn split_points(
+    points: &Points,
+    indexes: &[u32],
+    level: usize,
+    parallelism: Parallelism,
+) -> Vec<Vec<u32>> {
+    let size = CLUSTER_SIZE;
+    let cluster_count = (indexes.len() + size / 2) / size;
+    if cluster_count <= 1 {
+        return vec![indexes.to_vec()];
+    }
+    let centroids = Centroids::train(points, indexes, cluster_count.min(BRANCH_COUNT_MAX));
+    let labels = parallelism.map_chunks(indexes, |chunk| centroids.label_points(points, chunk));
+    let branches = form_branches(&centroids, indexes, labels.concat(), level, size);
+    let split_branch = |branch: &Vec<u32>| split_points(points, branch, level + 1, parallelism);
+    parallelism.map_items(&branches, split_branch).into_iter().flatten().collect()
+}
+
+/// Groups `indexes` by label, in path order. If that makes no progress, as with equal vectors, it
+/// returns consecutive chunks of `leaf_size` instead.
+fn form_branches(
+    centroids: &Centroids,
+    indexes: &[u32],
+    labels: Vec<u32>,
+    level: usize,
+    leaf_size: usize,
+) -> Vec<Vec<u32>> {
+    let mut groups = centroids.group_by_label(indexes, labels);
+    if level >= LEVEL_COUNT_MAX || groups.iter().any(|group| group.len() == indexes.len()) {
+        return indexes.chunks(leaf_size).map(<[u32]>::to_vec).collect();
+    }
+    let take_group = |label: u32| std::mem::take(&mut groups[label as usize]);
+    centroids.compute_path().into_iter().map(take_group).filter(|group| !group.is_empty()).collect()
+}

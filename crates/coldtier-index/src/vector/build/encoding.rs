@@ -1,0 +1,39 @@
+//! Encodes the vectors of one cluster.
+
+use crate::vector::codes::{BlockWriter, quantize_to_bytes};
+use crate::vector::directory::encode_cluster;
+use crate::vector::simd::Simd;
+use crate::vector::space::add_scaled;
+
+pub(super) struct EncodedCluster {
+    pub(super) bytes: Vec<u8>,
+    pub(super) row_count: u32,
+    pub(super) centroid: Vec<f32>,
+    /// What the directory adds to the centroid's distance.
+    pub(super) penalty: f32,
+}
+
+/// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place.
+pub(super) fn encode_vectors(vectors: &mut [f32], bit_count: usize) -> EncodedCluster {
+    let row_count = vectors.len() / bit_count;
+    let weight = (row_count as f32).recip();
+    let mut mean = vec![0.0; bit_count];
+    vectors.chunks_exact(bit_count).for_each(|vector| add_scaled(&mut mean, weight, vector));
+    let mut elements = vec![0; bit_count];
+    let step = quantize_to_bytes(&mean, &mut elements);
+    let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
+
+    let mut blocks = BlockWriter::default();
+    let mut variance = 0.0;
+    for vector in vectors.chunks_exact_mut(bit_count) {
+        add_scaled(vector, -1.0, &centroid);
+        variance += weight * Simd::detect().compute_dot_product(vector, vector);
+        blocks.add_residual(vector, &centroid, 0.0);
+    }
+    EncodedCluster {
+        bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
+        row_count: row_count as u32,
+        centroid,
+        penalty: 0.3 * variance,
+    }
+}

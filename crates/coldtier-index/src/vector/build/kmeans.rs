@@ -1,0 +1,160 @@
+//! Lloyd's algorithm on quantized points. A group is a list of point indexes.
+
+use super::loader::{Parallelism, select_sample};
+use super::points::{Point, Points};
+use crate::vector::directory::pack_key;
+use crate::vector::simd::Simd;
+
+const TRAINING_POINTS_PER_CENTROID: usize = 64;
+const TRAINING_ITERATION_COUNT: usize = 6;
+const REFINEMENT_ITERATION_COUNT: usize = 5;
+
+/// The number of nearest clusters to which refinement may move a point.
+const REFINEMENT_NEIGHBOR_COUNT: usize = 48;
+
+/// The means of groups of points.
+pub(super) struct Centroids {
+    points: Points,
+    /// Added to each distance. Without it, a diffuse group, whose mean is near everything, grows.
+    penalties: Vec<f32>,
+}
+
+impl Centroids {
+    /// Computes the centroid of each of the non-empty `groups`.
+    fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
+        let dimension_count = points.get_dimension_count();
+        let mut centroids = Points::with_capacity(dimension_count, groups.len());
+        let mut penalties = Vec::with_capacity(groups.len());
+        let mut mean = vec![0.0; dimension_count];
+        for group in groups {
+            mean.fill(0.0);
+            let weight = (group.len() as f32).recip();
+            let mut mean_squared_norm = 0.0;
+            for point in group.iter().map(|&index| points.get_point(index)) {
+                point.add_to_vector(&mut mean, weight);
+                mean_squared_norm += weight * point.squared_norm;
+            }
+            centroids.add_vector(&mean);
+            let variance = mean_squared_norm - Simd::detect().compute_dot_product(&mean, &mean);
+            penalties.push(0.3 * variance);
+        }
+        Self { points: centroids, penalties }
+    }
+
+    /// Runs k-means on a sample of `indexes`. The result has at most `centroid_count` centroids.
+    pub(super) fn train(points: &Points, indexes: &[u32], centroid_count: usize) -> Self {
+        let sample = select_sample(indexes, centroid_count * TRAINING_POINTS_PER_CENTROID);
+        let mut groups: Vec<Vec<u32>> =
+            select_sample(&sample, centroid_count).into_iter().map(|index| vec![index]).collect();
+        for _ in 0..TRAINING_ITERATION_COUNT {
+            let centroids = Self::compute(points, &groups);
+            groups = centroids.group_by_label(&sample, centroids.label_points(points, &sample));
+            groups.retain(|group| !group.is_empty());
+        }
+        Self::compute(points, &groups)
+    }
+
+    fn find_nearest(&self, point: Point<'_>, labels: impl Iterator<Item = u32>) -> Option<u32> {
+        let simd = Simd::detect();
+        let compute_key = |label: u32| {
+            let distance = point.compute_distance(self.points.get_point(label), simd);
+            pack_key(distance + self.penalties[label as usize], label)
+        };
+        labels.map(compute_key).min().map(|key| key as u32)
+    }
+
+    /// Returns the index of the nearest centroid of each point of `indexes`.
+    pub(super) fn label_points(&self, points: &Points, indexes: &[u32]) -> Vec<u32> {
+        let labels = 0..self.penalties.len() as u32;
+        let find_label = |&index| self.find_nearest(points.get_point(index), labels.clone());
+        indexes.iter().filter_map(find_label).collect()
+    }
+
+    /// Returns the `indexes` of each centroid.
+    pub(super) fn group_by_label(&self, indexes: &[u32], labels: Vec<u32>) -> Vec<Vec<u32>> {
+        let mut groups = vec![Vec::new(); self.penalties.len()];
+        for (&index, label) in indexes.iter().zip(labels) {
+            groups[label as usize].push(index);
+        }
+        groups
+    }
+
+    /// Returns the `count` centroids that are nearest to centroid `label`, itself included.
+    fn list_neighbors(&self, label: u32, count: usize) -> Vec<u32> {
+        let (simd, centroid) = (Simd::detect(), self.points.get_point(label));
+        let compute_key = |(other, other_label): (Point<'_>, u32)| {
+            let distance = centroid.compute_distance(other, simd);
+            pack_key(if other_label == label { f32::MIN } else { distance }, other_label)
+        };
+        let mut keys: Vec<u64> = self.points.iterate_points().zip(0..).map(compute_key).collect();
+        if count < keys.len() {
+            keys.select_nth_unstable(count);
+        }
+        keys.iter().take(count).map(|&key| key as u32).collect()
+    }
+
+    /// Orders the centroids along a short open path, by 2-opt moves.
+    pub(super) fn compute_path(&self) -> Vec<u32> {
+        let simd = Simd::detect();
+        let measure_from = |from: Point<'_>| -> Vec<f32> {
+            self.points.iterate_points().map(|to| from.compute_distance(to, simd)).collect()
+        };
+        let distances: Vec<Vec<f32>> = self.points.iterate_points().map(measure_from).collect();
+        let mut path = self.points.list_indexes();
+        let measure_edge = |inner: u32, outer: Option<&u32>| {
+            outer.map_or(0.0, |&outer| distances[inner as usize][outer as usize])
+        };
+        for _ in 0..4 {
+            for first in 0..path.len() {
+                for last in first + 1..path.len() {
+                    let (before, after) = (path[..first].last(), path.get(last + 1));
+                    let length =
+                        measure_edge(path[first], before) + measure_edge(path[last], after);
+                    if measure_edge(path[last], before) + measure_edge(path[first], after) < length
+                    {
+                        path[first..=last].reverse();
+                    }
+                }
+            }
+        }
+        path
+    }
+}
+
+/// Moves points to nearer clusters across the boundaries of the hierarchy. Clusters under
+/// `size_min` are dissolved at the start, and no cluster grows beyond `size_max`.
+pub(super) fn refine_clusters(
+    points: &Points,
+    clusters: &mut Vec<Vec<u32>>,
+    size_min: usize,
+    size_max: usize,
+    parallelism: Parallelism,
+) {
+    for iteration in 0..REFINEMENT_ITERATION_COUNT {
+        let centroids = Centroids::compute(points, clusters);
+        let labels = centroids.points.list_indexes();
+        let targets = parallelism.map_items(&labels, |&label| {
+            let mut neighbors = centroids.list_neighbors(label, REFINEMENT_NEIGHBOR_COUNT);
+            neighbors.retain(|&other| iteration > 0 || clusters[other as usize].len() >= size_min);
+            let find_target = |&index| {
+                let point = points.get_point(index);
+                centroids.find_nearest(point, neighbors.iter().copied()).unwrap_or(label)
+            };
+            clusters[label as usize].iter().map(find_target).collect::<Vec<u32>>()
+        });
+
+        let mut sizes: Vec<usize> = clusters.iter().map(Vec::len).collect();
+        let mut refined = vec![Vec::new(); clusters.len()];
+        for (label, (cluster, targets)) in clusters.iter().zip(targets).enumerate() {
+            for (&index, target) in cluster.iter().zip(targets) {
+                let target =
+                    if sizes[target as usize] < size_max { target as usize } else { label };
+                sizes[label] -= 1;
+                sizes[target] += 1;
+                refined[target].push(index);
+            }
+        }
+        refined.retain(|cluster| !cluster.is_empty());
+        *clusters = refined;
+    }
+}

@@ -1,0 +1,168 @@
+//! Builds the index of one column in bounded memory. The output depends only on the input.
+
+mod calibration;
+mod clustering;
+mod encoding;
+mod kmeans;
+mod loader;
+mod points;
+
+use std::io::Write;
+
+use self::calibration::Calibrator;
+use self::encoding::encode_vectors;
+use self::loader::VectorLoader;
+use super::depth::ProbeDepths;
+use super::directory::{Directory, DirectoryWriter};
+use super::distance::get_stored_length;
+use super::index::Header;
+use super::space::VectorClass;
+use crate::model::{IndexError, Result, VectorType};
+
+/// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.
+const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
+const UNCLUSTERED_COUNT_MAX: usize = 128;
+
+/// The largest directory in a root, which every commit rewrites: 250,000 rows of 768 dimensions.
+const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
+
+/// The number of clusters that are encoded, in parallel, before they are written.
+const ENCODING_BATCH_LENGTH: usize = 128;
+
+/// The vectors of a column. They are read several times, in any order, from several threads.
+pub trait VectorSource: Sync {
+    /// Returns the number of vectors.
+    fn get_vector_count(&self) -> u32;
+
+    /// Fills `output` with the little-endian elements of vector `index`.
+    fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()>;
+}
+
+/// The output of [`VectorLayout::write`].
+pub struct BuiltVectorIndex {
+    /// The input of [`VectorIndex::open`](super::VectorIndex::open).
+    pub root: Vec<u8>,
+    /// The number of bytes written.
+    pub data_length: u64,
+}
+
+/// The vectors of a column, grouped into clusters, with near clusters adjacent.
+pub struct VectorLayout {
+    vector_type: VectorType,
+    order: Vec<u32>,
+    cluster_sizes: Vec<u32>,
+    unclustered_count: u32,
+    zero_count: u32,
+}
+
+impl VectorLayout {
+    /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
+    pub fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
+        let loader = VectorLoader::new(vector_type, source);
+        let indexes: Vec<u32> = (0..source.get_vector_count()).collect();
+        let classes = loader.classify_vectors(&indexes)?;
+        let select_class = |class| -> Vec<u32> {
+            indexes.iter().copied().filter(|&index| classes[index as usize] == class).collect()
+        };
+        let mut clustered = select_class(VectorClass::Quantizable);
+        let mut unclustered = select_class(VectorClass::Oversized);
+        let zero = select_class(VectorClass::Zero);
+        if clustered.len() <= UNCLUSTERED_COUNT_MAX
+            && clustered.len() * get_stored_length(vector_type) <= UNCLUSTERED_LENGTH_MAX
+        {
+            unclustered.append(&mut clustered);
+        }
+        let clusters = clustering::cluster_vectors(&loader, clustered)?;
+        Ok(Self {
+            vector_type,
+            cluster_sizes: clusters.iter().map(|cluster| cluster.len() as u32).collect(),
+            unclustered_count: unclustered.len() as u32,
+            zero_count: zero.len() as u32,
+            order: clusters.into_iter().flatten().chain(unclustered).chain(zero).collect(),
+        })
+    }
+
+    /// Returns the source index of the vector at each position.
+    pub fn get_order(&self) -> &[u32] {
+        &self.order
+    }
+
+    /// Writes the data of the index. `ordinals` gives the row of each source index; `None` means
+    /// that the rows are stored in the order of [`Self::get_order`].
+    pub fn write(
+        &self,
+        source: &dyn VectorSource,
+        ordinals: Option<&[u32]>,
+        output: &mut dyn Write,
+    ) -> Result<BuiltVectorIndex> {
+        let mut data_length = 0;
+        let mut write_data = |bytes: &[u8]| {
+            data_length += bytes.len() as u64;
+            output.write_all(bytes).map_err(IndexError::from)
+        };
+        let loader = VectorLoader::new(self.vector_type, source);
+        let (mut header, directory) = self.write_clusters(&loader, &mut write_data)?;
+        if let Some(ordinals) = ordinals {
+            header.has_ordinals = true;
+            let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
+            write_data(&self.order.iter().flat_map(encode_ordinal).collect::<Vec<_>>())?;
+        }
+        let mut root =
+            postcard::to_stdvec(&header).map_err(|error| IndexError::Io(error.to_string()))?;
+        if header.is_directory_in_root {
+            root.extend(directory);
+        } else {
+            write_data(&directory)?;
+        }
+        Ok(BuiltVectorIndex { root, data_length })
+    }
+
+    /// Writes the clusters, and returns their header and directory.
+    fn write_clusters(
+        &self,
+        loader: &VectorLoader<'_>,
+        mut write_data: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<(Header, Vec<u8>)> {
+        let clustered_count: u32 = self.cluster_sizes.iter().sum();
+        let clustered = &self.order[..clustered_count as usize];
+        let center = loader.compute_center(clustered)?;
+        let mut calibrator = Calibrator::new(loader, clustered, &center)?;
+        let mut directory = DirectoryWriter::default();
+
+        let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
+            *end += size;
+            Some(*end - size..*end)
+        });
+        for batch in positions.collect::<Vec<_>>().chunks(ENCODING_BATCH_LENGTH) {
+            let results = loader.parallelism.map_items(batch, |positions| {
+                let indexes = &clustered[positions.start as usize..positions.end as usize];
+                let mut vectors = loader.load_rotated(indexes, &center)?;
+                let matches = calibrator.find_matches(&vectors, positions.start);
+                Ok::<_, IndexError>((encode_vectors(&mut vectors, loader.bit_count), matches))
+            });
+            for result in results {
+                let (cluster, matches) = result?;
+                write_data(&cluster.bytes)?;
+                directory.add_cluster(cluster.row_count, &cluster.centroid, cluster.penalty);
+                calibrator.add_matches(matches);
+            }
+        }
+
+        let (directory, block_count) = directory.finish();
+        let view = Directory::new(&directory, self.cluster_sizes.len(), loader.bit_count);
+        let depths = calibrator.compute_depths(&view, &self.cluster_sizes);
+        let header = Header {
+            vector_type: self.vector_type,
+            clustered_count,
+            unclustered_count: self.unclustered_count,
+            zero_count: self.zero_count,
+            cluster_count: self.cluster_sizes.len() as u32,
+            block_count,
+            has_ordinals: false,
+            is_directory_in_root: directory.len() <= ROOT_DIRECTORY_LENGTH_MAX,
+            depths: depths.unwrap_or(ProbeDepths::UNLIMITED),
+            center,
+        };
+        Ok((header, directory))
+    }
+}

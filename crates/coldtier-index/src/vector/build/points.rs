@@ -1,0 +1,84 @@
+//! Vectors at one byte per element: a quarter of the memory, and integer dot products.
+
+use crate::vector::codes::quantize_to_bytes;
+use crate::vector::simd::Simd;
+use crate::vector::space::add_scaled;
+
+/// A vector whose value is `step * elements`.
+#[derive(Clone, Copy)]
+pub(super) struct Point<'a> {
+    elements: &'a [[i8; 64]],
+    step: f32,
+    pub(super) squared_norm: f32,
+}
+
+impl Point<'_> {
+    #[inline]
+    pub(super) fn compute_distance(self, other: Self, simd: Simd) -> f32 {
+        let product = simd.compute_byte_dot_product(self.elements, other.elements) as f32;
+        self.squared_norm + other.squared_norm - 2.0 * self.step * other.step * product
+    }
+
+    /// Adds `factor` times this point to `vector`.
+    pub(super) fn add_to_vector(self, vector: &mut [f32], factor: f32) {
+        add_scaled(vector, factor * self.step, self.elements.as_flattened());
+    }
+}
+
+/// A sequence of points whose length is a multiple of 64.
+pub(super) struct Points {
+    chunks_per_point: usize,
+    elements: Vec<[i8; 64]>,
+    steps_and_squared_norms: Vec<(f32, f32)>,
+}
+
+impl Points {
+    pub(super) fn with_capacity(dimension_count: usize, point_count: usize) -> Self {
+        let chunks_per_point = dimension_count / 64;
+        Self {
+            chunks_per_point,
+            elements: Vec::with_capacity(point_count * chunks_per_point),
+            steps_and_squared_norms: Vec::with_capacity(point_count),
+        }
+    }
+
+    /// Quantizes the consecutive vectors in `vectors`.
+    pub(super) fn from_vectors(vectors: &[f32], dimension_count: usize) -> Self {
+        let mut points = Self::with_capacity(dimension_count, vectors.len() / dimension_count);
+        vectors.chunks_exact(dimension_count).for_each(|vector| points.add_vector(vector));
+        points
+    }
+
+    pub(super) fn add_vector(&mut self, vector: &[f32]) {
+        let start = self.elements.len();
+        self.elements.resize(start + self.chunks_per_point, [0; 64]);
+        let elements = &mut self.elements[start..];
+        let step = quantize_to_bytes(vector, elements.as_flattened_mut());
+        let product = Simd::detect().compute_byte_dot_product(elements, elements);
+        self.steps_and_squared_norms.push((step, step * step * product as f32));
+    }
+
+    pub(super) fn append(&mut self, other: &Self) {
+        self.elements.extend_from_slice(&other.elements);
+        self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
+    }
+
+    pub(super) fn get_dimension_count(&self) -> usize {
+        self.chunks_per_point * 64
+    }
+
+    pub(super) fn list_indexes(&self) -> Vec<u32> {
+        (0..self.steps_and_squared_norms.len() as u32).collect()
+    }
+
+    #[inline]
+    pub(super) fn get_point(&self, index: u32) -> Point<'_> {
+        let (step, squared_norm) = self.steps_and_squared_norms[index as usize];
+        let start = index as usize * self.chunks_per_point;
+        Point { elements: &self.elements[start..][..self.chunks_per_point], step, squared_norm }
+    }
+
+    pub(super) fn iterate_points(&self) -> impl Iterator<Item = Point<'_>> {
+        (0..self.steps_and_squared_norms.len() as u32).map(|index| self.get_point(index))
+    }
+}

@@ -1,0 +1,213 @@
+//! One-bit RaBitQ codes (Gao and Long, SIGMOD 2024), scanned with in-register lookup tables.
+//!
+//! For a rotated vector `x` with centroid `c`, residual `r = x - c` and signs `s = sign(r)`,
+//!
+//! ```text
+//! |q - x|^2 ~ |q - c|^2 + offset - scale * <q, s>
+//! scale = 2 |r|^2 / <r, s>        offset = |r|^2 + scale * <c, s>
+//! ```
+//!
+//! Since `<c, s>` is stored, one set of tables for `<q, s>` serves every cluster, while the error
+//! stays proportional to `|q - c| |r|`.
+
+use super::simd::{
+    BLOCK_ROW_COUNT, Block, ScoreCoefficients, Simd, TABLE_ENTRY_MAX, TableGroup, round_to_byte,
+};
+
+/// The length of the offsets, and of the scales, of a block.
+const FACTORS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
+
+/// `1 - 2 / pi`: the fraction of a rotated vector's squared norm that its signs do not represent.
+const UNREPRESENTED_FRACTION: f32 = 1.0 - std::f32::consts::FRAC_2_PI;
+
+/// Returns the number of bytes of a block of codes with `bit_count` bits.
+pub(super) fn get_block_length(bit_count: usize) -> usize {
+    2 * FACTORS_LENGTH + bit_count / 8 * BLOCK_ROW_COUNT
+}
+
+/// Iterates over the whole blocks in `bytes`.
+pub(super) fn iterate_blocks(bytes: &[u8], bit_count: usize) -> impl Iterator<Item = Block<'_>> {
+    bytes.chunks_exact(get_block_length(bit_count)).map(|block| {
+        let chunks = block.as_chunks().0;
+        Block { offsets: &chunks[0], scales: &chunks[1], codes: &chunks[2..] }
+    })
+}
+
+/// Returns the scale of row `row_index` of `block`.
+pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
+    f32::from_le_bytes(block.scales.as_chunks().0[row_index])
+}
+
+/// Encodes a sequence of residuals as blocks.
+#[derive(Default)]
+pub(super) struct BlockWriter {
+    bytes: Vec<u8>,
+    row_count: usize,
+}
+
+impl BlockWriter {
+    /// Appends the code of `residual`. `penalty` is added to every estimate of its distance.
+    pub(super) fn add_residual(&mut self, residual: &[f32], centroid: &[f32], penalty: f32) {
+        let simd = Simd::detect();
+        let compute_signed_sum =
+            |vector| simd.sum_terms(residual, vector, |r, x: f32| if r > 0.0 { x } else { -x });
+        let squared_norm = simd.compute_dot_product(residual, residual);
+        let scale = 2.0 * squared_norm / compute_signed_sum(residual).max(f32::MIN_POSITIVE);
+        let offset = squared_norm + scale * compute_signed_sum(centroid) + penalty;
+
+        let block_length = get_block_length(residual.len());
+        let block_start = self.row_count / BLOCK_ROW_COUNT * block_length;
+        let row_index = self.row_count % BLOCK_ROW_COUNT;
+        self.bytes.resize(block_start + block_length, 0);
+        let (factors, codes) = self.bytes[block_start..].split_at_mut(2 * FACTORS_LENGTH);
+        factors.as_chunks_mut().0[row_index] = offset.to_le_bytes();
+        factors.as_chunks_mut().0[BLOCK_ROW_COUNT + row_index] = scale.to_le_bytes();
+        let code_columns = codes.as_chunks_mut::<BLOCK_ROW_COUNT>().0;
+        for (column, values) in code_columns.iter_mut().zip(residual.as_chunks::<8>().0) {
+            column[row_index] = (0..8).map(|bit| u8::from(values[bit] > 0.0) << bit).sum();
+        }
+        self.row_count += 1;
+    }
+
+    /// Returns the blocks. The last one is padded with zero rows.
+    pub(super) fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+}
+
+/// The products of a rotated query with each combination of four signs, quantized.
+pub(super) struct LookupTables {
+    groups: Vec<TableGroup>,
+    /// `<q, s> = 2 * step * table_sum - absolute_sum`.
+    step: f32,
+    absolute_sum: f32,
+}
+
+impl LookupTables {
+    /// Builds the tables of `query`, whose length is a multiple of 64.
+    pub(super) fn new(query: &[f32]) -> Self {
+        let simd = Simd::detect();
+        let quadruples = query.as_chunks::<4>().0;
+        let entry_max = TABLE_ENTRY_MAX.min(usize::from(u16::MAX) / quadruples.len());
+        let compute_span = |[a, b, c, d]: [f32; 4]| (a.abs() + b.abs()) + (c.abs() + d.abs());
+        // Non-negative floats order like their bits, whose maximum is vectorized.
+        let span_max = quadruples.iter().map(|&values| compute_span(values).to_bits()).max();
+        let step = (f32::from_bits(span_max.unwrap_or(0)) / entry_max as f32).max(1e-30);
+
+        let mut groups = vec![TableGroup::default(); query.len() / 32];
+        simd.vectorize(
+            #[inline(always)]
+            || {
+                let factor = step.recip();
+                for (group, quadruples) in groups.iter_mut().zip(quadruples.as_chunks::<8>().0) {
+                    for index in 0..4 {
+                        group.low[index] = build_table(quadruples[2 * index], factor);
+                        group.high[index] = build_table(quadruples[2 * index + 1], factor);
+                    }
+                }
+            },
+        );
+        Self { groups, step, absolute_sum: simd.sum_terms(query, query, |x, _| x.abs()) }
+    }
+
+    /// Returns the tables in the layout of [`Simd::score_block`].
+    pub(super) fn get_groups(&self) -> &[TableGroup] {
+        &self.groups
+    }
+
+    /// Returns the standard error of an estimate, divided by the row's scale, in a cluster whose
+    /// centroid is at squared distance `centroid_distance` from the query.
+    pub(super) fn compute_unit_error(&self, centroid_distance: f32) -> f32 {
+        // Each of the 8 tables of a group is rounded to a multiple of `2 * step`.
+        let rounding_variance = (self.groups.len() * 8) as f32 * self.step * self.step / 3.0;
+        (UNREPRESENTED_FRACTION * centroid_distance + rounding_variance).sqrt()
+    }
+
+    /// Returns the coefficients with which a row's score is `estimate - margin * scale`.
+    pub(super) fn get_coefficients(
+        &self,
+        centroid_distance: f32,
+        margin: f32,
+    ) -> ScoreCoefficients {
+        ScoreCoefficients {
+            constant: centroid_distance,
+            intercept: self.absolute_sum - margin,
+            slope: -2.0 * self.step,
+        }
+    }
+}
+
+/// Entry `nibble` is the sum of the magnitudes of the `values` whose signs agree with its bits.
+#[inline(always)]
+fn build_table(values: [f32; 4], factor: f32) -> [u8; 16] {
+    let mut sums = [0.0; 16];
+    for (bit, value) in values.into_iter().enumerate() {
+        for (nibble, sum) in sums.iter_mut().enumerate() {
+            let product = value * if nibble >> bit & 1 == 1 { 1.0 } else { -1.0 };
+            *sum += if product > 0.0 { product } else { 0.0 };
+        }
+    }
+    std::array::from_fn(|nibble| round_to_byte(sums[nibble] * factor))
+}
+
+/// Quantizes `vector` to elements in `-127..=127`, and returns the value of one unit.
+pub(super) fn quantize_to_bytes(vector: &[f32], output: &mut [i8]) -> f32 {
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || {
+            let magnitude_max = vector.iter().fold(0, |max, x| x.abs().to_bits().max(max));
+            let step = (f32::from_bits(magnitude_max) / 127.0).max(1e-30);
+            let factor = step.recip();
+            for (element, value) in output.iter_mut().zip(vector) {
+                *element = round_to_byte(value * factor).cast_signed();
+            }
+            step
+        },
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn estimates_are_unbiased_with_the_predicted_error() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let simd = Simd::detect();
+        let compute_distance = |a: &[f32], b: &[f32]| simd.sum_terms(a, b, |x, y| (x - y).powi(2));
+        // With the distant centroid, the rounding of the tables dominates the error.
+        for (bit_count, centroid_scale) in [(64, 1.0), (768, 1.0), (768, 100.0), (10_752, 1.0)] {
+            let mut generate_vector = |scale: f32| -> Vec<f32> {
+                let mut generate_value = || (0..6).map(|_| random.random::<f32>() - 0.5).sum();
+                (0..bit_count).map(|_| generate_value()).map(|x: f32| x * scale).collect()
+            };
+            let centroid = generate_vector(centroid_scale);
+            let mut relative_errors = Vec::new();
+            for _ in 0..400 {
+                let (query_residual, residual) = (generate_vector(1.0), generate_vector(1.0));
+                let query: Vec<f32> =
+                    centroid.iter().zip(&query_residual).map(|(x, y)| x + y).collect();
+                let mut writer = BlockWriter::default();
+                writer.add_residual(&residual, &centroid, 0.0);
+                let bytes = writer.into_bytes();
+                let block = iterate_blocks(&bytes, bit_count).next().unwrap();
+
+                let tables = LookupTables::new(&query);
+                let centroid_distance = compute_distance(&query, &centroid);
+                let coefficients = tables.get_coefficients(centroid_distance, 0.0);
+                let mut scores = [0.0; BLOCK_ROW_COUNT];
+                simd.score_block(block, tables.get_groups(), &coefficients, 0.0, &mut scores);
+                let error = scores[0] - compute_distance(&query_residual, &residual);
+                let predicted = get_scale(block, 0) * tables.compute_unit_error(centroid_distance);
+                relative_errors.push(error / predicted);
+            }
+            let mean = relative_errors.iter().sum::<f32>() / 400.0;
+            let deviation = (relative_errors.iter().map(|x| x * x).sum::<f32>() / 400.0).sqrt();
+            assert!(mean.abs() < 0.2, "{bit_count} bits: mean {mean}");
+            assert!((0.8..1.2).contains(&deviation), "{bit_count} bits: deviation {deviation}");
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The cluster directory: where each cluster is, and a one-bit code of its centroid.
+//!
+//! ```text
+//! directory = (first position: u32, first block: u32) * (cluster_count + 1), centroid blocks
+//! cluster   = centroid step: f32, centroid: i8 * bit_count, row blocks
+//! ```
+//!
+//! The stored centroid is the one from which residuals are taken, so its rounding adds no error.
+
+use std::ops::Range;
+
+use super::codes::{BlockWriter, LookupTables, get_block_length, iterate_blocks};
+use super::simd::{BLOCK_ROW_COUNT, Simd};
+use crate::model::{IndexError, Result};
+
+const BOUNDARY_LENGTH: usize = 8;
+
+/// Returns the number of bytes of a directory.
+pub(super) fn get_directory_length(cluster_count: usize, bit_count: usize) -> usize {
+    (cluster_count + 1) * BOUNDARY_LENGTH
+        + cluster_count.div_ceil(BLOCK_ROW_COUNT) * get_block_length(bit_count)
+}
+
+/// Returns the number of bytes of `cluster_count` clusters with `block_count` blocks in total.
+pub(super) fn get_clusters_length(cluster_count: u32, block_count: u32, bit_count: usize) -> u64 {
+    u64::from(cluster_count) * (4 + bit_count as u64)
+        + u64::from(block_count) * get_block_length(bit_count) as u64
+}
+
+/// Serializes a cluster.
+pub(super) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(4 + centroid.len() + blocks.len());
+    bytes.extend(centroid_step.to_le_bytes());
+    bytes.extend(centroid.iter().map(|element| element.cast_unsigned()));
+    bytes.extend(blocks);
+    bytes
+}
+
+/// Returns the squared distance from `query` to the centroid of `cluster`, and its row blocks.
+/// `cluster` holds the bytes of a range that [`Directory::get_byte_range`] returned.
+pub(super) fn decode_cluster<'a>(cluster: &'a [u8], query: &[f32]) -> (f32, &'a [u8]) {
+    let step = f32::from_le_bytes(cluster.as_chunks().0[0]);
+    let (centroid, blocks) = cluster[4..].split_at(query.len());
+    let distance = Simd::detect().sum_terms(query, centroid, move |x, element| {
+        let difference = x - step * f32::from(element.cast_signed());
+        difference * difference
+    });
+    (distance, blocks)
+}
+
+/// Builds a directory, one cluster at a time.
+#[derive(Default)]
+pub(super) struct DirectoryWriter {
+    boundaries: Vec<u8>,
+    centroids: BlockWriter,
+    position_count: u32,
+    block_count: u32,
+}
+
+impl DirectoryWriter {
+    /// Appends a cluster. Clusters are ranked by the distance to `centroid` plus `penalty`.
+    pub(super) fn add_cluster(&mut self, row_count: u32, centroid: &[f32], penalty: f32) {
+        self.add_boundary();
+        self.position_count += row_count;
+        self.block_count += row_count.div_ceil(BLOCK_ROW_COUNT as u32);
+        self.centroids.add_residual(centroid, &vec![0.0; centroid.len()], penalty);
+    }
+
+    fn add_boundary(&mut self) {
+        self.boundaries.extend(self.position_count.to_le_bytes());
+        self.boundaries.extend(self.block_count.to_le_bytes());
+    }
+
+    /// Returns the directory and the number of row blocks of its clusters.
+    pub(super) fn finish(mut self) -> (Vec<u8>, u32) {
+        self.add_boundary();
+        self.boundaries.extend(self.centroids.into_bytes());
+        (self.boundaries, self.block_count)
+    }
+}
+
+/// A view of a stored directory.
+pub(super) struct Directory<'a> {
+    boundaries: &'a [[[u8; 4]; 2]],
+    centroid_blocks: &'a [u8],
+    bit_count: usize,
+}
+
+impl<'a> Directory<'a> {
+    /// Wraps `bytes`, whose length is [`get_directory_length`].
+    pub(super) fn new(bytes: &'a [u8], cluster_count: usize, bit_count: usize) -> Self {
+        let (boundaries, centroid_blocks) = bytes.split_at((cluster_count + 1) * BOUNDARY_LENGTH);
+        Self { boundaries: boundaries.as_chunks().0.as_chunks().0, centroid_blocks, bit_count }
+    }
+
+    fn get_boundary(&self, cluster_index: u32) -> [u32; 2] {
+        self.boundaries[cluster_index as usize].map(u32::from_le_bytes)
+    }
+
+    /// Returns the positions of a cluster, after checking them against its blocks and the totals.
+    pub(super) fn get_positions(
+        &self,
+        cluster_index: u32,
+        position_count: u32,
+        block_count: u32,
+    ) -> Result<Range<u32>> {
+        let [start, first_block] = self.get_boundary(cluster_index);
+        let [end, end_block] = self.get_boundary(cluster_index + 1);
+        let is_valid = start < end
+            && end <= position_count
+            && end_block <= block_count
+            && end_block.checked_sub(first_block)
+                == Some((end - start).div_ceil(BLOCK_ROW_COUNT as u32));
+        is_valid.then_some(start..end).ok_or_else(|| {
+            IndexError::Corrupt(format!(
+                "cluster {cluster_index} has positions {start}..{end} of {position_count} \
+                 and blocks {first_block}..{end_block} of {block_count}"
+            ))
+        })
+    }
+
+    /// Returns the index of the cluster that holds `position`.
+    pub(super) fn find_cluster(&self, position: u32) -> usize {
+        self.boundaries[1..].partition_point(|boundary| u32::from_le_bytes(boundary[0]) <= position)
+    }
+
+    /// Returns the bytes of a cluster, given the offset of the first cluster.
+    pub(super) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
+        let get_offset = |index| {
+            data_offset + get_clusters_length(index, self.get_boundary(index)[1], self.bit_count)
+        };
+        get_offset(cluster_index)..get_offset(cluster_index + 1)
+    }
+
+    /// Returns the cluster indexes, nearest to the query of `tables` first.
+    pub(super) fn rank_clusters(&self, tables: &LookupTables) -> ClusterRanking {
+        let simd = Simd::detect();
+        let coefficients = tables.get_coefficients(0.0, 0.0);
+        let mut keys = Vec::with_capacity(self.boundaries.len() + BLOCK_ROW_COUNT);
+        let mut scores = [0.0; BLOCK_ROW_COUNT];
+        for block in iterate_blocks(self.centroid_blocks, self.bit_count) {
+            simd.score_block(block, tables.get_groups(), &coefficients, 0.0, &mut scores);
+            let indexes = keys.len() as u32..;
+            keys.extend(scores.iter().zip(indexes).map(|(&score, index)| pack_key(score, index)));
+        }
+        keys.truncate(self.boundaries.len() - 1);
+        ClusterRanking { keys, sorted_count: 0, next_index: 0 }
+    }
+}
+
+/// Packs `score` and `index` into an integer that orders by score and then by index.
+/// The low 32 bits are `index`.
+pub(super) fn pack_key(score: f32, index: u32) -> u64 {
+    let bits = score.to_bits();
+    let ordered_bits = if score.is_sign_negative() { !bits } else { bits | 1 << 31 };
+    u64::from(ordered_bits) << 32 | u64::from(index)
+}
+
+/// Cluster indexes in ascending order of score, sorted only as far as they are consumed.
+pub(super) struct ClusterRanking {
+    keys: Vec<u64>,
+    sorted_count: usize,
+    next_index: usize,
+}
+
+impl Iterator for ClusterRanking {
+    type Item = u32;
+
+    fn next(&mut self) -> Option<u32> {
+        if self.next_index == self.sorted_count {
+            let batch_length = self.sorted_count.max(self.keys.len() / 32).max(128);
+            let mut batch = &mut self.keys[self.sorted_count..];
+            if batch_length < batch.len() {
+                batch = batch.select_nth_unstable(batch_length).0;
+            }
+            batch.sort_unstable();
+            self.sorted_count += batch.len();
+        }
+        let key = *self.keys.get(self.next_index)?;
+        self.next_index += 1;
+        Some(key as u32)
+    }
+}

@@ -1,0 +1,124 @@
+//! The stored form of a vector index.
+//!
+//! ```text
+//! root = header, directory if it is small
+//! data = clusters, ordinal of each position (u32) if it differs, directory if it is large
+//! ```
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::depth::ProbeDepths;
+use super::directory::{get_clusters_length, get_directory_length};
+use super::space::get_padded_dimension_count;
+use crate::model::{IndexError, Result, VectorType};
+use crate::plan::SegmentReader;
+
+/// The description of an index. Positions are in the order clustered, unclustered, zero.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub(super) vector_type: VectorType,
+    /// The number of vectors that have a code.
+    pub(super) clustered_count: u32,
+    /// The number of vectors that every search scores exactly.
+    pub(super) unclustered_count: u32,
+    /// The number of zero vectors, under the cosine distance.
+    pub(super) zero_count: u32,
+    pub(super) cluster_count: u32,
+    pub(super) block_count: u32,
+    pub(super) has_ordinals: bool,
+    pub(super) is_directory_in_root: bool,
+    pub(super) depths: ProbeDepths,
+    /// The point that is subtracted from every vector before the rotation.
+    pub(super) center: Vec<f32>,
+}
+
+/// The index of one vector column of a segment.
+#[derive(Clone, Debug)]
+pub struct VectorIndex {
+    pub(super) header: Header,
+    pub(super) data_offset: u64,
+    root_directory: Bytes,
+}
+
+impl VectorIndex {
+    /// Opens the index with `root`, whose data starts at `data_offset` in the segment's data.
+    pub fn open(root: Bytes, data_offset: u64) -> Result<Self> {
+        let create_error = |reason: String| IndexError::Corrupt(format!("vector index: {reason}"));
+        let (header, rest): (Header, _) =
+            postcard::take_from_bytes(&root).map_err(|error| create_error(error.to_string()))?;
+        let index = Self { header, data_offset, root_directory: root.slice_ref(rest) };
+        index.validate_header().map_err(create_error)?;
+        Ok(index)
+    }
+
+    fn validate_header(&self) -> Result<(), String> {
+        let Header { clustered_count, unclustered_count, zero_count, cluster_count, .. } =
+            self.header;
+        let counts = [clustered_count, unclustered_count, zero_count];
+        if counts.into_iter().try_fold(0, u32::checked_add).is_none() {
+            return Err(format!("the sum of the vector counts {counts:?} overflows"));
+        }
+        if cluster_count > clustered_count || (cluster_count == 0) != (clustered_count == 0) {
+            return Err(format!("{cluster_count} clusters cannot hold {clustered_count} vectors"));
+        }
+        let dimension_count = self.header.vector_type.dimension_count as usize;
+        if !(1..=usize::from(u16::MAX)).contains(&dimension_count) {
+            return Err(format!("dimension count {dimension_count} is out of range"));
+        }
+        let center_length = self.header.center.len();
+        if cluster_count > 0 && center_length != dimension_count {
+            return Err(format!("center has {center_length} elements, expected {dimension_count}"));
+        }
+        let length = self.root_directory.len();
+        if self.header.is_directory_in_root && length != self.get_directory_length() {
+            return Err(format!("directory of {cluster_count} clusters has {length} bytes"));
+        }
+        if self.data_offset > u64::MAX / 2 {
+            return Err(format!("data offset {} is out of range", self.data_offset));
+        }
+        Ok(())
+    }
+
+    /// Returns the number of rows that have a vector.
+    pub fn get_vector_count(&self) -> u32 {
+        self.header.clustered_count + self.header.unclustered_count + self.header.zero_count
+    }
+
+    pub(super) fn get_bit_count(&self) -> usize {
+        get_padded_dimension_count(self.header.vector_type.dimension_count as usize)
+    }
+
+    fn get_directory_length(&self) -> usize {
+        get_directory_length(self.header.cluster_count as usize, self.get_bit_count())
+    }
+
+    pub(super) fn get_clusters_range(&self) -> Range<u64> {
+        let Header { cluster_count, block_count, .. } = self.header;
+        let length = get_clusters_length(cluster_count, block_count, self.get_bit_count());
+        self.data_offset..self.data_offset + length
+    }
+
+    /// Returns the range of the ordinals, which is empty if they equal the positions.
+    pub(super) fn get_ordinals_range(&self) -> Range<u64> {
+        let start = self.get_clusters_range().end;
+        let count = if self.header.has_ordinals { self.get_vector_count() } else { 0 };
+        start..start + 4 * u64::from(count)
+    }
+
+    /// Returns the range of the directory, unless it is in the root.
+    pub(super) fn get_directory_range(&self) -> Option<Range<u64>> {
+        let start = self.get_ordinals_range().end;
+        let range = start..start + self.get_directory_length() as u64;
+        (!self.header.is_directory_in_root).then_some(range)
+    }
+
+    pub(super) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {
+        match self.get_directory_range() {
+            Some(range) => reader.read_range(range).await,
+            None => Ok(self.root_directory.clone()),
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The vector index of one column: clustered RaBitQ codes, searched with an exact rerank.
+//!
+//! A vector's *position* is its index in the cluster order of its column. Rows are stored in the
+//! order of the first vector column, where position and ordinal are therefore equal; every further
+//! column stores the ordinal of each position. The exact vectors are in the rows, not in the index.
+
+mod build;
+mod codes;
+mod depth;
+mod directory;
+mod distance;
+mod index;
+mod rotation;
+mod search;
+mod simd;
+mod space;
+
+pub use build::{BuiltVectorIndex, VectorLayout, VectorSource};
+pub use distance::ExactScorer;
+pub use index::VectorIndex;
+pub use search::{Neighbor, VectorSearch, search_vectors};

@@ -1,0 +1,199 @@
+//! The searched column of one segment, and its rows that match.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+
+use super::mask::BitMask;
+use super::{Neighbor, VectorSearch, retain_nearest};
+use crate::model::{IndexError, Result, VectorType};
+use crate::plan::{Reader, SegmentReader};
+use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
+use crate::vector::distance::{ExactScorer, get_stored_length};
+use crate::vector::index::VectorIndex;
+use crate::vector::simd::prefetch_bytes;
+
+/// Codes up to this length, about 100,000 rows of 768 dimensions, are requested whole when that
+/// saves a round: over a few connections they take less time than the round would.
+const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
+
+/// In a larger segment, this many scattered matches need about as many requests for their codes as
+/// for their rows.
+const DIRECT_MATCH_COUNT_MAX: usize = 256;
+
+/// The most vector bytes that a segment reads in one round.
+const SCORING_BATCH_LENGTH: usize = 32 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) struct Column<'a> {
+    pub(super) segment_index: usize,
+    pub(super) index: &'a VectorIndex,
+    live: &'a LiveSegment,
+    reader: &'a Reader,
+}
+
+impl<'a> Column<'a> {
+    /// Opens the column in each segment that has it.
+    pub(super) fn open_all(
+        snapshot: &'a Snapshot,
+        reader: &'a Reader,
+        search: &VectorSearch<'_>,
+    ) -> Result<Vec<Self>> {
+        let mut columns = Vec::with_capacity(snapshot.segments.len());
+        for (segment_index, live) in snapshot.segments.iter().enumerate() {
+            let Some(index) = live.segment.get_vector_index(search.attribute_id) else { continue };
+            let (length, expected) =
+                (search.vector.len(), index.header.vector_type.dimension_count);
+            if length != expected as usize {
+                return Err(IndexError::InvalidRequest(format!(
+                    "query vector has {length} dimensions, expected {expected}"
+                )));
+            }
+            let (vector_count, row_count) = (index.get_vector_count(), live.segment.row_count());
+            if vector_count > row_count {
+                return Err(IndexError::Corrupt(format!(
+                    "vector index has {vector_count} vectors for {row_count} rows"
+                )));
+            }
+            columns.push(Self { segment_index, index, live, reader });
+        }
+        Ok(columns)
+    }
+
+    pub(super) fn open_data(&self) -> SegmentReader<'a> {
+        self.live.segment.open_data(self.reader)
+    }
+
+    fn has_few_codes(&self) -> bool {
+        let range = self.index.get_clusters_range();
+        range.end - range.start <= SPECULATIVE_CODES_LENGTH_MAX
+    }
+
+    /// Adds to the next round what the search will probably need once its matches are known.
+    pub(super) fn request_index(&self, is_approximate: bool) {
+        let data = self.open_data();
+        request_uncached_range(data, self.index.get_ordinals_range());
+        if is_approximate && let Some(range) = self.index.get_directory_range() {
+            request_uncached_range(data, range);
+        }
+        if is_approximate && self.has_few_codes() {
+            request_uncached_range(data, self.index.get_clusters_range());
+        }
+    }
+
+    /// Selects the positions of `matches`, or of all live rows.
+    pub(super) async fn select_rows(
+        &'a self,
+        matches: Option<&RoaringBitmap>,
+        is_approximate: bool,
+    ) -> Result<MatchingRows<'a>> {
+        let row_count = self.live.segment.row_count();
+        let mut mask = match matches {
+            Some(matches) => Some(BitMask::from_bitmap(matches, row_count)),
+            None if self.live.deleted.is_empty() => None,
+            None => Some(BitMask::from_bitmap(&self.live.deleted, row_count).invert()),
+        };
+        let mut ordinals = None;
+        if self.index.header.has_ordinals {
+            let (data, range) = (self.open_data(), self.index.get_ordinals_range());
+            if let Some(mask) = &mut mask {
+                if !is_probably_cached(data, &range) {
+                    self.request_index(is_approximate);
+                }
+                let bytes = ordinals.insert(data.read_range(range).await?);
+                *mask = mask.gather_bits(bytes.as_chunks().0);
+            } else {
+                request_uncached_range(data, range);
+            }
+        }
+        Ok(MatchingRows { column: self, mask, ordinals })
+    }
+}
+
+/// The positions of a column that are live and pass the filter.
+pub(super) struct MatchingRows<'a> {
+    pub(super) column: &'a Column<'a>,
+    /// `None` if every position matches.
+    pub(super) mask: Option<BitMask>,
+    /// The ordinal of each position, if they differ and were read.
+    ordinals: Option<Bytes>,
+}
+
+impl MatchingRows<'_> {
+    /// Returns the position of the first zero vector.
+    pub(super) fn get_zero_start(&self) -> u32 {
+        self.column.index.get_vector_count() - self.column.index.header.zero_count
+    }
+
+    pub(super) fn count_matches(&self, positions: Range<u32>) -> usize {
+        self.mask.as_ref().map_or(positions.len(), |mask| mask.count_bits(positions))
+    }
+
+    pub(super) fn count_clustered_matches(&self) -> usize {
+        self.count_matches(0..self.column.index.header.clustered_count)
+    }
+
+    pub(super) fn list_positions(&self, positions: Range<u32>) -> Vec<u32> {
+        match &self.mask {
+            Some(mask) => mask.list_bits(positions),
+            None => positions.collect(),
+        }
+    }
+
+    /// Reports whether reading the matching rows costs no more than selecting them by their codes.
+    pub(super) fn is_direct_scoring_cheaper(
+        &self,
+        snapshot_match_count: usize,
+        neighbor_count: usize,
+    ) -> bool {
+        let direct_count_max = if self.column.has_few_codes() { 0 } else { DIRECT_MATCH_COUNT_MAX };
+        snapshot_match_count <= neighbor_count.saturating_mul(2)
+            || self.count_clustered_matches() <= direct_count_max
+    }
+
+    /// Converts `positions` to ordinals, in ascending order.
+    pub(super) async fn read_ordinals(&self, mut positions: Vec<u32>) -> Result<Vec<u32>> {
+        if let Some(ordinals) = &self.ordinals {
+            let ordinals = ordinals.as_chunks().0;
+            positions.iter_mut().for_each(|p| *p = u32::from_le_bytes(ordinals[*p as usize]));
+        } else if self.column.index.header.has_ordinals {
+            let start = self.column.index.get_ordinals_range().start;
+            let offsets = positions.iter().map(|&position| start + 4 * u64::from(position));
+            let ranges: Vec<_> = offsets.map(|offset| offset..offset + 4).collect();
+            let entries = self.column.open_data().read_ranges(&ranges).await?;
+            positions = entries.iter().map(|e| u32::from_le_bytes(e.as_chunks().0[0])).collect();
+        }
+        positions.sort_unstable();
+        Ok(positions)
+    }
+
+    /// Computes the exact distances of `positions`, and returns at least the nearest of them.
+    pub(super) async fn score_rows(
+        &self,
+        positions: Vec<u32>,
+        search: &VectorSearch<'_>,
+    ) -> Result<Vec<Neighbor>> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Column { segment_index, index, live, reader } = *self.column;
+        let vector_type = VectorType { metric: search.metric, ..index.header.vector_type };
+        let mut scorer = ExactScorer::new(vector_type, search.vector);
+        let mut neighbors = Vec::new();
+        let ordinals = self.read_ordinals(positions).await?;
+        for batch in ordinals.chunks(SCORING_BATCH_LENGTH / get_stored_length(vector_type)) {
+            retain_nearest(&mut neighbors, search.top_k);
+            neighbors.reserve(batch.len());
+            let rows = live.segment.read_rows(reader, batch).await?;
+            let vectors = rows.iter().map(|row| row.get_vector_bytes(search.attribute_id));
+            let vectors = vectors.collect::<Result<Vec<_>>>()?;
+            for (row_index, (stored, &ordinal)) in vectors.iter().zip(batch).enumerate() {
+                prefetch_bytes(vectors.get(row_index + 2).copied().unwrap_or_default());
+                let distance = scorer.compute_distance(stored)?;
+                neighbors.push(Neighbor { segment_index, ordinal, distance });
+            }
+        }
+        Ok(neighbors)
+    }
+}

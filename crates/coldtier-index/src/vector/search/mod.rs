@@ -1,0 +1,170 @@
+//! Nearest-neighbor search over all segments of a snapshot, as a read plan.
+//!
+//! | Round | Reads |
+//! |---|---|
+//! | first | the filter's bytes, and directories that are not in the root |
+//! | next, or first if the codes are few or nothing precedes them | the probed clusters |
+//! | last | the rows whose estimates, within their error, may be among the nearest |
+
+mod candidates;
+mod column;
+mod mask;
+mod probe;
+
+use std::future::Future;
+use std::pin::pin;
+use std::task::Poll;
+
+use roaring::RoaringBitmap;
+
+use self::candidates::CandidateCollector;
+use self::column::{Column, MatchingRows};
+use self::probe::probe_clusters;
+use super::depth::NEIGHBOR_COUNTS;
+use super::distance::ZERO_VECTOR_DISTANCE;
+use super::space::{VectorClass, normalize_vector};
+use crate::model::{AttributeId, DistanceMetric, Result};
+use crate::plan::{Reader, try_join_all};
+use crate::segment::Snapshot;
+
+/// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
+const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
+
+/// A nearest-neighbor query on one column.
+#[derive(Clone, Copy, Debug)]
+pub struct VectorSearch<'a> {
+    /// The vector column.
+    pub attribute_id: AttributeId,
+    /// The query, with the dimension count of the column.
+    pub vector: &'a [f32],
+    /// The distance. Any but the column's own makes the search exact.
+    pub metric: DistanceMetric,
+    /// The number of neighbors.
+    pub top_k: usize,
+    /// Scores every matching row instead of the candidates from the index.
+    pub is_exact: bool,
+}
+
+/// A result of [`search_vectors`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Neighbor {
+    /// The index in [`Snapshot::segments`].
+    pub segment_index: usize,
+    /// The row.
+    pub ordinal: u32,
+    /// The exact distance.
+    pub distance: f64,
+}
+
+/// Returns the `top_k` nearest live rows, nearest first, and every further row that ties with the
+/// last. `filter` yields the live matches of each segment, or `None` to match all live rows; its
+/// reads share a round with those of the search.
+pub async fn search_vectors(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    search: &VectorSearch<'_>,
+    filter: impl Future<Output = Result<Option<Vec<RoaringBitmap>>>>,
+) -> Result<Vec<Neighbor>> {
+    let columns = Column::open_all(snapshot, reader, search)?;
+    let mut query = search.vector.to_vec();
+    let query_class = normalize_vector(search.metric, &mut query);
+    let is_approximate = !search.is_exact
+        && query_class == VectorClass::Quantizable
+        && columns.iter().all(|column| column.index.header.vector_type.metric == search.metric);
+
+    let mut filter = pin!(filter);
+    let matches = match futures::poll!(&mut filter) {
+        Poll::Ready(matches) => matches?,
+        Poll::Pending => {
+            columns.iter().for_each(|column| column.request_index(is_approximate));
+            filter.await?
+        }
+    };
+    let rows = try_join_all(columns.iter().map(|column| {
+        let matches = matches.as_ref().map(|matches| &matches[column.segment_index]);
+        column.select_rows(matches, is_approximate)
+    }))
+    .await?;
+
+    let mut neighbors = Vec::new();
+    if query_class == VectorClass::Zero {
+        for rows in &rows {
+            add_zero_vectors(&mut neighbors, rows, 0).await?;
+        }
+    } else {
+        let candidates = if is_approximate {
+            select_candidates(&rows, &query, search.top_k).await?
+        } else {
+            rows.iter().map(|rows| rows.list_positions(0..rows.get_zero_start())).collect()
+        };
+        let scored = rows.iter().zip(candidates).map(|(rows, some)| rows.score_rows(some, search));
+        neighbors = try_join_all(scored).await?.concat();
+        retain_nearest(&mut neighbors, search.top_k);
+        if neighbors.iter().filter(|n| n.distance < ZERO_VECTOR_DISTANCE).count() < search.top_k {
+            for rows in &rows {
+                add_zero_vectors(&mut neighbors, rows, rows.get_zero_start()).await?;
+            }
+        }
+    }
+    retain_nearest(&mut neighbors, search.top_k);
+    Ok(neighbors)
+}
+
+/// Returns, for each segment, the positions to score exactly. All segments share one threshold.
+async fn select_candidates(
+    rows: &[MatchingRows<'_>],
+    query: &[f32],
+    top_k: usize,
+) -> Result<Vec<Vec<u32>>> {
+    let neighbor_count = top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+    let match_count = rows.iter().map(MatchingRows::count_clustered_matches).sum();
+    let probes = try_join_all(rows.iter().map(|rows| async move {
+        if rows.is_direct_scoring_cheaper(match_count, neighbor_count) {
+            return Ok(None);
+        }
+        probe_clusters(rows, query, neighbor_count).await.map(Some)
+    }))
+    .await?;
+
+    let mut collector = CandidateCollector::new(neighbor_count);
+    let mut positions = Vec::with_capacity(rows.len());
+    for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
+        let mut first_uncoded = 0;
+        if let Some(probe) = probe {
+            probe.scan_clusters(rows, column_index as u32, &mut collector);
+            first_uncoded = rows.column.index.header.clustered_count;
+        }
+        positions.push(rows.list_positions(first_uncoded..rows.get_zero_start()));
+    }
+    for candidate in collector.into_candidates() {
+        positions[candidate.column_index as usize].push(candidate.position);
+    }
+    Ok(positions)
+}
+
+/// Adds the matching rows from `first_position` on, whose distance is known without reading them.
+async fn add_zero_vectors(
+    neighbors: &mut Vec<Neighbor>,
+    rows: &MatchingRows<'_>,
+    first_position: u32,
+) -> Result<()> {
+    let Column { segment_index, index, .. } = *rows.column;
+    let positions = rows.list_positions(first_position..index.get_vector_count());
+    let ordinals = rows.read_ordinals(positions).await?.into_iter();
+    let distance = ZERO_VECTOR_DISTANCE;
+    neighbors.extend(ordinals.map(|ordinal| Neighbor { segment_index, ordinal, distance }));
+    Ok(())
+}
+
+/// Sorts `neighbors`, and keeps the first `top_k` and those that tie with the last of them.
+fn retain_nearest(neighbors: &mut Vec<Neighbor>, top_k: usize) {
+    if top_k == 0 {
+        neighbors.clear();
+    } else if top_k < neighbors.len() {
+        let compare = |a: &Neighbor, b: &Neighbor| a.distance.total_cmp(&b.distance);
+        let distance_max = neighbors.select_nth_unstable_by(top_k - 1, compare).1.distance;
+        neighbors.retain(|neighbor| neighbor.distance <= distance_max);
+    }
+    // Distances are not negative, so they order like their bits.
+    neighbors.sort_unstable_by_key(|n| (n.distance.to_bits(), n.segment_index, n.ordinal));
+}

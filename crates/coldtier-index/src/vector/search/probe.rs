@@ -1,0 +1,133 @@
+//! Chooses, reads and scans the clusters of one segment.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::candidates::{Candidate, CandidateCollector};
+use super::column::MatchingRows;
+use super::mask::iterate_set_bits;
+use crate::model::Result;
+use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
+use crate::vector::directory::{Directory, decode_cluster};
+use crate::vector::rotation::rotate_vector;
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
+use crate::vector::space::add_scaled;
+
+/// The distance between an estimate and its bounds, in standard errors.
+const BOUND_ERROR_COUNT: f32 = 1.0;
+
+/// The lower bound's distance in a segment of one cluster. Such a segment is in the head or read
+/// whole, so further candidates cost no request, and a small namespace gets exact results.
+const SINGLE_CLUSTER_ERROR_COUNT: f32 = 3.0;
+
+/// The clusters that a query reads from a segment, nearest first.
+pub(super) struct Probe {
+    query: Vec<f32>,
+    tables: LookupTables,
+    positions: Vec<Range<u32>>,
+    clusters: Vec<Bytes>,
+}
+
+/// Reads the clusters that hold the `neighbor_count` matches nearest to the normalized `query`.
+pub(super) async fn probe_clusters(
+    rows: &MatchingRows<'_>,
+    query: &[f32],
+    neighbor_count: usize,
+) -> Result<Probe> {
+    let (index, data) = (rows.column.index, rows.column.open_data());
+    let directory = index.read_directory(data).await?;
+    let bit_count = index.get_bit_count();
+    let directory = Directory::new(&directory, index.header.cluster_count as usize, bit_count);
+
+    let mut rotated = vec![0.0; bit_count];
+    rotated[..query.len()].copy_from_slice(query);
+    add_scaled(&mut rotated, -1.0, &index.header.center);
+    rotate_vector(&mut rotated, &mut vec![0.0; bit_count]);
+    let tables = LookupTables::new(&rotated);
+
+    let (positions, ranges) = select_clusters(rows, &directory, &tables, neighbor_count)?;
+    Ok(Probe { query: rotated, tables, positions, clusters: data.read_ranges(&ranges).await? })
+}
+
+/// The positions and the byte ranges of some clusters.
+type ClusterRanges = (Vec<Range<u32>>, Vec<Range<u64>>);
+
+/// Takes clusters in rank order until their rows reach the calibrated depth.
+///
+/// Where a fraction `s` of the rows match, the k nearest matches are among the k / s nearest rows,
+/// so the depth is that of k / s neighbors. Clusters without a match count toward neither `s` nor
+/// the depth, so a filter that excludes the query's surroundings is probed as deeply as any other.
+fn select_clusters(
+    rows: &MatchingRows<'_>,
+    directory: &Directory<'_>,
+    tables: &LookupTables,
+    neighbor_count: usize,
+) -> Result<ClusterRanges> {
+    let index = rows.column.index;
+    let header = &index.header;
+    let (mut all_positions, mut ranges) = (Vec::with_capacity(128), Vec::with_capacity(128));
+    let (mut row_count, mut match_count) = (0, 0);
+    for cluster_index in directory.rank_clusters(tables) {
+        let positions =
+            directory.get_positions(cluster_index, header.clustered_count, header.block_count)?;
+        let cluster_match_count = rows.count_matches(positions.clone());
+        if cluster_match_count == 0 {
+            continue;
+        }
+        row_count += positions.len();
+        match_count += cluster_match_count;
+        all_positions.push(positions);
+        ranges.push(directory.get_byte_range(cluster_index, index.data_offset));
+        let unfiltered_count = neighbor_count as f32 * row_count as f32 / match_count as f32;
+        if row_count as f32 >= header.depths.interpolate_depth(unfiltered_count) {
+            break;
+        }
+    }
+    Ok((all_positions, ranges))
+}
+
+impl Probe {
+    /// Estimates the distance of every matching row, and offers the near ones to `collector`.
+    pub(super) fn scan_clusters(
+        &self,
+        rows: &MatchingRows<'_>,
+        column_index: u32,
+        collector: &mut CandidateCollector,
+    ) {
+        let simd = Simd::detect();
+        let is_single_cluster = rows.column.index.header.cluster_count == 1;
+        let lower_error_count =
+            if is_single_cluster { SINGLE_CLUSTER_ERROR_COUNT } else { BOUND_ERROR_COUNT };
+        let tables = self.tables.get_groups();
+        let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
+        for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
+            let (centroid_distance, blocks) = decode_cluster(cluster, &self.query);
+            let unit_error = self.tables.compute_unit_error(centroid_distance);
+            let coefficients =
+                self.tables.get_coefficients(centroid_distance, lower_error_count * unit_error);
+            let unit_width = (lower_error_count + BOUND_ERROR_COUNT) * unit_error;
+
+            let block_starts = positions.clone().step_by(BLOCK_ROW_COUNT);
+            for (block, start) in iterate_blocks(blocks, self.query.len()).zip(block_starts) {
+                let padding_count =
+                    BLOCK_ROW_COUNT.saturating_sub((positions.end - start) as usize);
+                let mut row_bits = u16::MAX >> padding_count;
+                row_bits &= rows.mask.as_ref().map_or(u16::MAX, |mask| mask.get_block_bits(start));
+                if row_bits == 0 {
+                    continue;
+                }
+                let threshold = collector.get_threshold();
+                row_bits &=
+                    simd.score_block(block, tables, &coefficients, threshold, &mut lower_bounds);
+                for row_index in iterate_set_bits(row_bits.into()) {
+                    let lower_bound = lower_bounds[row_index as usize];
+                    let width = unit_width * get_scale(block, row_index as usize);
+                    let position = start + row_index;
+                    let candidate = Candidate { lower_bound, column_index, position };
+                    collector.add_candidate(candidate, lower_bound + width);
+                }
+            }
+        }
+    }
+}

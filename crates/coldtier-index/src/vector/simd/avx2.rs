@@ -1,0 +1,112 @@
+//! Kernels for AVX2 with F16C.
+
+use std::arch::x86_64::*;
+
+use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup, portable};
+
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c")
+}
+
+#[target_feature(enable = "avx2")]
+pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
+    function()
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn load_register<T: Copy>(value: &T) -> __m256i {
+    const { assert!(size_of::<T>() == 32) };
+    // SAFETY: `value` is an array of 32 bytes, and the load needs no alignment.
+    unsafe { _mm256_loadu_si256(std::ptr::from_ref(value).cast()) }
+}
+
+/// Returns the 16-bit table sums of rows 0 to 7 and of rows 8 to 15.
+///
+/// Each element of `pair_sums` is `even_row_sum + 256 * odd_row_sum`, modulo 2^16.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn separate_row_sums(pair_sums: __m256i, odd_sums: __m256i) -> [__m128i; 2] {
+    let [pair_sums, odd_sums] = [pair_sums, odd_sums].map(|sums| {
+        _mm_add_epi16(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums))
+    });
+    let even_sums = _mm_sub_epi16(pair_sums, _mm_slli_epi16::<8>(odd_sums));
+    [_mm_unpacklo_epi16(even_sums, odd_sums), _mm_unpackhi_epi16(even_sums, odd_sums)]
+}
+
+#[target_feature(enable = "avx2")]
+pub(super) fn score_block(
+    block: Block<'_>,
+    tables: &[TableGroup],
+    coefficients: &ScoreCoefficients,
+    threshold: f32,
+    scores: &mut [f32; BLOCK_ROW_COUNT],
+) -> u16 {
+    let nibble_mask = _mm256_set1_epi8(15);
+    let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
+    for (codes, group) in block.codes.iter().zip(tables) {
+        for half in 0..2 {
+            let codes = load_register(&codes.as_chunks::<32>().0[half]);
+            let low_nibbles = _mm256_and_si256(codes, nibble_mask);
+            let high_nibbles = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
+            let low_tables = load_register(&group.low.as_chunks::<2>().0[half]);
+            let high_tables = load_register(&group.high.as_chunks::<2>().0[half]);
+            let entries = _mm256_add_epi8(
+                _mm256_shuffle_epi8(low_tables, low_nibbles),
+                _mm256_shuffle_epi8(high_tables, high_nibbles),
+            );
+            pair_sums = _mm256_add_epi16(pair_sums, entries);
+            odd_sums = _mm256_add_epi16(odd_sums, _mm256_srli_epi16::<8>(entries));
+        }
+    }
+
+    let mut mask = 0;
+    for (half, sums) in separate_row_sums(pair_sums, odd_sums).into_iter().enumerate() {
+        let sums = _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(sums));
+        let offsets = _mm256_castsi256_ps(load_register(&block.offsets.as_chunks::<32>().0[half]));
+        let scales = _mm256_castsi256_ps(load_register(&block.scales.as_chunks::<32>().0[half]));
+        let products = _mm256_add_ps(
+            _mm256_set1_ps(coefficients.intercept),
+            _mm256_mul_ps(_mm256_set1_ps(coefficients.slope), sums),
+        );
+        let results = _mm256_add_ps(
+            _mm256_add_ps(_mm256_set1_ps(coefficients.constant), offsets),
+            _mm256_mul_ps(scales, products),
+        );
+        // SAFETY: each half of `scores` has 8 elements.
+        unsafe { _mm256_storeu_ps(scores[half * 8..].as_mut_ptr(), results) };
+        let is_within = _mm256_cmp_ps::<_CMP_LE_OQ>(results, _mm256_set1_ps(threshold));
+        mask |= (_mm256_movemask_ps(is_within) as u16) << (half * 8);
+    }
+    mask
+}
+
+#[target_feature(enable = "avx2")]
+pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
+    let left_chunks = left.as_flattened().as_chunks::<32>().0;
+    let right_chunks = right.as_flattened().as_chunks::<32>().0;
+    let mut sums = _mm256_setzero_si256();
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
+        // The instruction multiplies unsigned by signed bytes: x * y = |x| * (sign(x) * y).
+        let (left, right) = (load_register(left), load_register(right));
+        let products = _mm256_maddubs_epi16(_mm256_abs_epi8(left), _mm256_sign_epi8(right, left));
+        sums = _mm256_add_epi32(sums, _mm256_madd_epi16(products, _mm256_set1_epi16(1)));
+    }
+    let sums = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+    let sums = _mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums));
+    _mm_cvtsi128_si32(sums) + _mm_extract_epi32::<1>(sums)
+}
+
+#[target_feature(enable = "avx2,f16c")]
+pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
+    let (byte_chunks, byte_rest) = bytes.as_chunks::<16>();
+    let (output_chunks, output_rest) = output.as_chunks_mut::<8>();
+    for (bytes, output) in byte_chunks.iter().zip(output_chunks) {
+        // SAFETY: `bytes` has 16 bytes and `output` has 8 elements.
+        unsafe {
+            let values = _mm256_cvtph_ps(_mm_loadu_si128(bytes.as_ptr().cast()));
+            _mm256_storeu_ps(output.as_mut_ptr(), values);
+        }
+    }
+    portable::decode_f16(byte_rest, output_rest);
+}

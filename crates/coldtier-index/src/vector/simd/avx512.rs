@@ -1,0 +1,92 @@
+//! Kernels for AVX-512 with the BW and VNNI extensions.
+
+use std::arch::x86_64::*;
+
+use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup, avx2, portable};
+
+pub(super) fn is_supported() -> bool {
+    avx2::is_supported()
+        && is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512vnni")
+}
+
+#[target_feature(enable = "avx512bw")]
+pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
+    function()
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn load_register<T: Copy>(value: &T) -> __m512i {
+    const { assert!(size_of::<T>() == 64) };
+    // SAFETY: `value` is an array of 64 bytes, and the load needs no alignment.
+    unsafe { _mm512_loadu_si512(std::ptr::from_ref(value).cast()) }
+}
+
+#[target_feature(enable = "avx512bw")]
+pub(super) fn score_block(
+    block: Block<'_>,
+    tables: &[TableGroup],
+    coefficients: &ScoreCoefficients,
+    threshold: f32,
+    scores: &mut [f32; BLOCK_ROW_COUNT],
+) -> u16 {
+    let nibble_mask = _mm512_set1_epi8(15);
+    let (mut pair_sums, mut odd_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+    for (codes, group) in block.codes.iter().zip(tables) {
+        let codes = load_register(codes);
+        let low_nibbles = _mm512_and_si512(codes, nibble_mask);
+        let high_nibbles = _mm512_and_si512(_mm512_srli_epi16::<4>(codes), nibble_mask);
+        let entries = _mm512_add_epi8(
+            _mm512_shuffle_epi8(load_register(&group.low), low_nibbles),
+            _mm512_shuffle_epi8(load_register(&group.high), high_nibbles),
+        );
+        pair_sums = _mm512_add_epi16(pair_sums, entries);
+        odd_sums = _mm512_add_epi16(odd_sums, _mm512_srli_epi16::<8>(entries));
+    }
+    let [pair_sums, odd_sums] = [pair_sums, odd_sums].map(|sums| {
+        _mm256_add_epi16(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums))
+    });
+    let [first_sums, last_sums] = avx2::separate_row_sums(pair_sums, odd_sums);
+    let sums = _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32(_mm256_set_m128i(last_sums, first_sums)));
+
+    let offsets = _mm512_castsi512_ps(load_register(block.offsets));
+    let scales = _mm512_castsi512_ps(load_register(block.scales));
+    let products = _mm512_add_ps(
+        _mm512_set1_ps(coefficients.intercept),
+        _mm512_mul_ps(_mm512_set1_ps(coefficients.slope), sums),
+    );
+    let results = _mm512_add_ps(
+        _mm512_add_ps(_mm512_set1_ps(coefficients.constant), offsets),
+        _mm512_mul_ps(scales, products),
+    );
+    // SAFETY: `scores` has 16 elements.
+    unsafe { _mm512_storeu_ps(scores.as_mut_ptr(), results) };
+    _mm512_cmp_ps_mask::<_CMP_LE_OQ>(results, _mm512_set1_ps(threshold))
+}
+
+#[target_feature(enable = "avx512bw,avx512vnni")]
+pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
+    // The instruction multiplies unsigned by signed bytes: x * y = (x + 128) * y - 128 * y.
+    let bias = _mm512_set1_epi8(i8::MIN);
+    let (mut sums, mut bias_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+    for (left, right) in left.iter().zip(right) {
+        let right = load_register(right);
+        sums = _mm512_dpbusd_epi32(sums, _mm512_xor_si512(load_register(left), bias), right);
+        bias_sums = _mm512_dpbusd_epi32(bias_sums, bias, right);
+    }
+    _mm512_reduce_add_epi32(_mm512_sub_epi32(sums, bias_sums))
+}
+
+#[target_feature(enable = "avx512bw")]
+pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
+    let (byte_chunks, byte_rest) = bytes.as_chunks::<32>();
+    let (output_chunks, output_rest) = output.as_chunks_mut::<16>();
+    for (bytes, output) in byte_chunks.iter().zip(output_chunks) {
+        let values = _mm512_cvtph_ps(avx2::load_register(bytes));
+        // SAFETY: `output` has 16 elements.
+        unsafe { _mm512_storeu_ps(output.as_mut_ptr(), values) };
+    }
+    portable::decode_f16(byte_rest, output_rest);
+}

@@ -1,0 +1,187 @@
+//! Kernels for the instruction set that is detected at run time.
+//!
+//! Every instruction set performs the same operations in the same order, without fused
+//! multiply-add, so segments and distances do not depend on the processor.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
+
+/// The number of rows whose codes are interleaved and scanned together.
+pub(super) const BLOCK_ROW_COUNT: usize = 16;
+
+/// The number of partial sums of a floating-point reduction: four AVX-512 registers.
+const LANE_COUNT: usize = 64;
+
+/// The largest table entry for which the sum of two entries fits in a byte.
+pub(super) const TABLE_ENTRY_MAX: usize = 127;
+
+/// The 16-entry lookup tables of the low and high nibbles of four consecutive code bytes.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(super) struct TableGroup {
+    pub(super) low: [[u8; 16]; 4],
+    pub(super) high: [[u8; 16]; 4],
+}
+
+/// The codes and correction factors of [`BLOCK_ROW_COUNT`] rows.
+#[derive(Clone, Copy)]
+pub(super) struct Block<'a> {
+    /// A little-endian `f32` per row.
+    pub(super) offsets: &'a [u8; 64],
+    /// A little-endian `f32` per row.
+    pub(super) scales: &'a [u8; 64],
+    /// One element per [`TableGroup`]: four code bytes, each for all rows in turn.
+    pub(super) codes: &'a [[u8; 64]],
+}
+
+/// Defines a row's score: `(constant + offset) + scale * (intercept + slope * table_sum)`.
+#[derive(Clone, Copy)]
+pub(super) struct ScoreCoefficients {
+    pub(super) constant: f32,
+    pub(super) intercept: f32,
+    pub(super) slope: f32,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum InstructionSet {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+/// The kernels of an instruction set that this processor supports.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Simd(InstructionSet);
+
+/// Calls the function of the given name in the module of the instruction set.
+macro_rules! dispatch {
+    ($simd:expr, $function:ident($($argument:expr),*)) => {
+        match $simd.0 {
+            InstructionSet::Portable => portable::$function($($argument),*),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Avx2 => unsafe { avx2::$function($($argument),*) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Avx512 => unsafe { avx512::$function($($argument),*) },
+        }
+    };
+}
+
+impl Simd {
+    /// Returns the fastest supported instruction set.
+    pub(super) fn detect() -> Self {
+        static FASTEST: LazyLock<Simd> = LazyLock::new(|| Simd::list_supported()[0]);
+        *FASTEST
+    }
+
+    /// Lists the supported instruction sets, fastest first.
+    fn list_supported() -> Vec<Self> {
+        let instruction_sets = [
+            #[cfg(target_arch = "x86_64")]
+            avx512::is_supported().then_some(InstructionSet::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            avx2::is_supported().then_some(InstructionSet::Avx2),
+            Some(InstructionSet::Portable),
+        ];
+        instruction_sets.into_iter().flatten().map(Self).collect()
+    }
+
+    /// Runs `function`, which must be `#[inline(always)]`, compiled for this instruction set.
+    #[inline]
+    pub(super) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+        dispatch!(self, vectorize(function))
+    }
+
+    /// Writes the score of each row of `block`, and returns a mask of those at most `threshold`.
+    /// A row's table sum must fit in 16 bits.
+    #[inline]
+    pub(super) fn score_block(
+        self,
+        block: Block<'_>,
+        tables: &[TableGroup],
+        coefficients: &ScoreCoefficients,
+        threshold: f32,
+        scores: &mut [f32; BLOCK_ROW_COUNT],
+    ) -> u16 {
+        dispatch!(self, score_block(block, tables, coefficients, threshold, scores))
+    }
+
+    /// Computes the dot product of two byte vectors whose elements are in `-127..=127`.
+    #[inline]
+    pub(super) fn compute_byte_dot_product(self, left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
+        dispatch!(self, compute_byte_dot_product(left, right))
+    }
+
+    /// Converts little-endian half-precision elements.
+    pub(super) fn decode_f16(self, bytes: &[u8], output: &mut [f32]) {
+        dispatch!(self, decode_f16(bytes, output));
+    }
+
+    /// Computes the sum of `compute_term` over the pairs of elements of two slices of equal length.
+    #[inline]
+    pub(super) fn sum_terms<T: Copy>(
+        self,
+        left: &[f32],
+        right: &[T],
+        compute_term: impl Fn(f32, T) -> f32,
+    ) -> f32 {
+        self.vectorize(
+            #[inline(always)]
+            || {
+                let (left_chunks, left_rest) = left.as_chunks::<LANE_COUNT>();
+                let (right_chunks, right_rest) = right.as_chunks::<LANE_COUNT>();
+                let mut sums = [0.0; LANE_COUNT];
+                for (left, right) in left_chunks.iter().zip(right_chunks) {
+                    for lane in 0..LANE_COUNT {
+                        sums[lane] += compute_term(left[lane], right[lane]);
+                    }
+                }
+                for ((sum, &left), &right) in sums.iter_mut().zip(left_rest).zip(right_rest) {
+                    *sum += compute_term(left, right);
+                }
+                for width in [32, 16, 8, 4, 2, 1] {
+                    for lane in 0..width {
+                        sums[lane] += sums[lane + width];
+                    }
+                }
+                sums[0]
+            },
+        )
+    }
+
+    /// Computes the dot product of two vectors.
+    pub(super) fn compute_dot_product(self, left: &[f32], right: &[f32]) -> f32 {
+        self.sum_terms(left, right, |x, y| x * y)
+    }
+}
+
+/// Starts loading `bytes` into the processor's cache.
+#[inline]
+pub(super) fn prefetch_bytes(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: SSE is part of x86-64, and the address is inside `bytes`.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = bytes;
+}
+
+/// Rounds `value`, in `-128.0..256.0`, to the nearest integer and returns its low byte.
+/// Unlike a saturating cast, this is vectorized.
+#[inline(always)]
+pub(super) fn round_to_byte(value: f32) -> u8 {
+    // Between 2^23 and 2^24 the unit in the last place is 1.
+    (value + 12_582_912.0).to_bits() as u8
+}

@@ -1,0 +1,47 @@
+//! Kernels without intrinsics.
+
+use half::f16;
+
+use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup};
+
+pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
+    function()
+}
+
+pub(super) fn score_block(
+    block: Block<'_>,
+    tables: &[TableGroup],
+    coefficients: &ScoreCoefficients,
+    threshold: f32,
+    scores: &mut [f32; BLOCK_ROW_COUNT],
+) -> u16 {
+    let mut sums = [0u32; BLOCK_ROW_COUNT];
+    for (codes, group) in block.codes.iter().zip(tables) {
+        for (index, bytes) in codes.as_chunks::<BLOCK_ROW_COUNT>().0.iter().enumerate() {
+            for (sum, &byte) in sums.iter_mut().zip(bytes) {
+                *sum += u32::from(group.low[index][usize::from(byte & 15)])
+                    + u32::from(group.high[index][usize::from(byte >> 4)]);
+            }
+        }
+    }
+    let mut mask = 0;
+    for row in 0..BLOCK_ROW_COUNT {
+        let offset = f32::from_le_bytes(block.offsets.as_chunks().0[row]);
+        let scale = f32::from_le_bytes(block.scales.as_chunks().0[row]);
+        let product = coefficients.intercept + coefficients.slope * sums[row] as f32;
+        scores[row] = (coefficients.constant + offset) + scale * product;
+        mask |= u16::from(scores[row] <= threshold) << row;
+    }
+    mask
+}
+
+pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
+    let pairs = left.as_flattened().iter().zip(right.as_flattened());
+    pairs.map(|(&x, &y)| i32::from(x) * i32::from(y)).sum()
+}
+
+pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
+    for (value, &element) in output.iter_mut().zip(bytes.as_chunks().0) {
+        *value = f16::from_le_bytes(element).to_f32();
+    }
+}

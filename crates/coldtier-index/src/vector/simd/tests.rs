@@ -1,0 +1,86 @@
+use half::f16;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[test]
+fn block_scores_match_the_scalar_reference() {
+    let mut random = SmallRng::seed_from_u64(1);
+    // 64 groups of entries near the maximum nearly fill the 16-bit sums.
+    for (group_count, entry_min) in [(2, 0), (24, 0), (64, 126)] {
+        let mut tables = vec![TableGroup::default(); group_count];
+        for group in &mut tables {
+            for table in group.low.iter_mut().chain(&mut group.high) {
+                table.fill_with(|| random.random_range(entry_min..=TABLE_ENTRY_MAX as u8));
+            }
+        }
+        let codes: Vec<[u8; 64]> = (0..group_count).map(|_| random.random()).collect();
+        let [offsets, scales]: [[f32; 16]; 2] = random.random();
+        let expected: [f32; 16] = std::array::from_fn(|row| {
+            let sum_entries = |index: usize| {
+                let byte = usize::from(codes.as_flattened()[index * 16 + row]);
+                let group = &tables[index / 4];
+                f32::from(group.low[index % 4][byte % 16] + group.high[index % 4][byte / 16])
+            };
+            let sum: f32 = (0..group_count * 4).map(sum_entries).sum();
+            (0.5 + offsets[row]) + scales[row] * (3.0 - 0.01 * sum)
+        });
+        let expected_mask = (0..16).map(|row| u16::from(expected[row] <= expected[5]) << row).sum();
+
+        let [offsets, scales] = [offsets, scales].map(|values| values.map(f32::to_le_bytes));
+        let block = Block {
+            offsets: offsets.as_flattened().try_into().unwrap(),
+            scales: scales.as_flattened().try_into().unwrap(),
+            codes: &codes,
+        };
+        let coefficients = ScoreCoefficients { constant: 0.5, intercept: 3.0, slope: -0.01 };
+        for simd in Simd::list_supported() {
+            let mut scores = [0.0; 16];
+            let mask = simd.score_block(block, &tables, &coefficients, expected[5], &mut scores);
+            assert_eq!((scores, mask), (expected, expected_mask), "{simd:?}");
+        }
+    }
+}
+
+#[test]
+fn byte_dot_product_matches_the_scalar_reference() {
+    let mut random = SmallRng::seed_from_u64(2);
+    for (length, elements) in [(64, -127..=127), (768, -127..=127), (10_752, -127..=-127)] {
+        let [left, right]: [Vec<i8>; 2] = std::array::from_fn(|_| {
+            (0..length).map(|_| random.random_range(elements.clone())).collect()
+        });
+        let expected: i32 = (0..length).map(|i| i32::from(left[i]) * i32::from(right[i])).sum();
+        for simd in Simd::list_supported() {
+            let product = simd.compute_byte_dot_product(left.as_chunks().0, right.as_chunks().0);
+            assert_eq!(product, expected, "{simd:?}");
+        }
+    }
+}
+
+#[test]
+fn f16_decoding_matches_the_scalar_reference() {
+    let values: Vec<f16> = (3..=u16::MAX).map(f16::from_bits).filter(|x| x.is_finite()).collect();
+    let bytes: Vec<u8> = values.iter().flat_map(|value| value.to_le_bytes()).collect();
+    let expected: Vec<f32> = values.iter().map(|value| value.to_f32_const()).collect();
+    for simd in Simd::list_supported() {
+        let mut output = vec![0.0; values.len()];
+        simd.decode_f16(&bytes, &mut output);
+        assert_eq!(output, expected, "{simd:?}");
+    }
+}
+
+#[test]
+fn dot_product_is_accurate_and_independent_of_the_instruction_set() {
+    let mut random = SmallRng::seed_from_u64(3);
+    for length in [1, 3, 63, 64, 65, 768, 10_752] {
+        let [left, right]: [Vec<f32>; 2] =
+            std::array::from_fn(|_| (0..length).map(|_| random.random()).collect());
+        let expected: f64 = (0..length).map(|i| f64::from(left[i]) * f64::from(right[i])).sum();
+        let portable_product = Simd(InstructionSet::Portable).compute_dot_product(&left, &right);
+        assert!((f64::from(portable_product) / expected - 1.0).abs() < 5e-7, "length {length}");
+        for simd in Simd::list_supported() {
+            assert_eq!(simd.compute_dot_product(&left, &right), portable_product, "{simd:?}");
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The space in which the index works: every metric becomes the squared Euclidean distance.
+
+use super::distance::compute_squared_norm;
+use super::simd::Simd;
+use crate::model::DistanceMetric;
+
+/// The largest squared norm for which distance estimates cannot overflow an `f32`.
+const SQUARED_NORM_MAX: f64 = 1e30;
+
+/// How the index treats a vector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum VectorClass {
+    /// Its distances can be estimated from a code.
+    Quantizable,
+    /// It is too large for estimates, so its distances are always computed exactly.
+    Oversized,
+    /// It has no direction, so its cosine distance to every vector is the same.
+    Zero,
+}
+
+/// Returns the length of a rotated vector, which is also the number of bits of a code.
+pub(super) fn get_padded_dimension_count(dimension_count: usize) -> usize {
+    dimension_count.next_multiple_of(64)
+}
+
+/// Classifies `vector`, and scales it to unit length if `metric` ignores length.
+pub(super) fn normalize_vector(metric: DistanceMetric, vector: &mut [f32]) -> VectorClass {
+    let squared_norm = compute_squared_norm(vector);
+    match metric {
+        DistanceMetric::CosineDistance if squared_norm == 0.0 => VectorClass::Zero,
+        DistanceMetric::CosineDistance => {
+            let factor = squared_norm.sqrt().recip();
+            Simd::detect().vectorize(
+                #[inline(always)]
+                || vector.iter_mut().for_each(|value| *value = (f64::from(*value) * factor) as f32),
+            );
+            VectorClass::Quantizable
+        }
+        DistanceMetric::EuclideanSquared if squared_norm <= SQUARED_NORM_MAX => {
+            VectorClass::Quantizable
+        }
+        DistanceMetric::EuclideanSquared => VectorClass::Oversized,
+    }
+}
+
+/// Adds `factor * addend` to `vector`, up to the length of the shorter one.
+pub(super) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, addend: &[T]) {
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || vector.iter_mut().zip(addend).for_each(|(value, &x)| *value += factor * x.into()),
+    );
+}
