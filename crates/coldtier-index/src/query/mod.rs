@@ -1,36 +1,97 @@
 //! Query evaluation, as read plans over a [`Snapshot`].
+//!
+//! All subqueries, segments, terms and filter operands are joined, so they share rounds:
+//!
+//! | Round | Reads |
+//! |---|---|
+//! | 1 | term blocks, columns and vector codes; the ids, if the query returns nothing else |
+//! | 2 | the rows of the results and of the vector candidates |
+//!
+//! A token sequence filter adds one round, in which it verifies its candidate rows.
+
+mod aggregate;
+mod context;
+mod filter;
+mod fusion;
+mod hits;
+mod projection;
+mod query_tokens;
+mod ranking;
+mod row_set;
+mod score;
+mod sort;
+mod values;
 
 use roaring::RoaringBitmap;
 
-use crate::model::{Document, Filter, QueryRequest, QueryResponse, Result, Schema};
-use crate::plan::Reader;
+use self::context::Context;
+use self::filter::CompiledFilter;
+use self::projection::Projector;
+use self::row_set::RowSet;
+use crate::model::bind::bind_query;
+use crate::model::{
+    Document, Filter, Query, QueryRequest, QueryResponse, QueryResult, Ranking, Result, ResultRow,
+    RowQuery, Schema,
+};
+use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 
 /// Binds `request` to the snapshot's schema and evaluates its subqueries in shared rounds.
 pub async fn execute_query(
-    _snapshot: &Snapshot,
-    _reader: &Reader,
-    _request: &QueryRequest,
+    snapshot: &Snapshot,
+    reader: &Reader,
+    request: &QueryRequest,
 ) -> Result<QueryResponse> {
-    todo!()
+    let request = bind_query(&snapshot.schema, request)?;
+    let context = Context::new(snapshot, reader);
+    if let Some(fusion) = &request.fusion {
+        let queries = request.queries.iter().filter_map(|query| match query {
+            Query::Rows(query) => Some(query),
+            Query::Aggregate(_) => None,
+        });
+        let queries: Vec<_> = queries.collect();
+        let rows = fusion::execute_fusion(context, &queries, fusion).await?;
+        return Ok(QueryResponse { results: vec![QueryResult::Rows(rows)] });
+    }
+    let results = request.queries.iter().map(|query| async move {
+        match query {
+            Query::Rows(query) => execute_row_query(context, query).await.map(QueryResult::Rows),
+            Query::Aggregate(query) => aggregate::execute_aggregate(context, query).await,
+        }
+    });
+    Ok(QueryResponse { results: try_join_all(results).await? })
 }
 
 /// Returns, for each segment, the live ordinals that match the bound `filter`.
 pub async fn find_matches(
-    _snapshot: &Snapshot,
-    _reader: &Reader,
-    _filter: &Filter,
+    snapshot: &Snapshot,
+    reader: &Reader,
+    filter: &Filter,
 ) -> Result<Vec<RoaringBitmap>> {
-    todo!()
+    let matches = filter::read_matches(Context::new(snapshot, reader), Some(filter)).await?;
+    Ok(matches.iter().map(RowSet::to_bitmap).collect())
 }
 
 /// Reports whether `current` satisfies the bound write `condition`. `new` supplies the values of
 /// `$ref_new`, which are null without it.
 pub fn evaluate_condition(
-    _schema: &Schema,
-    _condition: &Filter,
-    _current: &Document,
-    _new: Option<&Document>,
+    schema: &Schema,
+    condition: &Filter,
+    current: &Document,
+    new: Option<&Document>,
 ) -> Result<bool> {
-    todo!()
+    Ok(CompiledFilter::compile(schema, condition, new)?.matches_document(current))
+}
+
+async fn execute_row_query(context: Context<'_>, query: &RowQuery) -> Result<Vec<ResultRow>> {
+    let id_source = projection::select_id_source(&context.snapshot.schema, query);
+    let (hits, projector) = futures::try_join!(
+        ranking::rank_rows(context, query, id_source, query.limit),
+        Projector::read(context, query),
+    )?;
+    let has_scores = !matches!(query.ranking, Ranking::Attributes(_));
+    projection::read_result_rows(context, &hits, id_source, has_scores, |result, hit, row| {
+        projector.add_attributes(result, hit, row)
+    })
+    .await
 }

@@ -1,0 +1,194 @@
+//! Filters, evaluated on one document or on the indexes of a segment.
+
+mod pattern;
+mod tokens;
+mod values;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
+
+use self::pattern::Pattern;
+pub(super) use self::tokens::read_prefix_rows;
+use self::tokens::{TokenCondition, TokenMode};
+use self::values::ValueCondition;
+use super::context::{AttributeRef, Context};
+use super::row_set::RowSet;
+use crate::model::{Document, Filter, Predicate, Result, Schema, Value};
+use crate::plan::Reader;
+use crate::segment::{LiveSegment, Segment};
+
+/// Returns, for each segment, the live rows that match `filter`. It takes at most one round, or
+/// two with a token sequence.
+pub(super) async fn read_matches(
+    context: Context<'_>,
+    filter: Option<&Filter>,
+) -> Result<Vec<RowSet>> {
+    let Some(filter) = filter else {
+        return Ok(context.snapshot.segments.iter().map(RowSet::from_live_rows).collect());
+    };
+    let filter = CompiledFilter::compile(&context.snapshot.schema, filter, None)?;
+    context.join_segments(|live| filter.read_live_rows(context.reader, live)).await
+}
+
+/// A [`Filter`] with resolved attributes, compiled patterns and tokenized operands.
+pub(super) enum CompiledFilter<'a> {
+    And(Vec<Self>),
+    Or(Vec<Self>),
+    Not(Box<Self>),
+    Value(AttributeRef<'a>, ValueCondition),
+    Tokens(AttributeRef<'a>, TokenCondition),
+}
+
+/// The index has no token positions, so it only bounds the rows that match a token sequence.
+#[derive(Clone, Copy, PartialEq)]
+enum Approximation {
+    Subset,
+    Superset,
+}
+
+impl<'a> CompiledFilter<'a> {
+    /// `new` supplies the values of `$ref_new`.
+    pub(super) fn compile(
+        schema: &'a Schema,
+        filter: &'a Filter,
+        new: Option<&Document>,
+    ) -> Result<Self> {
+        let compile = |filter| Self::compile(schema, filter, new);
+        Ok(match filter {
+            Filter::And(filters) => Self::And(filters.iter().map(compile).collect::<Result<_>>()?),
+            Filter::Or(filters) => Self::Or(filters.iter().map(compile).collect::<Result<_>>()?),
+            Filter::Not(filter) => Self::Not(Box::new(compile(filter)?)),
+            Filter::Attribute(name, predicate) => {
+                Self::compile_predicate(schema, AttributeRef::find(schema, name)?, predicate, new)?
+            }
+        })
+    }
+
+    fn compile_predicate(
+        schema: &Schema,
+        attribute: AttributeRef<'a>,
+        predicate: &Predicate,
+        new: Option<&Document>,
+    ) -> Result<Self> {
+        let compile_tokens = |query, mode| {
+            let condition = TokenCondition::new(attribute.get_text_options()?, query, mode);
+            Ok(Self::Tokens(attribute, condition))
+        };
+        let condition = match predicate {
+            Predicate::Compare(comparison, operand) => {
+                ValueCondition::from_comparison(*comparison, operand)
+            }
+            Predicate::CompareWithNew(comparison, name) => {
+                let source = AttributeRef::find(schema, name)?;
+                let operand = new.map_or(Value::Null, |new| source.visit_value(new, Value::clone));
+                ValueCondition::from_comparison(*comparison, &operand)
+            }
+            Predicate::AnyCompare(comparison, operand) => {
+                ValueCondition::from_comparison(*comparison, operand).without_missing_values()
+            }
+            Predicate::In(operands) => ValueCondition::from_list(operands),
+            Predicate::Glob { pattern, case_insensitive } => {
+                Pattern::from_glob(attribute.name, pattern, *case_insensitive)?.into()
+            }
+            Predicate::Regex(pattern) => Pattern::from_regex(attribute.name, pattern)?.into(),
+            Predicate::ContainsAllTokens(query) => return compile_tokens(query, TokenMode::All),
+            Predicate::ContainsAnyToken(query) => return compile_tokens(query, TokenMode::Any),
+            Predicate::ContainsTokenSequence(query) => {
+                return compile_tokens(query, TokenMode::Sequence);
+            }
+        };
+        Ok(Self::Value(attribute, condition))
+    }
+
+    pub(super) fn matches_document(&self, document: &Document) -> bool {
+        match self {
+            Self::And(filters) => filters.iter().all(|filter| filter.matches_document(document)),
+            Self::Or(filters) => filters.iter().any(|filter| filter.matches_document(document)),
+            Self::Not(filter) => !filter.matches_document(document),
+            Self::Value(attribute, condition) => {
+                attribute.visit_value(document, |value| condition.matches_value(value))
+            }
+            Self::Tokens(attribute, condition) => {
+                attribute.visit_value(document, |value| condition.matches_value(value))
+            }
+        }
+    }
+
+    /// Reads only the rows that the whole filter's indexes leave undecided.
+    async fn read_live_rows(&self, reader: &Reader, live: &LiveSegment) -> Result<RowSet> {
+        let segment = &*live.segment;
+        let superset = self.read_index(reader, segment, Approximation::Superset);
+        if !self.has_token_sequence() {
+            return Ok(superset.await?.without_deleted_rows(live));
+        }
+        segment.request_row_index(reader);
+        let subset = self.read_index(reader, segment, Approximation::Subset);
+        let (superset, subset) = futures::try_join!(superset, subset)?;
+        let mut matches = superset.without_deleted_rows(live);
+        let undecided: Vec<_> = matches.iter().filter(|&row| !subset.contains(row)).collect();
+        for (&ordinal, row) in undecided.iter().zip(segment.read_rows(reader, &undecided).await?) {
+            if !self.matches_document(&row.decode_document(|_| true)?) {
+                matches.remove(ordinal);
+            }
+        }
+        Ok(matches)
+    }
+
+    fn has_token_sequence(&self) -> bool {
+        match self {
+            Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::has_token_sequence),
+            Self::Not(filter) => filter.has_token_sequence(),
+            Self::Value(..) => false,
+            Self::Tokens(_, condition) => condition.needs_positions(),
+        }
+    }
+
+    /// Evaluates the filter in one round. The result includes deleted rows.
+    fn read_index<'b>(
+        &'b self,
+        reader: &'b Reader,
+        segment: &'b Segment,
+        approximation: Approximation,
+    ) -> BoxFuture<'b, Result<RowSet>> {
+        let row_count = segment.row_count();
+        // Folding operands as they complete keeps one set in memory instead of one per operand.
+        let fold = move |filters: &'b [Self], initial, combine: fn(RowSet, &RowSet) -> RowSet| {
+            let operands = filters.iter().map(|f| f.read_index(reader, segment, approximation));
+            let operands: FuturesUnordered<_> = operands.collect();
+            operands.try_fold(initial, move |rows, other| async move { Ok(combine(rows, &other)) })
+        };
+        async move {
+            match self {
+                Self::And(filters) => {
+                    fold(filters, RowSet::create_full(row_count), RowSet::into_intersection).await
+                }
+                Self::Or(filters) => {
+                    fold(filters, RowSet::create_empty(row_count), RowSet::into_union).await
+                }
+                Self::Not(filter) => {
+                    let opposite = match approximation {
+                        Approximation::Subset => Approximation::Superset,
+                        Approximation::Superset => Approximation::Subset,
+                    };
+                    Ok(filter.read_index(reader, segment, opposite).await?.into_complement())
+                }
+                Self::Value(attribute, condition) => {
+                    let field = attribute.open_value_field(segment, reader)?;
+                    condition.read_rows(field, attribute.value_type, row_count).await
+                }
+                Self::Tokens(_, condition)
+                    if condition.needs_positions() && approximation == Approximation::Subset =>
+                {
+                    Ok(RowSet::create_empty(row_count))
+                }
+                Self::Tokens(attribute, condition) => {
+                    condition
+                        .read_rows(attribute.open_text_field(segment, reader)?, row_count)
+                        .await
+                }
+            }
+        }
+        .boxed()
+    }
+}

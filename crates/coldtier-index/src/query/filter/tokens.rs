@@ -1,0 +1,97 @@
+//! Conditions on the tokens of a full-text attribute.
+
+use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
+use crate::model::{FullTextOptions, Result, TextQuery, Value};
+use crate::query::query_tokens::QueryTokens;
+use crate::query::row_set::RowSet;
+use crate::segment::{Field, KeyRange};
+use crate::text::Tokenizer;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum TokenMode {
+    All,
+    Any,
+    Sequence,
+}
+
+/// A missing value never matches. Without query tokens, `Any` matches no row, and the other modes
+/// match every row that has the attribute.
+pub(in crate::query) struct TokenCondition {
+    tokenizer: Tokenizer,
+    query: QueryTokens,
+    mode: TokenMode,
+}
+
+impl TokenCondition {
+    pub(super) fn new(options: &FullTextOptions, query: &TextQuery, mode: TokenMode) -> Self {
+        let tokenizer = Tokenizer::new(options);
+        Self { query: QueryTokens::new(&tokenizer, query), tokenizer, mode }
+    }
+
+    pub(super) fn needs_positions(&self) -> bool {
+        self.mode == TokenMode::Sequence && self.query.count_tokens() > 1
+    }
+
+    pub(super) fn matches_value(&self, value: &Value) -> bool {
+        let mut positions = 0..self.query.count_tokens();
+        if let Value::Array(elements) = value
+            && self.needs_positions()
+        {
+            return elements.iter().any(|element| self.matches_value(element));
+        }
+        let mut tokens = Vec::new();
+        self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
+        if self.needs_positions() {
+            return tokens.windows(positions.len()).any(|window| {
+                positions.clone().all(|index| self.query.matches_token(index, &window[index]))
+            });
+        }
+        let is_present = |position| tokens.iter().any(|t| self.query.matches_token(position, t));
+        match self.mode {
+            TokenMode::Any => positions.any(is_present),
+            TokenMode::All | TokenMode::Sequence => {
+                *value != Value::Null && positions.all(is_present)
+            }
+        }
+    }
+
+    /// Returns the matching rows in at most one round. It ignores the order of a sequence.
+    pub(super) async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
+        let QueryTokens { exact, prefix } = &self.query;
+        let exact_rows = async {
+            match self.mode {
+                TokenMode::Any => read_key_rows(field, exact, row_count).await,
+                _ if self.query.count_tokens() == 0 => {
+                    Ok(read_missing_rows(field, row_count).await?.into_complement())
+                }
+                _ => read_intersection(field, exact, row_count).await,
+            }
+        };
+        let Some(prefix) = prefix else { return exact_rows.await };
+        let (exact_rows, prefix_rows) =
+            futures::try_join!(exact_rows, read_prefix_rows(field, prefix, row_count))?;
+        Ok(match self.mode {
+            TokenMode::Any => exact_rows.into_union(&prefix_rows),
+            TokenMode::All | TokenMode::Sequence => exact_rows.into_intersection(&prefix_rows),
+        })
+    }
+}
+
+/// Returns the rows that have a token that starts with `prefix`.
+pub(in crate::query) async fn read_prefix_rows(
+    field: Field<'_>,
+    prefix: &str,
+    row_count: u32,
+) -> Result<RowSet> {
+    scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), |_| true, row_count).await
+}
+
+async fn read_intersection(field: Field<'_>, tokens: &[String], row_count: u32) -> Result<RowSet> {
+    let terms: Option<Vec<_>> = field.find_terms(tokens).await?.into_iter().collect();
+    let Some(terms) = terms else { return Ok(RowSet::create_empty(row_count)) };
+    terms.iter().try_fold(RowSet::create_full(row_count), |intersection, term| {
+        let mut rows = RowSet::create_empty(row_count);
+        rows.insert_postings(&term.postings)?;
+        Ok(intersection.into_intersection(&rows))
+    })
+}

@@ -1,0 +1,156 @@
+//! Conditions on attribute values. Each is a set of dictionary keys and a rule for missing values.
+
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use regex::bytes::Regex;
+
+use super::pattern::Pattern;
+use crate::model::{Comparison, Result, Value, ValueType};
+use crate::query::row_set::RowSet;
+use crate::segment::{Field, KeyRange, encode_key};
+
+/// A range is evaluated on the column unless its term blocks are this many times smaller, since
+/// decoding terms costs more per byte than scanning ranks.
+const TERM_SCAN_COST_FACTOR: u64 = 8;
+
+/// Matches a row if its value, or some array element, has one of `keys`.
+pub(in crate::query) struct ValueCondition {
+    keys: KeySet,
+    matches_missing: bool,
+}
+
+enum KeySet {
+    /// In ascending order.
+    List(Vec<Vec<u8>>),
+    Range(KeyRange),
+    Matching(KeyRange, Regex),
+}
+
+impl From<Pattern> for ValueCondition {
+    fn from(Pattern { range, regex }: Pattern) -> Self {
+        let keys = match regex {
+            Some(regex) => KeySet::Matching(range, regex),
+            None => KeySet::Range(range),
+        };
+        Self { keys, matches_missing: false }
+    }
+}
+
+impl ValueCondition {
+    /// A missing value equals null, and null is less than every other value.
+    pub(super) fn from_comparison(comparison: Comparison, operand: &Value) -> Self {
+        use Comparison::{Eq, Gt, Gte, Lt, Lte};
+        let create_range = |lower, upper| KeySet::Range(KeyRange::from_bounds(lower, upper));
+        let key = encode_key(operand);
+        let (keys, matches_missing) = match (comparison, key.as_deref()) {
+            (Eq, Some(key)) => (KeySet::List(vec![key.to_vec()]), false),
+            (Lt, Some(key)) => (create_range(Unbounded, Excluded(key)), true),
+            (Lte, Some(key)) => (create_range(Unbounded, Included(key)), true),
+            (Gt, Some(key)) => (create_range(Excluded(key), Unbounded), false),
+            (Gte, Some(key)) => (create_range(Included(key), Unbounded), false),
+            (Eq | Lt | Lte, None) => (KeySet::List(Vec::new()), comparison != Lt),
+            (Gt | Gte, None) => (KeySet::Range(KeyRange::default()), comparison == Gte),
+        };
+        Self { keys, matches_missing }
+    }
+
+    pub(super) fn from_list(operands: &[Value]) -> Self {
+        let mut keys: Vec<_> = operands.iter().filter_map(encode_key).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        Self { keys: KeySet::List(keys), matches_missing: operands.contains(&Value::Null) }
+    }
+
+    pub(super) fn without_missing_values(self) -> Self {
+        Self { matches_missing: false, ..self }
+    }
+
+    pub(super) fn matches_value(&self, value: &Value) -> bool {
+        match value {
+            Value::Null => self.matches_missing,
+            Value::Array(elements) => elements.iter().any(|element| self.matches_value(element)),
+            scalar => encode_key(scalar).is_some_and(|key| match &self.keys {
+                KeySet::List(keys) => keys.binary_search(&key).is_ok(),
+                KeySet::Range(range) => range.contains(&key),
+                KeySet::Matching(_, regex) => regex.is_match(&key),
+            }),
+        }
+    }
+
+    /// Returns the matching rows in at most one round.
+    pub(super) async fn read_rows(
+        &self,
+        field: Field<'_>,
+        value_type: ValueType,
+        row_count: u32,
+    ) -> Result<RowSet> {
+        let present = self.read_present_matches(field, value_type, row_count);
+        if !self.matches_missing {
+            return present.await;
+        }
+        let (present, missing) = futures::try_join!(present, read_missing_rows(field, row_count))?;
+        Ok(present.into_union(&missing))
+    }
+
+    async fn read_present_matches(
+        &self,
+        field: Field<'_>,
+        value_type: ValueType,
+        row_count: u32,
+    ) -> Result<RowSet> {
+        let column = field.column();
+        match &self.keys {
+            KeySet::List(keys) => read_key_rows(field, keys, row_count).await,
+            KeySet::Range(range)
+                if matches!(value_type, ValueType::Scalar(_))
+                    && field.get_scan_size(range)? * TERM_SCAN_COST_FACTOR > column.get_size() =>
+            {
+                let (ranks, column) =
+                    futures::try_join!(field.find_ranks(range), column.read_all())?;
+                let is_in_range = |row| column.get(row).is_some_and(|rank| ranks.contains(&rank));
+                Ok(RowSet::from_predicate(row_count, is_in_range))
+            }
+            KeySet::Range(range) => scan_key_rows(field, range, |_| true, row_count).await,
+            KeySet::Matching(range, regex) => {
+                scan_key_rows(field, range, |key| regex.is_match(key), row_count).await
+            }
+        }
+    }
+}
+
+/// Returns the rows that lack the attribute of `field`.
+pub(super) async fn read_missing_rows(field: Field<'_>, row_count: u32) -> Result<RowSet> {
+    if field.totals().document_count == row_count {
+        return Ok(RowSet::create_empty(row_count));
+    }
+    let column = field.column().read_all().await?;
+    Ok(RowSet::from_predicate(row_count, |ordinal| column.get(ordinal).is_none()))
+}
+
+/// Returns the rows that have one of `keys`.
+pub(super) async fn read_key_rows<K: AsRef<[u8]> + Sync>(
+    field: Field<'_>,
+    keys: &[K],
+    row_count: u32,
+) -> Result<RowSet> {
+    let terms = field.find_terms(keys).await?;
+    let mut rows = RowSet::create_empty(row_count);
+    terms.iter().flatten().try_for_each(|term| rows.insert_postings(&term.postings))?;
+    Ok(rows)
+}
+
+/// Returns the rows that have a key in `range` for which `is_selected` is true.
+pub(super) async fn scan_key_rows(
+    field: Field<'_>,
+    range: &KeyRange,
+    is_selected: impl Fn(&[u8]) -> bool + Sync,
+    row_count: u32,
+) -> Result<RowSet> {
+    let mut rows = RowSet::create_empty(row_count);
+    field
+        .scan_terms(range, |key, term| {
+            if is_selected(key) { rows.insert_postings(&term.postings) } else { Ok(()) }
+        })
+        .await?;
+    Ok(rows)
+}

@@ -1,0 +1,145 @@
+//! Ranked rows, and the order of those with equal scores.
+
+use super::context::Context;
+use crate::model::{Id, Result};
+use crate::plan::try_join_all;
+use crate::segment::{Row, Segment};
+
+/// An id column up to this size, about 400,000 rows, is read before it is known to be needed.
+const SMALL_ID_COLUMN_SIZE: u64 = 1 << 20;
+
+/// A row in a ranking. Adjacent hits with equal `score` are tied.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hit {
+    pub(super) segment_index: usize,
+    pub(super) ordinal: u32,
+    pub(super) score: f64,
+}
+
+/// Where the ids of hits are read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum IdSource {
+    /// The id field, for a query that needs no rows.
+    Index,
+    /// The rows, for a query that reads them anyway.
+    Rows,
+}
+
+/// Sorts `hits` by descending score, and keeps the first `count` and those tied with the last.
+pub(super) fn retain_best_hits(hits: &mut Vec<Hit>, count: usize) {
+    if hits.len() > count {
+        let (_, last, _) =
+            hits.select_nth_unstable_by(count - 1, |a, b| b.score.total_cmp(&a.score));
+        let threshold = last.score;
+        hits.retain(|hit| hit.score >= threshold);
+    }
+    hits.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
+}
+
+/// Calls `read` once per segment with its hits' ordinals in ascending order, in shared rounds.
+/// Returns one result for each hit.
+pub(super) async fn read_by_segment<'a, T, F: Future<Output = Result<Vec<T>>>>(
+    context: Context<'a>,
+    hits: &[Hit],
+    read: impl Fn(&'a Segment, Vec<u32>) -> F,
+) -> Result<Vec<T>> {
+    let mut order: Vec<_> = (0..hits.len()).collect();
+    order.sort_unstable_by_key(|&index| (hits[index].segment_index, hits[index].ordinal));
+    let mut reads = Vec::new();
+    for run in order.chunk_by(|&a, &b| hits[a].segment_index == hits[b].segment_index) {
+        let ordinals = run.iter().map(|&index| hits[index].ordinal).collect();
+        reads.push(read(context.get_segment(hits[run[0]].segment_index), ordinals));
+    }
+    let values = try_join_all(reads).await?.into_iter().flatten();
+    let mut results: Vec<_> = order.into_iter().zip(values).collect();
+    results.sort_unstable_by_key(|(index, _)| *index);
+    Ok(results.into_iter().map(|(_, value)| value).collect())
+}
+
+pub(super) async fn read_rows<'a>(context: Context<'a>, hits: &[Hit]) -> Result<Vec<Row<'a>>> {
+    read_by_segment(context, hits, |segment, ordinals| async move {
+        segment.read_rows(context.reader, &ordinals).await
+    })
+    .await
+}
+
+pub(super) async fn read_ids(
+    context: Context<'_>,
+    hits: &[Hit],
+    source: IdSource,
+) -> Result<Vec<Id>> {
+    if source == IdSource::Rows {
+        return read_rows(context, hits).await?.iter().map(Row::get_id).collect();
+    }
+    read_by_segment(context, hits, |segment, ordinals| async move {
+        segment.read_ids(context.reader, &ordinals).await
+    })
+    .await
+}
+
+/// Adds the small id columns to the next round, so that [`order_ties_by_id_rank`] needs none.
+pub(super) fn request_id_ranks(context: Context<'_>) {
+    for segment in context.iter_segments() {
+        let column = segment.open_id_field(context.reader).column();
+        if column.get_size() <= SMALL_ID_COLUMN_SIZE {
+            column.request_all();
+        }
+    }
+}
+
+/// Orders tied hits by segment and then by id, without reading an id, and drops those that cannot
+/// be among the first `count`. Ties then remain unresolved only between segments.
+pub(super) async fn order_ties_by_id_rank(
+    context: Context<'_>,
+    hits: &[Hit],
+    count: usize,
+) -> Result<Vec<Hit>> {
+    let is_selected = |group: &[Hit]| group.len() > 1;
+    let tied_hits = collect_tied_hits(hits, is_selected);
+    let ranks = read_by_segment(context, &tied_hits, |segment, ordinals| async move {
+        segment.open_id_field(context.reader).column().read_values(&ordinals).await
+    })
+    .await?;
+    let keys = tied_hits.iter().map(|hit| hit.segment_index).zip(ranks);
+    let mut sorted = hits.to_vec();
+    sort_tied_hits(&mut sorted, is_selected, keys);
+    let (mut retained, mut preceding_count) = (Vec::new(), 0);
+    for group in sorted.chunk_by(|a, b| a.score == b.score) {
+        for run in group.chunk_by(|a, b| a.segment_index == b.segment_index) {
+            retained.extend(run.iter().take(count.saturating_sub(preceding_count)));
+        }
+        preceding_count += group.len();
+    }
+    Ok(retained)
+}
+
+/// Sorts by id each group of tied hits for which `is_selected` is true.
+pub(super) async fn order_ties_by_id(
+    context: Context<'_>,
+    hits: &[Hit],
+    source: IdSource,
+    is_selected: impl Fn(&[Hit]) -> bool + Copy,
+) -> Result<Vec<Hit>> {
+    let ids = read_ids(context, &collect_tied_hits(hits, is_selected), source).await?;
+    let mut sorted = hits.to_vec();
+    sort_tied_hits(&mut sorted, is_selected, ids.into_iter());
+    Ok(sorted)
+}
+
+fn collect_tied_hits(hits: &[Hit], is_selected: impl Fn(&[Hit]) -> bool) -> Vec<Hit> {
+    let groups = hits.chunk_by(|a, b| a.score == b.score);
+    groups.filter(|group| is_selected(group)).flatten().copied().collect()
+}
+
+/// `keys` has an element for each result of [`collect_tied_hits`].
+fn sort_tied_hits<K: Ord>(
+    hits: &mut [Hit],
+    is_selected: impl Fn(&[Hit]) -> bool,
+    mut keys: impl Iterator<Item = K>,
+) {
+    for group in hits.chunk_by_mut(|a, b| a.score == b.score).filter(|group| is_selected(group)) {
+        let mut entries: Vec<_> = group.iter().copied().zip(&mut keys).collect();
+        entries.sort_unstable_by(|a, b| a.1.cmp(&b.1));
+        group.iter_mut().zip(entries).for_each(|(hit, entry)| *hit = entry.0);
+    }
+}

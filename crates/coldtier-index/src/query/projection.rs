@@ -1,0 +1,135 @@
+//! Converts hits to result rows.
+
+use super::context::Context;
+use super::hits::{Hit, IdSource, read_ids, read_rows};
+use super::ranking::is_vector_ranking;
+use super::score::Scorer;
+use crate::model::{
+    AttributeId, ComputedAttribute, Projection, Result, ResultRow, RowQuery, Schema, Value,
+    VectorType,
+};
+use crate::plan::try_join_all;
+use crate::segment::Row;
+
+/// Returns [`IdSource::Index`] if `query` can be answered without reading any row.
+pub(super) fn select_id_source(schema: &Schema, query: &RowQuery) -> IdSource {
+    let mut computed_attributes = query.computed_attributes.iter();
+    let needs_rows = is_vector_ranking(&query.ranking)
+        || !select_attributes(schema, &query.projection).is_empty()
+        || computed_attributes.any(|(_, c)| matches!(c, ComputedAttribute::VectorDistance(_)));
+    if needs_rows { IdSource::Rows } else { IdSource::Index }
+}
+
+fn select_attributes<'a>(
+    schema: &'a Schema,
+    projection: &Projection,
+) -> Vec<(&'a String, AttributeId)> {
+    let attributes: Vec<_> = match projection {
+        Projection::Include(names) => {
+            names.iter().filter_map(|name| schema.attributes.get_key_value(name)).collect()
+        }
+        Projection::Exclude(names) => {
+            schema.attributes.iter().filter(|(name, _)| !names.contains(name)).collect()
+        }
+    };
+    attributes.into_iter().map(|(name, attribute)| (name, attribute.id)).collect()
+}
+
+/// The stored and computed attributes that a subquery returns.
+pub(super) struct Projector<'a> {
+    stored: Vec<(&'a String, AttributeId)>,
+    computed: Vec<(&'a String, Computation<'a>)>,
+}
+
+enum Computation<'a> {
+    Distance(AttributeId, VectorType, &'a [f32]),
+    Score(Scorer),
+}
+
+impl<'a> Projector<'a> {
+    /// Reads what the computed attributes need. It does not depend on the hits, so it shares the
+    /// first round of the ranking.
+    pub(super) async fn read(context: Context<'a>, query: &'a RowQuery) -> Result<Self> {
+        let computations = query.computed_attributes.iter().map(|(label, computed)| async move {
+            Ok((label, Computation::read(context, computed).await?))
+        });
+        let computed: Result<_> = try_join_all(computations).await;
+        let stored = select_attributes(&context.snapshot.schema, &query.projection);
+        Ok(Self { stored, computed: computed? })
+    }
+
+    /// Adds the attributes that `result` does not have yet. `row` is `None` only with
+    /// [`IdSource::Index`].
+    pub(super) fn add_attributes(
+        &self,
+        result: &mut ResultRow,
+        hit: Hit,
+        row: Option<&Row<'_>>,
+    ) -> Result<()> {
+        let existing_count = result.attributes.len();
+        let is_new = |result: &ResultRow, name: &String| {
+            result.attributes[..existing_count].iter().all(|(existing, _)| existing != name)
+        };
+        for &(name, attribute_id) in &self.stored {
+            if let Some(row) = row
+                && is_new(result, name)
+                && let Some(value) = row.get_value(attribute_id)?
+            {
+                result.attributes.push((name.clone(), value));
+            }
+        }
+        for &(label, ref computation) in &self.computed {
+            let value = match (computation, row) {
+                _ if !is_new(result, label) => continue,
+                (Computation::Score(scorer), _) => {
+                    scorer.score_rows(hit.segment_index, &[hit.ordinal])?[0]
+                }
+                (&Computation::Distance(attribute_id, vector_type, query), Some(row)) => {
+                    let stored = row.get_vector_bytes(attribute_id)?;
+                    todo!("{stored:?} {vector_type:?} {query:?}")
+                }
+                (Computation::Distance(..), None) => continue,
+            };
+            result.attributes.push((label.clone(), Value::Float(value)));
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Computation<'a> {
+    async fn read(context: Context<'_>, computed: &'a ComputedAttribute) -> Result<Self> {
+        match computed {
+            ComputedAttribute::Score(score) => Ok(Self::Score(Scorer::read(context, score).await?)),
+            ComputedAttribute::VectorDistance(query) => {
+                let attribute = context.find_attribute(&query.attribute)?;
+                let attribute_id = attribute.get_definition()?.id;
+                Ok(Self::Distance(attribute_id, attribute.get_vector_type()?, &query.vector))
+            }
+        }
+    }
+}
+
+/// Reads the id of each hit, and its row with [`IdSource::Rows`], and passes the result without
+/// attributes to `add_attributes`.
+pub(super) async fn read_result_rows(
+    context: Context<'_>,
+    hits: &[Hit],
+    id_source: IdSource,
+    has_scores: bool,
+    add_attributes: impl Fn(&mut ResultRow, Hit, Option<&Row<'_>>) -> Result<()>,
+) -> Result<Vec<ResultRow>> {
+    let (ids, rows) = match id_source {
+        IdSource::Index => (read_ids(context, hits, id_source).await?, Vec::new()),
+        IdSource::Rows => {
+            let rows = read_rows(context, hits).await?;
+            (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows)
+        }
+    };
+    let results = hits.iter().zip(ids).enumerate().map(|(index, (&hit, id))| {
+        let score = has_scores.then_some(hit.score);
+        let mut result = ResultRow { id, score, attributes: Vec::new() };
+        add_attributes(&mut result, hit, rows.get(index))?;
+        Ok(result)
+    });
+    results.collect()
+}

@@ -1,0 +1,158 @@
+//! The rows of one subquery, in their final order.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::context::Context;
+use super::filter::read_matches;
+use super::hits::{self, Hit, IdSource};
+use super::row_set::RowSet;
+use super::score::Scorer;
+use super::sort::sort_rows;
+use super::values::{read_key_tuples, request_small_fields};
+use crate::model::limits::MAX_RESULT_ROW_COUNT;
+use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
+
+/// The factor by which `limit.per` raises the candidate count in each iteration.
+const CANDIDATE_GROWTH_FACTOR: usize = 8;
+
+/// Reports whether `ranking` reads the rows of all its hits, to compute exact distances.
+pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
+    matches!(ranking, Ranking::ApproximateNearest(_) | Ranking::ExactNearest(_))
+}
+
+/// Returns the page of hits that `query` asks for.
+///
+/// If ids come from rows, the rows of the first `prefetch_count` hits of the page are read in the
+/// same round as the ids that order ties, so that projecting them needs no further round.
+pub(super) async fn rank_rows(
+    context: Context<'_>,
+    query: &RowQuery,
+    id_source: IdSource,
+    prefetch_count: usize,
+) -> Result<Vec<Hit>> {
+    for segment in context.iter_segments() {
+        match id_source {
+            IdSource::Index => segment.request_ids(context.reader),
+            IdSource::Rows => segment.request_row_index(context.reader),
+        }
+    }
+    let count = query.offset + query.limit;
+    let prefetch_range = match id_source {
+        IdSource::Index => 0..0,
+        IdSource::Rows => query.offset..count.min(query.offset + prefetch_count),
+    };
+    let mut hits = match &query.limit_per_key {
+        None => find_first_hits(context, query, count, id_source, prefetch_range).await?,
+        Some(limit_per_key) => {
+            let hits = find_capped_hits(context, query, limit_per_key, count).await?;
+            hits::read_rows(context, slice_hits(&hits, prefetch_range)).await?;
+            hits
+        }
+    };
+    hits.drain(..query.offset.min(hits.len()));
+    Ok(hits)
+}
+
+fn slice_hits(hits: &[Hit], range: Range<usize>) -> &[Hit] {
+    &hits[range.start.min(hits.len())..range.end.min(hits.len())]
+}
+
+/// Returns the first `count` hits, with ties in ascending order of id.
+async fn find_first_hits(
+    context: Context<'_>,
+    query: &RowQuery,
+    count: usize,
+    id_source: IdSource,
+    prefetch_range: Range<usize>,
+) -> Result<Vec<Hit>> {
+    let filter = query.filter.as_ref();
+    let mut hits = match &query.ranking {
+        Ranking::ApproximateNearest(vector) | Ranking::ExactNearest(vector) => {
+            let is_exact = matches!(query.ranking, Ranking::ExactNearest(_));
+            let hits = find_neighbors(context, vector, filter, count, is_exact).await?;
+            hits::order_ties_by_id(context, &hits, IdSource::Rows, |group| group.len() > 1).await?
+        }
+        Ranking::Attributes(keys) => {
+            let hits = sort_rows(context, keys, filter, count).await?;
+            order_ties(context, &hits, count, id_source, prefetch_range).await?
+        }
+        Ranking::Score(score) => {
+            hits::request_id_ranks(context);
+            let (scorer, matches) =
+                futures::try_join!(Scorer::read(context, score), read_matches(context, filter))?;
+            let hits = scorer.find_best_hits(&matches, count)?;
+            order_ties(context, &hits, count, id_source, prefetch_range).await?
+        }
+    };
+    hits.truncate(count);
+    Ok(hits)
+}
+
+/// Reads ids only for the ties that span segments.
+async fn order_ties(
+    context: Context<'_>,
+    hits: &[Hit],
+    count: usize,
+    id_source: IdSource,
+    prefetch_range: Range<usize>,
+) -> Result<Vec<Hit>> {
+    let hits = hits::order_ties_by_id_rank(context, hits, count).await?;
+    let spans_segments =
+        |group: &[Hit]| group.iter().any(|hit| hit.segment_index != group[0].segment_index);
+    let (ordered_hits, _) = futures::try_join!(
+        hits::order_ties_by_id(context, &hits, id_source, spans_segments),
+        hits::read_rows(context, slice_hits(&hits, prefetch_range)),
+    )?;
+    Ok(ordered_hits)
+}
+
+async fn find_neighbors(
+    context: Context<'_>,
+    query: &VectorQuery,
+    filter: Option<&Filter>,
+    count: usize,
+    is_exact: bool,
+) -> Result<Vec<Hit>> {
+    let _ = (context.reader, query, filter, count, is_exact, RowSet::to_bitmap);
+    todo!()
+}
+
+/// Returns the first `count` hits that satisfy `limit_per_key`, by ranking more candidates until
+/// enough remain. Only a vector ranking, or a large field, needs a round for each iteration.
+async fn find_capped_hits(
+    context: Context<'_>,
+    query: &RowQuery,
+    limit_per_key: &LimitPerKey,
+    count: usize,
+) -> Result<Vec<Hit>> {
+    let attributes = limit_per_key.attributes.iter().map(|name| context.find_attribute(name));
+    let attributes = attributes.collect::<Result<Vec<_>>>()?;
+    request_small_fields(context, &attributes)?;
+    if !is_vector_ranking(&query.ranking) {
+        context.iter_segments().for_each(|segment| segment.request_ids(context.reader));
+    }
+    let max_candidate_count = match query.ranking {
+        Ranking::ApproximateNearest(_) => MAX_RESULT_ROW_COUNT,
+        _ => usize::MAX,
+    };
+    let mut candidate_count = count;
+    loop {
+        candidate_count = max_candidate_count.min(candidate_count * CANDIDATE_GROWTH_FACTOR);
+        let candidates =
+            find_first_hits(context, query, candidate_count, IdSource::Index, 0..0).await?;
+        let is_last = candidates.len() < candidate_count || candidate_count == max_candidate_count;
+        let keys = read_key_tuples(context, &attributes, &candidates).await?;
+        let mut counts_by_key = FxHashMap::default();
+        let capped = candidates.into_iter().zip(keys).filter_map(|(hit, key)| {
+            let key_count = counts_by_key.entry(key).or_insert(0);
+            *key_count += 1;
+            (*key_count <= limit_per_key.limit).then_some(hit)
+        });
+        let hits: Vec<_> = capped.take(count).collect();
+        if hits.len() == count || is_last {
+            return Ok(hits);
+        }
+    }
+}

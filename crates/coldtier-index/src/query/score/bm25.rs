@@ -1,0 +1,109 @@
+//! BM25 weights from the statistics of the live rows of all segments.
+
+use std::sync::Arc;
+
+use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
+use crate::model::{Result, TextQuery};
+use crate::query::context::{AttributeRef, Context};
+use crate::query::filter::read_prefix_rows;
+use crate::query::query_tokens::QueryTokens;
+use crate::query::row_set::RowSet;
+use crate::segment::{ColumnValues, END_ORDINAL, FieldTotals, LiveSegment, Postings, Term};
+use crate::text::Tokenizer;
+
+/// What a BM25 query reads from one segment.
+struct SegmentTerms {
+    terms: Vec<Option<Term>>,
+    lengths: ColumnValues,
+    live_totals: FieldTotals,
+    prefix_rows: Option<RowSet>,
+}
+
+/// Returns a clause for each distinct token of `query`, in one round.
+pub(super) async fn read_terms(
+    context: Context<'_>,
+    attribute: AttributeRef<'_>,
+    query: &TextQuery,
+) -> Result<WeightedSum> {
+    let options = attribute.get_text_options()?;
+    let QueryTokens { mut exact, prefix } = QueryTokens::new(&Tokenizer::new(options), query);
+    exact.sort_unstable();
+    let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
+        exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
+    let segments = context
+        .join_segments(|live| read_segment(context, live, attribute, &tokens, prefix.as_deref()))
+        .await?;
+
+    let totals = segments.iter().map(|segment| segment.live_totals);
+    let document_count: f64 = totals.clone().map(|t| f64::from(t.document_count)).sum();
+    let mean_length = totals.map(|t| t.token_count).sum::<u64>() as f64 / document_count;
+    let (k1, b, k3) = (options.k1, options.b, options.k3);
+
+    let mut document_frequencies = vec![0.0; tokens.len()];
+    let mut clauses: Vec<_> =
+        tokens.iter().map(|_| Clause { weight: 0.0, sources: Vec::new() }).collect();
+    let mut prefix_matches = Vec::new();
+    for (segment, live) in segments.into_iter().zip(&context.snapshot.segments) {
+        let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
+        let norms = Arc::new(LengthNorms { lengths: segment.lengths, intercept, slope });
+        for (index, term) in segment.terms.into_iter().enumerate() {
+            if let Some(term) = &term {
+                document_frequencies[index] +=
+                    f64::from(count_live_postings(live, &term.postings)?);
+            }
+            clauses[index]
+                .sources
+                .push(term.map(|term| Source::Term(term.postings, norms.clone())));
+        }
+        prefix_matches.extend(segment.prefix_rows);
+    }
+    for ((clause, df), qf) in clauses.iter_mut().zip(document_frequencies).zip(query_frequencies) {
+        if df > 0.0 {
+            let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
+            clause.weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
+        }
+    }
+    if prefix.is_some() {
+        clauses.push(Clause::from_matches(prefix_matches));
+    }
+    Ok(WeightedSum::new(clauses))
+}
+
+async fn read_segment(
+    context: Context<'_>,
+    live: &LiveSegment,
+    attribute: AttributeRef<'_>,
+    tokens: &[&str],
+    prefix: Option<&str>,
+) -> Result<SegmentTerms> {
+    let field = attribute.open_text_field(&live.segment, context.reader)?;
+    let column = field.column();
+    let prefix_rows = async {
+        let Some(prefix) = prefix else { return Ok(None) };
+        read_prefix_rows(field, prefix, live.segment.row_count()).await.map(Some)
+    };
+    let (terms, lengths, live_totals, prefix_rows) = futures::try_join!(
+        field.find_terms(tokens),
+        column.read_all(),
+        live.read_text_totals(context.reader, attribute.name, attribute.get_definition()?),
+        prefix_rows,
+    )?;
+    Ok(SegmentTerms { terms, lengths, live_totals, prefix_rows })
+}
+
+/// Intersects `postings` with the deleted rows, skipping ahead in both.
+fn count_live_postings(live: &LiveSegment, postings: &Postings) -> Result<u32> {
+    let mut live_count = postings.document_count();
+    if live.deleted.is_empty() {
+        return Ok(live_count);
+    }
+    let (mut cursor, mut deleted) = (postings.open_cursor()?, live.deleted.iter());
+    while let Some(target) = deleted.next() {
+        match cursor.seek(target)? {
+            END_ORDINAL => break,
+            ordinal if ordinal == target => live_count -= 1,
+            ordinal => deleted.advance_to(ordinal),
+        }
+    }
+    Ok(live_count)
+}

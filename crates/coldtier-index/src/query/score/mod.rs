@@ -1,0 +1,198 @@
+//! Score expressions.
+//!
+//! Sums and products of BM25 scores and filters are flattened to one [`WeightedSum`], whose best
+//! rows [`max_score`] finds without scoring the others. Other expressions score every row.
+
+mod bm25;
+mod max_score;
+mod weighted_sum;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use self::weighted_sum::WeightedSum;
+use super::context::Context;
+use super::filter::read_matches;
+use super::hits::{Hit, retain_best_hits};
+use super::row_set::RowSet;
+use super::values::ValueColumn;
+use crate::model::{Curve, Result, Score, Value};
+use crate::plan::try_join_all;
+
+/// The number of rows that exhaustive scoring evaluates at once.
+const BATCH_ROW_COUNT: usize = 8192;
+
+/// The score of a row that lacks an attribute. It propagates through `Product`, `Dist`, `Saturate`
+/// and `Decay`, and counts as 0 elsewhere.
+const MISSING: f64 = f64::NAN;
+
+/// A [`Score`] with everything that it needs from every segment.
+pub(super) enum Scorer {
+    Weighted(WeightedSum),
+    /// The column of each segment.
+    Attribute(Vec<ValueColumn>),
+    Sum(Vec<Self>),
+    Max(Vec<Self>),
+    Function(Box<Self>, Function),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Function {
+    Product { weight: f64 },
+    Distance { origin: f64 },
+    Saturate(Curve),
+    Decay(Curve),
+}
+
+impl Scorer {
+    /// Reads the inputs of all operands in one round.
+    pub(super) fn read<'a>(context: Context<'a>, score: &'a Score) -> BoxFuture<'a, Result<Self>> {
+        let read_all = move |scores: &'a [Score]| {
+            try_join_all(scores.iter().map(move |score| Self::read(context, score)))
+        };
+        async move {
+            let (operand, function) = match score {
+                Score::Bm25(name, query) => {
+                    let attribute = context.find_attribute(name)?;
+                    return Ok(Self::Weighted(bm25::read_terms(context, attribute, query).await?));
+                }
+                Score::Filter(filter) => {
+                    let matches = read_matches(context, Some(filter)).await?;
+                    return Ok(Self::Weighted(WeightedSum::from_matches(matches)));
+                }
+                Score::Attribute(name) => return Self::read_attribute(context, name).await,
+                Score::Sum(scores) => return Ok(Self::create_sum(read_all(scores).await?)),
+                Score::Max(scores) => return Ok(Self::Max(read_all(scores).await?)),
+                Score::Product(weight, score) => (score, Function::Product { weight: *weight }),
+                Score::Distance(score, origin) => {
+                    (score, Function::Distance { origin: convert_to_number(origin) })
+                }
+                Score::Saturate(score, curve) => (score, Function::Saturate(*curve)),
+                Score::Decay(score, curve) => (score, Function::Decay(*curve)),
+            };
+            Ok(match (Self::read(context, operand).await?, function) {
+                (Self::Weighted(sum), Function::Product { weight }) => {
+                    Self::Weighted(sum.multiply_weights(weight))
+                }
+                (operand, function) => Self::Function(Box::new(operand), function),
+            })
+        }
+        .boxed()
+    }
+
+    async fn read_attribute(context: Context<'_>, name: &str) -> Result<Self> {
+        let attribute = context.find_attribute(name)?;
+        let columns = context.join_segments(|live| async move {
+            let field = attribute.open_value_field(&live.segment, context.reader)?;
+            ValueColumn::read(field, attribute.get_scalar_type()?).await
+        });
+        Ok(Self::Attribute(columns.await?))
+    }
+
+    fn create_sum(operands: Vec<Self>) -> Self {
+        let (mut weighted_sums, mut others) = (Vec::new(), Vec::new());
+        for operand in operands {
+            match operand {
+                Self::Weighted(sum) => weighted_sums.push(sum),
+                other => others.push(other),
+            }
+        }
+        let weighted = Self::Weighted(WeightedSum::from_sums(weighted_sums));
+        if others.is_empty() {
+            return weighted;
+        }
+        others.push(weighted);
+        Self::Sum(others)
+    }
+
+    /// Returns the `count` rows of `matches` with the largest positive scores, and those tied with
+    /// the last, by descending score.
+    pub(super) fn find_best_hits(&self, matches: &[RowSet], count: usize) -> Result<Vec<Hit>> {
+        let mut hits = Vec::new();
+        match self {
+            Self::Weighted(sum) => hits = max_score::find_best_hits(sum, matches, count)?,
+            // A row that is among the best of a maximum is among the best of its largest operand.
+            Self::Max(operands) => {
+                for operand in operands {
+                    hits.extend(operand.find_best_hits(matches, count)?);
+                }
+                let get_row = |hit: &Hit| (hit.segment_index, hit.ordinal);
+                hits.sort_by(|a, b| get_row(a).cmp(&get_row(b)).then(b.score.total_cmp(&a.score)));
+                hits.dedup_by_key(|hit| get_row(hit));
+            }
+            _ => {
+                let mut collector = max_score::Collector::new(count);
+                for (segment_index, matches) in matches.iter().enumerate() {
+                    for ordinals in matches.iter().collect::<Vec<_>>().chunks(BATCH_ROW_COUNT) {
+                        let scores = self.score_rows(segment_index, ordinals)?;
+                        collector.add_rows(segment_index, ordinals.iter().copied().zip(scores));
+                    }
+                }
+                hits = collector.into_hits();
+            }
+        }
+        retain_best_hits(&mut hits, count);
+        Ok(hits)
+    }
+
+    /// Returns the finite, non-negative score of each of `ordinals`, which ascend.
+    pub(super) fn score_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+        let scores = self.evaluate_rows(segment_index, ordinals)?;
+        Ok(scores
+            .into_iter()
+            .map(|score| if score > 0.0 { score.min(f64::MAX) } else { 0.0 })
+            .collect())
+    }
+
+    fn evaluate_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+        let fold_operands = |operands: &[Self], combine: fn(f64, f64) -> f64| {
+            let mut totals = vec![0.0; ordinals.len()];
+            for operand in operands {
+                let scores = operand.evaluate_rows(segment_index, ordinals)?;
+                for (total, score) in totals.iter_mut().zip(scores).filter(|(_, s)| !s.is_nan()) {
+                    *total = combine(*total, score);
+                }
+            }
+            Ok(totals)
+        };
+        match self {
+            Self::Weighted(sum) => sum.score_rows(segment_index, ordinals),
+            Self::Attribute(columns) => {
+                let column = &columns[segment_index];
+                ordinals.iter().map(|&row| column.get_value(row).map(convert_to_number)).collect()
+            }
+            Self::Sum(operands) => fold_operands(operands, |total, score| total + score),
+            Self::Max(operands) => fold_operands(operands, f64::max),
+            Self::Function(operand, function) => {
+                let scores = operand.evaluate_rows(segment_index, ordinals)?;
+                Ok(scores.into_iter().map(|score| function.apply_to(score)).collect())
+            }
+        }
+    }
+}
+
+impl Function {
+    fn apply_to(self, score: f64) -> f64 {
+        // The curves treat a negative operand as 0. `clamp` preserves `MISSING`.
+        let non_negative = score.clamp(0.0, f64::INFINITY).abs();
+        match self {
+            Self::Product { weight } => weight * score,
+            Self::Distance { origin } => (score - origin).abs(),
+            Self::Saturate(Curve { midpoint, exponent }) => {
+                1.0 / (1.0 + (midpoint / non_negative).powf(exponent))
+            }
+            Self::Decay(Curve { midpoint, exponent }) => {
+                1.0 / (1.0 + (non_negative / midpoint).powf(exponent))
+            }
+        }
+    }
+}
+
+fn convert_to_number(value: &Value) -> f64 {
+    match *value {
+        Value::Int(value) | Value::Datetime(value) => value as f64,
+        Value::Uint(value) => value as f64,
+        Value::Float(value) => value,
+        _ => MISSING,
+    }
+}

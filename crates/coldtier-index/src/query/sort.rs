@@ -1,0 +1,100 @@
+//! Ordering by attributes.
+
+use std::iter;
+
+use super::context::{AttributeRef, Context};
+use super::filter::read_matches;
+use super::hits::Hit;
+use super::row_set::RowSet;
+use super::values::{compare_tuples, read_key_tuples, request_small_fields};
+use crate::model::{Filter, Result, SortKey};
+use crate::plan::try_join_all;
+use crate::segment::ColumnValues;
+
+/// Returns at least the first `count` matching rows, in order. The `score` of a hit only
+/// identifies its group of ties.
+pub(super) async fn sort_rows(
+    context: Context<'_>,
+    keys: &[SortKey],
+    filter: Option<&Filter>,
+    count: usize,
+) -> Result<Vec<Hit>> {
+    let attributes = keys.iter().map(|key| context.find_attribute(&key.attribute));
+    let attributes = attributes.collect::<Result<Vec<_>>>()?;
+    // Ranks order the rows of one segment; merging segments needs the dictionary keys.
+    let needs_merge = context.snapshot.segments.len() > 1;
+    if needs_merge {
+        request_small_fields(context, &attributes)?;
+    }
+    let (matches, columns) =
+        futures::try_join!(read_matches(context, filter), read_rank_columns(context, &attributes))?;
+
+    let mut hits = Vec::new();
+    for (segment_index, (matches, columns)) in matches.iter().zip(&columns).enumerate() {
+        for ordinal in select_first_rows(matches, columns, keys, count) {
+            hits.push(Hit { segment_index, ordinal, score: hits.len() as f64 });
+        }
+    }
+    if needs_merge { merge_segments(context, &attributes, keys, hits).await } else { Ok(hits) }
+}
+
+/// Returns, for each segment, the column of each attribute and then that of the id.
+async fn read_rank_columns(
+    context: Context<'_>,
+    attributes: &[AttributeRef<'_>],
+) -> Result<Vec<Vec<ColumnValues>>> {
+    let reader = context.reader;
+    context
+        .join_segments(|live| async move {
+            let mut columns = Vec::new();
+            for attribute in attributes {
+                columns.push(attribute.open_value_field(&live.segment, reader)?.column());
+            }
+            columns.push(live.segment.open_id_field(reader).column());
+            try_join_all(columns.iter().map(|column| column.read_all())).await
+        })
+        .await
+}
+
+fn select_first_rows(
+    matches: &RowSet,
+    columns: &[ColumnValues],
+    keys: &[SortKey],
+    count: usize,
+) -> Vec<u32> {
+    let compare = |&left: &u32, &right: &u32| {
+        let components = columns.iter().map(|column| (column.get(left), column.get(right)));
+        compare_tuples(components, keys.iter().map(|key| key.descending).chain(iter::once(false)))
+    };
+    let (mut selected, mut last) = (Vec::new(), None);
+    for ordinal in matches.iter() {
+        if last.is_none_or(|last| compare(&ordinal, &last).is_lt()) {
+            selected.push(ordinal);
+            if selected.len() == 2 * count {
+                last = Some(*selected.select_nth_unstable_by(count - 1, compare).1);
+                selected.truncate(count);
+            }
+        }
+    }
+    selected.sort_unstable_by(compare);
+    selected.truncate(count);
+    selected
+}
+
+async fn merge_segments(
+    context: Context<'_>,
+    attributes: &[AttributeRef<'_>],
+    keys: &[SortKey],
+    hits: Vec<Hit>,
+) -> Result<Vec<Hit>> {
+    let tuples = read_key_tuples(context, attributes, &hits).await?;
+    let mut entries: Vec<_> = tuples.into_iter().zip(hits).collect();
+    entries.sort_by(|(left, _), (right, _)| {
+        compare_tuples(left.iter().zip(right), keys.iter().map(|key| key.descending))
+    });
+    let groups = entries.chunk_by(|(left, _), (right, _)| left == right).enumerate();
+    let hits = groups.flat_map(|(group_index, group)| {
+        group.iter().map(move |(_, hit)| Hit { score: group_index as f64, ..*hit })
+    });
+    Ok(hits.collect())
+}

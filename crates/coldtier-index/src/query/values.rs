@@ -1,0 +1,97 @@
+//! Attribute values from the dictionary and the column, without reading rows.
+
+use std::cmp::Ordering;
+
+use super::context::{AttributeRef, Context};
+use super::hits::{Hit, read_by_segment};
+use crate::model::{IndexError, Result, ScalarType, Value};
+use crate::plan::try_join_all;
+use crate::segment::{ColumnValues, Field, KeyRange, decode_key};
+
+/// A field up to this size transfers in less time than a round trip takes.
+const SMALL_FIELD_SIZE: u64 = 4 << 20;
+
+/// The order-preserving keys of a row's values. `None`, a missing value, sorts lowest.
+pub(super) type KeyTuple = Vec<Option<Vec<u8>>>;
+
+/// Adds the small fields of `attributes` to the next round, so that [`read_key_tuples`] needs none.
+pub(super) fn request_small_fields(
+    context: Context<'_>,
+    attributes: &[AttributeRef<'_>],
+) -> Result<()> {
+    for segment in context.iter_segments() {
+        for attribute in attributes {
+            let field = attribute.open_value_field(segment, context.reader)?;
+            if field.get_size() <= SMALL_FIELD_SIZE {
+                field.request_all();
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the keys of scalar `attributes` for each hit.
+pub(super) async fn read_key_tuples<'a>(
+    context: Context<'a>,
+    attributes: &[AttributeRef<'a>],
+    hits: &[Hit],
+) -> Result<Vec<KeyTuple>> {
+    let read_column = |attribute: AttributeRef<'a>| {
+        read_by_segment(context, hits, move |segment, ordinals| async move {
+            read_keys(attribute.open_value_field(segment, context.reader)?, &ordinals).await
+        })
+    };
+    let mut tuples = vec![KeyTuple::new(); hits.len()];
+    for column in try_join_all(attributes.iter().copied().map(read_column)).await? {
+        tuples.iter_mut().zip(column).for_each(|(tuple, key)| tuple.push(key));
+    }
+    Ok(tuples)
+}
+
+async fn read_keys(field: Field<'_>, ordinals: &[u32]) -> Result<KeyTuple> {
+    let ranks = field.column().read_values(ordinals).await?;
+    let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
+    let mut keys = field.read_keys(&present_ranks).await?.into_iter();
+    Ok(ranks.iter().map(|rank| rank.and_then(|_| keys.next())).collect())
+}
+
+/// Compares tuples lexicographically, and reverses the components for which `descending` is true.
+pub(super) fn compare_tuples<T: Ord>(
+    components: impl Iterator<Item = (T, T)>,
+    descending: impl Iterator<Item = bool>,
+) -> Ordering {
+    let mut orderings = components.zip(descending).map(|((left, right), descending)| {
+        if descending { right.cmp(&left) } else { left.cmp(&right) }
+    });
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+}
+
+/// The value of a scalar attribute for every row of a segment.
+pub(super) struct ValueColumn {
+    ranks: ColumnValues,
+    dictionary: Vec<Value>,
+}
+
+impl ValueColumn {
+    /// Reads the whole field in at most one round.
+    pub(super) async fn read(field: Field<'_>, scalar_type: ScalarType) -> Result<Self> {
+        let (mut dictionary, all_keys, column) = (Vec::new(), KeyRange::default(), field.column());
+        let scan = field.scan_terms(&all_keys, |key, _| {
+            dictionary.push(decode_key(scalar_type, key)?);
+            Ok(())
+        });
+        let ((), ranks) = futures::try_join!(scan, column.read_all())?;
+        Ok(Self { ranks, dictionary })
+    }
+
+    pub(super) fn get_value(&self, ordinal: u32) -> Result<&Value> {
+        self.ranks.get(ordinal).map_or(Ok(&Value::Null), |rank| find_entry(&self.dictionary, rank))
+    }
+}
+
+/// Returns the entry of `dictionary` that a column refers to.
+pub(super) fn find_entry<T>(dictionary: &[T], rank: u32) -> Result<&T> {
+    dictionary.get(rank as usize).ok_or_else(|| {
+        IndexError::Corrupt(format!("column rank {rank} exceeds {} terms", dictionary.len()))
+    })
+}
