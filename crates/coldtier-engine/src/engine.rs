@@ -1,103 +1,73 @@
-#![allow(unused_variables, missing_docs)]
-use crate::*;
-use coldtier_index::model::{QueryRequest, WriteRequest};
-use coldtier_runtime::Runtime;
-use coldtier_storage::{BlockCache, Storage};
 use std::sync::Arc;
 
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::{BlockCache, Priority, RequestContext, Storage};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::compaction::Compactor;
+use crate::maintenance::MaintenanceTimers;
+use crate::registry::Registry;
+use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership, sweep};
+
 /// The namespaces of one node.
-#[derive(Clone)]
-pub struct Engine;
+pub struct Engine {
+    pub(crate) config: EngineConfig,
+    pub(crate) runtime: Runtime,
+    pub(crate) storage: Storage,
+    pub(crate) block_cache: BlockCache,
+    pub(crate) ownership: Arc<dyn Ownership>,
+    pub(crate) registry: Registry,
+    pub(crate) compactor: Compactor,
+    pub(crate) maintenance_timers: MaintenanceTimers,
+}
 
 impl Engine {
-    /// Creates an engine and starts its sweep, which stops when the last clone is dropped.
+    /// Creates an engine and starts its sweep, which ends after the engine is dropped.
     pub fn start(
         config: EngineConfig,
         runtime: Runtime,
         storage: Storage,
         block_cache: BlockCache,
         ownership: Arc<dyn Ownership>,
-    ) -> Self {
-        todo!()
+    ) -> Arc<Self> {
+        let engine = Arc::new(Self {
+            registry: Registry::new(config.head_cache_bytes),
+            compactor: Compactor::new(config.compaction_concurrency),
+            maintenance_timers: MaintenanceTimers::default(),
+            config,
+            runtime,
+            storage,
+            block_cache,
+            ownership,
+        });
+        sweep::start_sweep(&engine);
+        engine
     }
-    /// Correct on any node; without storage requests only on the owner.
-    pub async fn execute_query(
-        &self,
-        name: &NamespaceName,
-        request: QueryRequest,
-        consistency: Consistency,
-    ) -> Result<QueryOutcome> {
-        todo!()
-    }
-    /// Describes the rounds and reads of the query on a cold node.
-    pub async fn explain_query(
-        &self,
-        name: &NamespaceName,
-        request: QueryRequest,
-    ) -> Result<String> {
-        todo!()
-    }
-    pub async fn measure_recall(
-        &self,
-        name: &NamespaceName,
-        request: RecallRequest,
-    ) -> Result<Vec<RecallSample>> {
-        todo!()
-    }
-    /// Also serves the schema and inspect routes.
-    pub async fn get_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
-        todo!()
-    }
-    /// Reads the head and starts prefetching the segments.
-    pub async fn warm_cache(&self, name: &NamespaceName) -> Result<()> {
-        todo!()
-    }
-    pub async fn list_namespaces(
-        &self,
-        prefix: &str,
-        cursor: Option<&str>,
-        page_size: usize,
-    ) -> Result<NamespacePage> {
-        todo!()
-    }
-    /// Also serves schema updates (`create_namespace: Some(false)`).
-    pub async fn write_rows(
-        &self,
-        name: &NamespaceName,
-        request: WriteRequest,
-        options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        todo!()
-    }
-    /// Serves both copy and branch.
-    pub async fn copy_namespace(
-        &self,
-        source: &NamespaceName,
-        destination: &NamespaceName,
-        options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        todo!()
-    }
-    pub async fn delete_namespace(
-        &self,
-        name: &NamespaceName,
-        options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        todo!()
-    }
-    pub async fn set_read_only(
-        &self,
-        name: &NamespaceName,
-        read_only: bool,
-        options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        todo!()
-    }
+
     /// Drops every cached head and block.
     pub async fn drop_caches(&self) {
-        todo!()
+        self.registry.clear();
+        self.block_cache.clear().await;
     }
+
+    /// Returns the current gauges and counters.
     pub fn get_metrics(&self) -> EngineMetrics {
-        todo!()
+        let (cached_head_count, cached_head_bytes) = self.registry.get_usage();
+        let (compaction_backlog, compacted_bytes) = self.compactor.get_counters();
+        EngineMetrics { cached_head_count, cached_head_bytes, compaction_backlog, compacted_bytes }
     }
+
+    /// Creates the context of storage requests that a reader of `name` waits for.
+    pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
+        create_context(name, Priority::Query, self.runtime.now() + self.config.query_timeout)
+    }
+}
+
+/// Creates the context of storage requests on behalf of namespace `name`.
+pub(crate) fn create_context(
+    name: &NamespaceName,
+    priority: Priority,
+    deadline: Instant,
+) -> RequestContext {
+    RequestContext::new(priority, xxh3_64(name.as_str().as_bytes()), deadline)
 }

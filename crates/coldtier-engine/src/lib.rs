@@ -1,11 +1,33 @@
 //! Namespaces: head, commit, compaction, garbage collection and query executor.
+//!
+//! A namespace is one mutable object, its head, and the immutable segments that the head names.
+//! Every change is a compare-and-swap of the head (`commit`), so no clock or routing decision can
+//! lose a write. Leases only decide when a cached head may answer a query (`freshness`).
 
+mod commit;
+mod compaction;
 mod config;
 mod engine;
 mod error;
+mod executor;
+mod explain;
+mod freshness;
+mod garbage;
+mod head;
+mod lifecycle;
+mod listing;
+mod maintenance;
+mod metadata;
 mod name;
+mod namespace;
 mod ownership;
+mod query;
+mod recall;
+mod registry;
+mod segment_writer;
+mod sweep;
 mod types;
+mod write;
 
 pub use config::EngineConfig;
 pub use engine::Engine;

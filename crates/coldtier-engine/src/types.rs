@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldtier_index::model::{Filter, Id, QueryResponse, ResultRow, Schema, VectorQuery};
 use coldtier_runtime::Instant;
+use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
 use crate::WriteGuard;
@@ -98,6 +99,17 @@ pub struct ReadStatistics {
     pub storage_bytes: u64,
     /// Bytes from the disk cache.
     pub disk_bytes: u64,
+}
+
+impl ReadStatistics {
+    pub(crate) fn new(storage_round_trips: u64, counters: &RequestCounters) -> Self {
+        Self {
+            storage_round_trips,
+            storage_requests: counters.get_request_count(),
+            storage_bytes: counters.get_storage_bytes(),
+            disk_bytes: counters.get_disk_bytes(),
+        }
+    }
 }
 
 /// An answered query.

@@ -1,0 +1,155 @@
+//! Commits one group of mutations with one swap.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::Priority;
+
+use super::swap::SwapResult;
+use super::{CommitError, CommitResult, CommitScope, Committed, PendingCommit, receipt};
+use crate::engine::create_context;
+use crate::head::{Head, StoredHead};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, Result, WriteOutcome};
+
+/// The least time allowed for learning the outcome of a swap that is sent near its deadline.
+const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+
+/// The result of each mutation of a group.
+type GroupResults = Vec<CommitResult<Committed>>;
+
+impl PendingCommit {
+    /// Fails if committing now could replay an old write over newer ones.
+    fn check_admission(&self, now: Instant) -> Result<()> {
+        if now >= self.deadline || self.reply.is_closed() {
+            return Err(EngineError::DeadlineExceeded);
+        }
+        Ok(self.options.as_ref().map_or(Ok(()), |options| options.guard.check_write())?)
+    }
+
+    fn send_reply(self, result: CommitResult<Committed>) {
+        // The caller may have stopped waiting.
+        let _ = self.reply.send(result);
+    }
+}
+
+impl Engine {
+    /// Answers every mutation of `group`. The caller holds the namespace's commit lock.
+    pub(super) async fn commit_group(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        mut group: Vec<PendingCommit>,
+    ) {
+        loop {
+            self.refuse_inadmissible(&mut group);
+            let Some(deadline) = group.iter().map(|pending| pending.deadline).max() else { return };
+            let context = create_context(&namespace.name, Priority::Commit, deadline);
+            let now_ms = self.runtime.get_unix_time_ms();
+            let scope = CommitScope { engine: self, namespace, context: &context, now_ms };
+            let results = match self.attempt_commit(&scope, &group).await {
+                Ok(None) => continue,
+                Ok(Some(results)) => {
+                    self.start_maintenance(namespace);
+                    results
+                }
+                Err(error) => {
+                    let error = CommitError::from(error);
+                    if error.is_definite() {
+                        // `NotOwner` would invite the caller to resend an inadmissible write.
+                        self.refuse_inadmissible(&mut group);
+                    }
+                    group.iter().map(|_| Err(error.clone())).collect()
+                }
+            };
+            return group.into_iter().zip(results).for_each(|(p, result)| p.send_reply(result));
+        }
+    }
+
+    fn refuse_inadmissible(&self, group: &mut Vec<PendingCommit>) {
+        let now = self.runtime.now();
+        for pending in std::mem::take(group) {
+            match pending.check_admission(now) {
+                Ok(()) => group.push(pending),
+                Err(error) => pending.send_reply(Err(error.into())),
+            }
+        }
+    }
+
+    /// Applies `group` to the current head and swaps it. Returns `None` if nothing was committed
+    /// and the group must be applied again.
+    async fn attempt_commit(
+        self: &Arc<Self>,
+        scope: &CommitScope<'_>,
+        group: &[PendingCommit],
+    ) -> Result<Option<GroupResults>> {
+        let CommitScope { namespace, context, .. } = *scope;
+        let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
+        let base = self.load_current_head(namespace, context).await?;
+
+        let mut head = base.head.clone();
+        let mut outcomes = Vec::with_capacity(group.len());
+        for pending in group {
+            let outcome = apply_pending(scope, pending, &base, &mut head).await;
+            if let Err(CommitError::Failed(error)) = &outcome
+                && self.reload_if_collected(namespace, &base, error, context).await?
+            {
+                return Ok(None);
+            }
+            outcomes.push(outcome);
+        }
+
+        if outcomes.iter().any(Result::is_ok) {
+            head.log.remove_expired_receipts(scope.now_ms);
+            match self.compact_tail(scope, &mut head).await {
+                Err(CommitError::Failed(error)) => return Err(error),
+                Err(_) => return Ok(None),
+                Ok(()) => {}
+            }
+            // These checks follow the read of `base`. A pause after them is harmless, because any
+            // write that is acknowledged meanwhile makes the swap fail.
+            permit.wait_for_lease(context.deadline).await?;
+            let now = self.runtime.now();
+            if group.iter().any(|pending| pending.check_admission(now).is_err()) {
+                return Ok(None);
+            }
+            let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
+            let context = create_context(&namespace.name, Priority::Commit, deadline);
+            if self.swap_head(namespace, &base, &mut head, &context).await? == SwapResult::Rejected {
+                return Ok(None);
+            }
+            // Without the lease, a new owner may have cached the head from before the swap.
+            let create_error = |error| EngineError::UnknownOutcome(format!("lease lost: {error}"));
+            permit.wait_for_lease(deadline).await.map_err(create_error)?;
+        }
+
+        let head = Arc::new(head);
+        let create_result = |outcome| Committed { outcome, head: head.clone() };
+        Ok(Some(outcomes.into_iter().map(|outcome| outcome.map(create_result)).collect()))
+    }
+}
+
+async fn apply_pending(
+    scope: &CommitScope<'_>,
+    pending: &PendingCommit,
+    base: &StoredHead,
+    head: &mut Head,
+) -> CommitResult<WriteOutcome> {
+    let Some(options) = &pending.options else { return pending.mutation.apply(scope, head).await };
+    let mut outcome = match receipt::find_receipt(&head.log, options) {
+        // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
+        Some(receipt) => receipt::replay_receipt(receipt, options)?,
+        None => {
+            let mut outcome = pending.mutation.apply(scope, head).await?;
+            outcome.snapshot_version = base.head.log.snapshot_version + 1;
+            head.log.snapshot_version = outcome.snapshot_version;
+            head.log.add_receipt(receipt::create_receipt(options, &outcome, scope.now_ms));
+            head.contents.iter_mut().for_each(|contents| contents.updated_at_ms = scope.now_ms);
+            outcome
+        }
+    };
+    if let Some(contents) = &head.contents {
+        outcome.schema = contents.schema.clone();
+    }
+    Ok(outcome)
+}

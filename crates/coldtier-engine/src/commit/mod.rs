@@ -1,0 +1,184 @@
+//! Group commit. Every change to a namespace is a [`Mutation`] of its head; the mutations that wait
+//! while a swap is in flight share the next one.
+
+mod group;
+mod receipt;
+mod swap;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_runtime::Instant;
+use coldtier_storage::RequestContext;
+use tokio::sync::oneshot;
+
+use crate::head::{Head, HeadSegment, StoredHead};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
+
+/// The time in which a mutation without a client must commit.
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Bounds the segments that one swap merges into the tail.
+const GROUP_SIZE_MAX: usize = 512;
+
+/// A change to a head.
+#[async_trait]
+pub(crate) trait Mutation: Send + Sync + 'static {
+    /// Changes `head`, or fails and leaves it unchanged. It is applied again to a newer head after
+    /// each rejected swap.
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome>;
+}
+
+/// What a [`Mutation`] may use.
+pub(crate) struct CommitScope<'a> {
+    pub(crate) engine: &'a Arc<Engine>,
+    pub(crate) namespace: &'a Arc<Namespace>,
+    pub(crate) context: &'a RequestContext,
+    pub(crate) now_ms: i64,
+}
+
+pub(crate) type CommitResult<T> = Result<T, CommitError>;
+
+/// The reason why a mutation is not acknowledged.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum CommitError {
+    /// The mutation must be prepared again.
+    #[error("the schema, incarnation or upload generation changed during the preparation")]
+    Stale,
+    /// The mutation may be submitted again after a compaction.
+    #[error("the namespace has too many segments")]
+    Backpressure,
+    #[error(transparent)]
+    Failed(EngineError),
+}
+
+impl<E: Into<EngineError>> From<E> for CommitError {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl CommitError {
+    /// Reports whether the mutation is certain never to be committed.
+    pub(crate) fn is_definite(&self) -> bool {
+        !matches!(self, Self::Failed(EngineError::UnknownOutcome(_)))
+    }
+}
+
+/// An acknowledged mutation.
+pub(crate) struct Committed {
+    pub(crate) outcome: WriteOutcome,
+    /// The head that the swap wrote.
+    pub(crate) head: Arc<Head>,
+}
+
+/// A mutation that waits for its swap.
+pub(crate) struct PendingCommit {
+    mutation: Arc<dyn Mutation>,
+    /// `None` for maintenance, which changes no row and no `snapshot_version`.
+    options: Option<WriteOptions>,
+    deadline: Instant,
+    reply: oneshot::Sender<CommitResult<Committed>>,
+}
+
+impl Engine {
+    /// Commits `mutation`. Dropping the future withdraws it, unless its swap has been sent.
+    pub(crate) async fn commit(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        mutation: Arc<dyn Mutation>,
+        options: Option<WriteOptions>,
+    ) -> CommitResult<Committed> {
+        let deadline =
+            options.as_ref().map_or(self.runtime.now() + MAINTENANCE_TIMEOUT, |o| o.deadline);
+        let (reply, receiver) = oneshot::channel();
+        namespace.pending_commits.lock().push(PendingCommit { mutation, options, deadline, reply });
+
+        // A task of its own, so that a cancelled caller cannot abandon the swap of a whole group.
+        let (engine, namespace) = (self.clone(), namespace.clone());
+        self.runtime.spawn(async move {
+            let _commit_guard = namespace.commit_lock.lock().await;
+            let group = {
+                let mut pending = namespace.pending_commits.lock();
+                let group_size = pending.len().min(GROUP_SIZE_MAX);
+                pending.drain(..group_size).collect()
+            };
+            engine.commit_group(&namespace, group).await;
+        });
+        let create_error = |_| EngineError::UnknownOutcome("the commit task stopped".into());
+        receiver.await.map_err(create_error)?
+    }
+
+    /// Commits a client's mutation. `prepare` does the work that need not hold up other writes,
+    /// and runs again whenever its result has become stale.
+    pub(crate) async fn commit_write<M: PreparedMutation, F: Future<Output = Result<M>>>(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        options: &WriteOptions,
+        context: &RequestContext,
+        prepare: impl Fn(Arc<StoredHead>) -> F,
+    ) -> Result<WriteOutcome> {
+        loop {
+            // Only the owner prepares. The permit is acquired again for the swap.
+            self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
+            let stored = self.load_current_head(namespace, context).await?;
+            let result = if receipt::find_receipt(&stored.head.log, options).is_some() {
+                self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
+            } else {
+                let mutation = Arc::new(prepare(stored).await?);
+                let result = self.commit_with_backpressure(namespace, &mutation, options).await;
+                if result.as_ref().is_err_and(CommitError::is_definite) {
+                    self.discard_segments(&namespace.name, mutation.get_new_segments());
+                }
+                result
+            };
+            match result {
+                Ok(committed) => return Ok(committed.outcome),
+                Err(CommitError::Stale) => {}
+                Err(CommitError::Backpressure) => {
+                    return Err(EngineError::CompactionBehind(namespace.name.clone()));
+                }
+                Err(CommitError::Failed(error)) => return Err(error),
+            }
+        }
+    }
+
+    async fn commit_with_backpressure(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        mutation: &Arc<impl Mutation>,
+        options: &WriteOptions,
+    ) -> CommitResult<Committed> {
+        loop {
+            let head_changed = namespace.head_changed.notified();
+            let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
+            if !matches!(result, Err(CommitError::Backpressure))
+                || self.runtime.run_until(options.deadline, head_changed).await.is_err()
+            {
+                return result;
+            }
+        }
+    }
+}
+
+/// A client's mutation, with the objects that were uploaded for it.
+pub(crate) trait PreparedMutation: Mutation {
+    /// Returns the segments that only this mutation can add.
+    fn get_new_segments(&self) -> &[HeadSegment] {
+        &[]
+    }
+}
+
+/// Fails if the sweep may have deleted the object of one of `segments`.
+pub(crate) fn check_generation<'a>(
+    head: &Head,
+    segments: impl IntoIterator<Item = &'a HeadSegment>,
+) -> CommitResult<()> {
+    let mut names = segments.into_iter().filter_map(HeadSegment::get_name);
+    if names.any(|name| name.generation < head.log.upload_generation) {
+        return Err(CommitError::Stale);
+    }
+    Ok(())
+}

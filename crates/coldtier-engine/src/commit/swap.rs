@@ -1,0 +1,73 @@
+//! The compare-and-swap of a head, and its three outcomes: committed, rejected and unknown.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_storage::{RequestContext, SwapOutcome};
+
+use crate::head::{Head, StoredHead};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, Result};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A known outcome of a swap. An unknown one is [`EngineError::UnknownOutcome`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SwapResult {
+    /// The head is durable, and it or a successor is cached.
+    Committed,
+    /// Another swap replaced the base, so this one never applies. The newer head is cached.
+    Rejected,
+}
+
+impl Engine {
+    /// Makes `head` the successor of `base`, in memory and in storage.
+    pub(super) async fn swap_head(
+        &self,
+        namespace: &Namespace,
+        base: &StoredHead,
+        head: &mut Head,
+        context: &RequestContext,
+    ) -> Result<SwapResult> {
+        let swap_id = self.runtime.generate_u64();
+        head.log.record_swap(swap_id);
+        let (key, body) = (namespace.get_head_key(), head.encode());
+        // Whether an attempt may have applied, or may still apply.
+        let mut is_in_doubt = false;
+        loop {
+            // Resending is safe at any time: the same bytes can only replace the same base.
+            let sent_at = self.runtime.now();
+            match self.storage.swap(&key, body.clone(), base.etag.as_ref(), context).await {
+                SwapOutcome::Committed(etag) => {
+                    let (head, encoded_length) = (head.clone(), body.len() as u64);
+                    let stored = StoredHead { head, etag: Some(etag), encoded_length };
+                    namespace.install_head(Arc::new(stored), sent_at);
+                    return Ok(SwapResult::Committed);
+                }
+                SwapOutcome::NotApplied(error) if !is_in_doubt => return Err(error.into()),
+                SwapOutcome::Unknown(_) => is_in_doubt = true,
+                SwapOutcome::NotApplied(_) | SwapOutcome::Rejected => {}
+            }
+
+            let unresolved_cause = match self.read_head(namespace, context).await {
+                Ok(current) => match current.head.log.get_swap_id(head.log.sequence) {
+                    Some(id) if id == swap_id => return Ok(SwapResult::Committed),
+                    Some(_) => return Ok(SwapResult::Rejected),
+                    // While the base is current, a delayed attempt can still apply.
+                    None if current.etag == base.etag => "storage did not confirm the swap".into(),
+                    None if !is_in_doubt => return Ok(SwapResult::Rejected),
+                    None => {
+                        return Err(EngineError::UnknownOutcome("too many commits followed it".into()));
+                    }
+                },
+                Err(error) if !is_in_doubt => return Err(error),
+                Err(error) => error.to_string(),
+            };
+            let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
+            if retry_at >= context.deadline {
+                return Err(EngineError::UnknownOutcome(unresolved_cause));
+            }
+            self.runtime.sleep_until(retry_at).await;
+        }
+    }
+}

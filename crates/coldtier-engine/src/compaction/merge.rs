@@ -1,0 +1,110 @@
+//! Rewrites the live rows of several segments as one, and substitutes it for them in a head.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_index::model::{Document, IndexError, Schema};
+use coldtier_index::segment::SegmentBuilder;
+use coldtier_runtime::{BlockingClass, TaskClass};
+use coldtier_storage::RequestContext;
+use futures::stream::{self, StreamExt};
+use roaring::RoaringBitmap;
+
+use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_generation};
+use crate::executor::Executor;
+use crate::head::{Head, HeadSegment};
+use crate::namespace::Namespace;
+use crate::segment_writer::{NewSegment, SegmentOutput};
+use crate::{Engine, Result, WriteOutcome};
+
+/// Together these bound the rows that a merge holds outside its builder.
+const BATCH_BYTES: u64 = 4 << 20;
+const READ_AHEAD_BATCH_COUNT: usize = 6;
+
+/// A larger output is written to a scratch file.
+const MEMORY_OUTPUT_BYTES_MAX: u64 = 64 << 20;
+
+/// The inputs of a merge, as they were when it began, and its output.
+pub(super) struct Merge {
+    inputs: Vec<HeadSegment>,
+    pub(super) output: NewSegment,
+}
+
+impl Engine {
+    /// Builds and stores a segment of the live rows of `inputs`, of which there must be some.
+    pub(super) async fn merge_segments(
+        &self,
+        namespace: &Namespace,
+        schema: Arc<Schema>,
+        inputs: Vec<HeadSegment>,
+        pool: BlockingClass,
+        context: &RequestContext,
+    ) -> Result<Merge> {
+        let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
+        let scratch_directory =
+            self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
+        let mut builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
+
+        let executor = self.create_executor(&namespace.name, &inputs, context, Some(pool));
+        let batches: Vec<_> = inputs.iter().flat_map(split_batches).collect();
+        let start_read = |(segment, ordinals)| {
+            let read = read_batch(executor.clone(), schema.clone(), segment, ordinals);
+            self.runtime.spawn_scoped(TaskClass::Normal, read)
+        };
+        let mut reads = stream::iter(batches).map(start_read).buffered(READ_AHEAD_BATCH_COUNT);
+        while let Some(documents) = reads.next().await {
+            let documents = documents?;
+            let add_batch = move || {
+                documents.iter().try_for_each(|document| builder.add(document))?;
+                Ok::<_, IndexError>(builder)
+            };
+            builder = self.runtime.run_blocking(pool, add_batch).await?;
+        }
+
+        let finish = move || SegmentOutput::finish(builder, scratch_directory.as_deref());
+        let output = self.runtime.run_blocking(pool, finish).await?;
+        Ok(Merge { inputs, output: self.store_segment(namespace, output, context).await? })
+    }
+}
+
+/// Splits the live rows of `segment` into batches of consecutive ordinals.
+fn split_batches(segment: &HeadSegment) -> Vec<(HeadSegment, Vec<u32>)> {
+    let batch_size = (segment.count_rows() * BATCH_BYTES).div_ceil(segment.get_stored_bytes());
+    let ordinals: Vec<u32> = segment.list_live_ordinals().iter().collect();
+    ordinals.chunks(batch_size as usize).map(|batch| (segment.clone(), batch.to_vec())).collect()
+}
+
+async fn read_batch(
+    mut executor: Executor,
+    schema: Arc<Schema>,
+    segment: HeadSegment,
+    ordinals: Vec<u32>,
+) -> Result<Vec<Document>> {
+    let segment = segment.live.segment;
+    executor.run_plan(|reader| async move { segment.read_documents(&reader, &schema, &ordinals).await }).await
+}
+
+#[async_trait]
+impl Mutation for Merge {
+    /// Substitutes the output for the inputs, and deletes from it the rows that died meanwhile.
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let NewSegment { mut segment, ordinals } = self.output.clone();
+        check_generation(head, [&segment])?;
+        let mut dead_rows = RoaringBitmap::new();
+        let mut input_offset = 0;
+        for input in &self.inputs {
+            // Segment ids are never reused, so this also detects a new incarnation.
+            let current = head.get_segments().iter().find(|current| current.id == input.id);
+            let old_deleted = &*input.live.deleted;
+            for ordinal in &*current.ok_or(CommitError::Stale)?.live.deleted - old_deleted {
+                let live_rank = u64::from(ordinal) - old_deleted.rank(ordinal);
+                dead_rows.insert(ordinals[(input_offset + live_rank) as usize]);
+            }
+            input_offset += input.count_live_rows();
+        }
+        segment.delete_rows(&dead_rows);
+        head.remove_segments(scope.now_ms, |old| self.inputs.iter().any(|input| input.id == old.id));
+        head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
+        Ok(WriteOutcome::default())
+    }
+}

@@ -1,0 +1,128 @@
+//! Chooses the segments to merge. Every function is pure, and an empty result means no merge.
+
+use std::collections::BTreeSet;
+
+use coldtier_index::model::Schema;
+
+use crate::EngineConfig;
+use crate::head::{Contents, HeadSegment};
+
+/// Each segment of the tail costs a query a few microseconds.
+const TAIL_SEGMENT_COUNT_MAX: usize = 4;
+
+/// The fewest objects of similar size that are worth a merge.
+const TIER_SEGMENT_COUNT_MIN: usize = 4;
+
+/// A flush absorbs objects up to this multiple of `tail_bytes`, and so stays quick.
+const FLUSH_SIZE_FACTOR_MAX: u64 = 4;
+
+/// The share of deleted bytes that causes a rewrite during writes, and when idle. The second one
+/// bounds the stored bytes of a settled namespace.
+const ACTIVE_DELETED_RATIO_MAX: f64 = 0.3;
+const IDLE_DELETED_RATIO_MAX: f64 = 0.08;
+
+/// An idle namespace rewrites its base once the other segments reach this share of it.
+const SMALL_TO_BASE_RATIO_MAX: f64 = 0.1;
+
+type Segments<'a> = Vec<&'a HeadSegment>;
+
+/// Selects the inline segments that a commit merges before its swap.
+pub(crate) fn select_tail_inputs<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+    config: &EngineConfig,
+) -> Segments<'a> {
+    let (mut tail, _) = partition_available(contents, compacting_ids);
+    let is_overfull = count_stored_bytes(&tail) > config.tail_bytes
+        && contents.count_tail_bytes() > 2 * config.tail_bytes;
+    if is_overfull || needs_rewrite(&tail, &contents.schema, IDLE_DELETED_RATIO_MAX) {
+        return tail;
+    }
+    let input_count = match tail.len().checked_sub(TAIL_SEGMENT_COUNT_MAX + 1) {
+        Some(excess_count) => count_tier(&tail).max(excess_count + 2),
+        None => 0,
+    };
+    tail.truncate(input_count);
+    tail
+}
+
+/// Selects the inputs of a background compaction while the namespace takes writes.
+pub(crate) fn select_active_inputs<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+    config: &EngineConfig,
+) -> Segments<'a> {
+    let (mut tail, mut objects) = partition_available(contents, compacting_ids);
+    if count_stored_bytes(&tail) > config.tail_bytes {
+        let bytes_max = FLUSH_SIZE_FACTOR_MAX * config.tail_bytes;
+        tail.extend(objects.first().filter(|object| object.estimate_live_bytes() <= bytes_max));
+        return tail;
+    }
+    let is_outdated = |object| needs_rewrite(&[object], &contents.schema, ACTIVE_DELETED_RATIO_MAX);
+    let tier_count = count_tier(&objects);
+    let input_count = if let Some(index) = objects.iter().copied().position(is_outdated) {
+        index + 1
+    } else if tier_count >= TIER_SEGMENT_COUNT_MIN {
+        tier_count
+    } else if compacting_ids.is_empty() && objects.len() > (config.segment_count_max / 2).max(1) {
+        // The sizes are too uneven for a tier, but the count must stay clear of its limit.
+        tier_count.max(2)
+    } else {
+        0
+    };
+    objects.truncate(input_count);
+    objects
+}
+
+/// Selects the inputs that leave one base object and at most one small one.
+pub(crate) fn select_idle_inputs<'a>(contents: &'a Contents, config: &EngineConfig) -> Segments<'a> {
+    let (mut inputs, objects) = partition_available(contents, &BTreeSet::new());
+    let is_tail_full = count_stored_bytes(&inputs) > config.tail_bytes;
+    let Some((&base, small_objects)) = objects.split_last() else {
+        return if is_tail_full { inputs } else { Vec::new() };
+    };
+    inputs.extend(small_objects);
+    let is_base_outgrown = !small_objects.is_empty()
+        && count_live_bytes(&inputs) as f64 > SMALL_TO_BASE_RATIO_MAX * base.estimate_live_bytes() as f64;
+    let is_outdated = |segments| needs_rewrite(segments, &contents.schema, IDLE_DELETED_RATIO_MAX);
+    if is_base_outgrown || is_outdated(&[base]) {
+        inputs.push(base);
+    } else if !is_tail_full && small_objects.len() <= 1 && !is_outdated(small_objects) {
+        inputs.clear();
+    }
+    inputs
+}
+
+/// Returns the inline segments and the objects that no compaction reads, smallest first.
+fn partition_available<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+) -> (Segments<'a>, Segments<'a>) {
+    let mut segments: Segments =
+        contents.segments.iter().filter(|segment| !compacting_ids.contains(&segment.id)).collect();
+    segments.sort_by_key(|segment| segment.estimate_live_bytes());
+    segments.into_iter().partition(|segment| segment.is_inline())
+}
+
+/// Returns the length of the longest prefix of `sorted` whose merge at least doubles the size of
+/// every input, which bounds the rewrites of a row by the logarithm of the namespace's size.
+fn count_tier(sorted: &[&HeadSegment]) -> usize {
+    let is_tier = |&count: &usize| {
+        sorted[count - 1].estimate_live_bytes() <= count_live_bytes(&sorted[..count - 1])
+    };
+    (2..=sorted.len()).rfind(is_tier).unwrap_or(0)
+}
+
+fn needs_rewrite(segments: &[&HeadSegment], schema: &Schema, deleted_ratio_max: f64) -> bool {
+    let deleted_bytes: u64 = segments.iter().map(|segment| segment.estimate_deleted_bytes()).sum();
+    deleted_bytes as f64 > deleted_ratio_max * count_stored_bytes(segments) as f64
+        || segments.iter().any(|segment| !segment.live.segment.is_built_for(schema))
+}
+
+fn count_stored_bytes(segments: &[&HeadSegment]) -> u64 {
+    segments.iter().map(|segment| segment.get_stored_bytes()).sum()
+}
+
+fn count_live_bytes(segments: &[&HeadSegment]) -> u64 {
+    segments.iter().map(|segment| segment.estimate_live_bytes()).sum()
+}

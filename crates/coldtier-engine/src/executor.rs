@@ -1,0 +1,137 @@
+//! Runs read plans: the only code that fetches segment bytes, and so the one that counts rounds.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_index::model::IndexError;
+use coldtier_index::plan::{Plan, Progress, Reader, Round, SegmentCache, SegmentName};
+use coldtier_runtime::{BlockingClass, Runtime};
+use coldtier_storage::{CachedObject, RequestContext};
+use futures::future::try_join_all;
+
+use crate::head::{HeadSegment, ObjectName};
+use crate::namespace::Namespace;
+use crate::{Engine, NamespaceName, Result};
+
+/// The cached objects of one snapshot.
+struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
+
+impl SegmentCache for SegmentObjects {
+    fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
+        self.0[&name].get_ranges(ranges)
+    }
+}
+
+/// Runs plans on one set of segments.
+#[derive(Clone)]
+pub(crate) struct Executor {
+    runtime: Runtime,
+    objects: Arc<SegmentObjects>,
+    context: RequestContext,
+    /// The pool that computes; `None` is the calling task.
+    pool: Option<BlockingClass>,
+    /// The rounds that waited for object storage.
+    pub(crate) round_trip_count: u64,
+}
+
+impl Engine {
+    pub(crate) fn create_executor(
+        &self,
+        name: &NamespaceName,
+        segments: &[HeadSegment],
+        context: &RequestContext,
+        pool: Option<BlockingClass>,
+    ) -> Executor {
+        let objects = segments.iter().filter_map(|segment| self.open_object(name, segment));
+        Executor {
+            runtime: self.runtime.clone(),
+            objects: Arc::new(SegmentObjects(objects.collect())),
+            context: context.clone(),
+            pool,
+            round_trip_count: 0,
+        }
+    }
+
+    fn open_object(
+        &self,
+        namespace: &NamespaceName,
+        segment: &HeadSegment,
+    ) -> Option<(SegmentName, CachedObject)> {
+        let name = segment.get_name()?;
+        let key = ObjectName::Segment(name).get_key(namespace);
+        Some((name, self.block_cache.open(&key, segment.live.segment.data_length())))
+    }
+
+    /// Starts loading `segments` into the cache.
+    pub(crate) fn prefetch_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        for segment in segments {
+            if let Some((_, object)) = self.open_object(name, segment) {
+                object.prefetch(&segment.live.segment.get_prefetch_ranges());
+            }
+        }
+    }
+
+    /// Prefetches after a cache miss, unless this node only stands in for the owner.
+    pub(crate) fn prefetch_after_miss(
+        &self,
+        namespace: &Namespace,
+        segments: &[HeadSegment],
+        executor: &Executor,
+    ) {
+        if executor.round_trip_count > 0 && self.ownership.get_activation_time(namespace.slot).is_some() {
+            self.prefetch_segments(&namespace.name, segments);
+        }
+    }
+}
+
+impl Executor {
+    /// Runs the plan that `create_future` describes.
+    pub(crate) async fn run_plan<T, F>(&mut self, create_future: impl FnOnce(Reader) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, IndexError>> + Send + 'static,
+    {
+        self.drive_plan(Plan::new(self.objects.clone(), create_future), |_| ()).await
+    }
+
+    /// Runs `plan`, and passes each of its rounds to `observe_round`.
+    pub(crate) async fn drive_plan<T: Send + 'static>(
+        &mut self,
+        mut plan: Plan<'static, Result<T, IndexError>>,
+        mut observe_round: impl FnMut(&Round),
+    ) -> Result<T> {
+        loop {
+            let progress;
+            (progress, plan) = match self.pool {
+                Some(pool) => self.runtime.run_blocking(pool, || (plan.advance(), plan)).await,
+                None => (plan.advance(), plan),
+            };
+            match progress {
+                Progress::Complete(output) => return Ok(output?),
+                Progress::NeedsRound(round) => {
+                    observe_round(&round);
+                    self.fetch_round(&round, &mut plan).await?;
+                }
+            }
+        }
+    }
+
+    async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
+        let earlier_request_count = self.context.counters.get_request_count();
+        let fetches = round
+            .iter()
+            .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));
+        let results = try_join_all(fetches).await?;
+        if self.context.counters.get_request_count() > earlier_request_count {
+            self.round_trip_count += 1;
+        }
+        for ((&name, ranges), blocks) in round.iter().zip(results) {
+            for (range, bytes) in ranges.iter().zip(blocks) {
+                plan.supply(name, range.start, bytes);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! Shows the reads that a query needs on a node with an empty cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use coldtier_index::model::QueryRequest;
+use coldtier_index::plan::{EmptyCache, Plan, Round};
+use coldtier_index::query;
+use coldtier_runtime::BlockingClass;
+
+use crate::{Engine, NamespaceName, Result};
+
+impl Engine {
+    /// Runs the query and describes each round of its plan, before ranges are merged into requests.
+    pub async fn explain_query(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        request: QueryRequest,
+    ) -> Result<String> {
+        let stored = self.get_current_head(name).await?;
+        let contents = stored.head.get_contents(name)?;
+        let mut lines = vec![
+            format!(
+                "snapshot_version {}: {} rows, {} segment objects, {} bytes in the tail",
+                stored.head.log.snapshot_version,
+                contents.count_rows(),
+                contents.count_objects(),
+                contents.count_tail_bytes(),
+            ),
+            format!("round 1: head, {} bytes", stored.encoded_length),
+        ];
+        let snapshot = contents.create_snapshot();
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            query::execute_query(&snapshot, &reader, &request).await
+        });
+        let context = self.create_query_context(name);
+        let mut round_number = 1;
+        self.create_executor(name, &contents.segments, &context, Some(BlockingClass::Foreground))
+            .drive_plan(plan, |round| {
+                round_number += 1;
+                lines.extend(describe_round(round_number, round));
+            })
+            .await?;
+        Ok(lines.join("\n"))
+    }
+}
+
+fn describe_round(round_number: usize, round: &Round) -> impl Iterator<Item = String> {
+    round.iter().map(move |(name, ranges)| {
+        let (range_count, byte_count) = (ranges.len(), count_distinct_bytes(ranges.clone()));
+        format!("round {round_number}: segment {name}, {range_count} ranges, {byte_count} bytes")
+    })
+}
+
+fn count_distinct_bytes(mut ranges: Vec<Range<u64>>) -> u64 {
+    ranges.sort_by_key(|range| range.start);
+    let (mut byte_count, mut covered_end) = (0, 0);
+    for range in ranges {
+        byte_count += range.end.saturating_sub(range.start.max(covered_end));
+        covered_end = covered_end.max(range.end);
+    }
+    byte_count
+}

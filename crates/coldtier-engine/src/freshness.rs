@@ -1,0 +1,163 @@
+//! Decides whether a cached head may answer a read, and otherwise reads the head from storage.
+
+use std::sync::Arc;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::{GetOutcome, RequestContext, StorageError};
+use futures::future::{BoxFuture, FutureExt, WeakShared};
+
+use crate::head::{Head, StoredHead};
+use crate::namespace::{CachedHead, Namespace};
+use crate::{Consistency, Engine, EngineError, Result, STALENESS_MAX};
+
+/// This node's clock may run 10% slower than the one on which a client measures staleness.
+const CLOCK_RATE_MIN: f64 = 0.9;
+
+/// A read of the head that later requests may share. It is cancelled when its last waiter is.
+pub(crate) struct SharedRead {
+    sent_at: Instant,
+    future: WeakShared<BoxFuture<'static, Result<Arc<StoredHead>>>>,
+}
+
+/// A head that satisfies a [`Consistency`].
+pub(crate) struct LoadedHead {
+    pub(crate) stored: Arc<StoredHead>,
+    /// The sequential storage requests that loading it waited for.
+    pub(crate) round_trip_count: u64,
+}
+
+impl Engine {
+    /// Returns a head that includes every write acknowledged before this call.
+    pub(crate) async fn load_current_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        Ok(self.load_head(namespace, Consistency::default(), context).await?.stored)
+    }
+
+    /// Returns a head that satisfies `consistency` for a request that arrived before this call.
+    pub(crate) async fn load_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        consistency: Consistency,
+        context: &RequestContext,
+    ) -> Result<LoadedHead> {
+        let arrived_at = self.runtime.now();
+        // Under a lease, only this node acknowledges writes, and it installs their head first. So
+        // a head that was confirmed after the activation is current. Check the lease first.
+        let activated_at = self
+            .ownership
+            .get_activation_time(namespace.slot)
+            .filter(|_| !self.config.validate_reads);
+        let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
+        let is_recent = |confirmed_at: Instant| {
+            consistency.max_staleness.is_some_and(|staleness| {
+                arrived_at - confirmed_at < staleness.min(STALENESS_MAX).mul_f64(CLOCK_RATE_MIN)
+            })
+        };
+
+        let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
+        let mut loaded = match confirmed_at {
+            // Renewing the confirmation lets eventual reads outlast the lease.
+            Some(time) if is_current(time) => {
+                LoadedHead { stored: namespace.install_head(stored, arrived_at), round_trip_count: 0 }
+            }
+            Some(time) if is_recent(time) => LoadedHead { stored, round_trip_count: 0 },
+            _ => {
+                let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
+                let stored = self.share_head_read(namespace, is_shareable, context).await?;
+                LoadedHead { stored, round_trip_count: 1 }
+            }
+        };
+
+        let requested = consistency.min_snapshot_version;
+        if loaded.stored.head.log.snapshot_version < requested {
+            loaded.stored = self.read_head(namespace, context).await?;
+            loaded.round_trip_count += 1;
+        }
+        match loaded.stored.head.log.snapshot_version {
+            current if current < requested => Err(EngineError::VersionNotReached { requested, current }),
+            _ => Ok(loaded),
+        }
+    }
+
+    /// Joins the read in flight if `is_shareable` accepts its send time, or else starts one.
+    async fn share_head_read(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        is_shareable: impl Fn(Instant) -> bool,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let future = {
+            let mut shared_read = namespace.shared_read.lock();
+            let in_flight = shared_read.as_ref().filter(|read| is_shareable(read.sent_at));
+            in_flight.and_then(|read| read.future.upgrade()).unwrap_or_else(|| {
+                let (engine, namespace, context) = (self.clone(), namespace.clone(), context.clone());
+                let future = async move { engine.read_head(&namespace, &context).await };
+                let future = future.boxed().shared();
+                let sent_at = self.runtime.now();
+                *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
+                future
+            })
+        };
+        future.await?;
+        // A commit may have followed the shared read and preceded this request.
+        Ok(namespace.get_cached_head().stored)
+    }
+
+    /// Reads the head with a request that is sent after this call begins.
+    pub(crate) async fn read_head(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let key = namespace.get_head_key();
+        let known = namespace.get_cached_head();
+        let sent_at = self.runtime.now();
+        let mut result = self.fetch_head(&key, &known, context).await;
+        if matches!(result, Err(EngineError::CorruptHead { .. })) {
+            // The body may have been damaged in transit.
+            result = self.fetch_head(&key, &known, context).await;
+        }
+        Ok(namespace.install_head(result?, sent_at))
+    }
+
+    /// Sends one GET of the head, without using or changing the cache.
+    pub(crate) async fn fetch_head(
+        &self,
+        key: &str,
+        known: &CachedHead,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
+        let known_head = &known.stored.head;
+        let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
+            GetOutcome::Found { bytes, etag } => (bytes, etag),
+            GetOutcome::NotModified => return Ok(known.stored.clone()),
+            GetOutcome::NotFound if known.stored.etag.is_none() => return Ok(Arc::default()),
+            GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
+        };
+        let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
+        let head = Head::decode(&bytes, known_head.get_segments())
+            .map_err(|error| create_error(error.to_string()))?;
+        let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
+        if sequence < known_sequence {
+            return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
+        }
+        Ok(Arc::new(StoredHead { head, etag: Some(etag), encoded_length: bytes.len() as u64 }))
+    }
+
+    /// Reports whether `error` came from a segment that was collected after `stored` was replaced.
+    /// If so, the newer head is cached and the caller starts again.
+    pub(crate) async fn reload_if_collected(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        error: &EngineError,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        Ok(matches!(error, EngineError::Storage(StorageError::NotFound { .. }))
+            && self.read_head(namespace, context).await?.head.log.sequence > stored.head.log.sequence)
+    }
+}

@@ -1,0 +1,158 @@
+//! The head: the only mutable object of a namespace, and its whole commit log.
+
+mod codec;
+mod contents;
+
+use std::collections::VecDeque;
+
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::{ETag, keys};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use contents::{Contents, HeadSegment};
+
+use crate::{EngineError, NamespaceName, Result, RowCounts};
+
+/// The swaps whose outcome a head can prove. A writer that learns of a later head only after more
+/// swaps than this reports an unknown outcome.
+const SWAP_ID_COUNT_MAX: usize = 128;
+
+/// Bounds the receipts to about 160 KiB of the head.
+const RECEIPT_COUNT_MAX: usize = 4096;
+
+/// The state of a namespace. The default value stands for an absent head object.
+#[derive(Clone, Default)]
+pub(crate) struct Head {
+    pub(crate) log: Log,
+    /// `None` in a tombstone.
+    pub(crate) contents: Option<Contents>,
+}
+
+/// The part of a head that outlives the deletion of its namespace. No counter ever decreases.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Log {
+    /// Raised by every swap, so that an ETag never repeats.
+    pub(crate) sequence: u64,
+    /// Raised by every swap that carries a client's write.
+    pub(crate) snapshot_version: u64,
+    /// No commit adds a segment object of a lower generation. Raised by the sweep.
+    pub(crate) upload_generation: u64,
+    /// The number of times that the namespace was deleted.
+    pub(crate) incarnation: u64,
+    /// The random ids of the latest swaps. The last one produced `sequence`.
+    swap_ids: VecDeque<u64>,
+    receipts: VecDeque<Receipt>,
+    /// Objects that are no longer referenced and await deletion.
+    pub(crate) garbage: Vec<Garbage>,
+}
+
+/// The result of a recent write, so that a repeat of it is not applied again.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// The hash of the `Idempotency-Key`, or else the commit id.
+    pub(crate) key: u128,
+    pub(crate) request_hash: u64,
+    pub(crate) expires_at_ms: i64,
+    pub(crate) snapshot_version: u64,
+    pub(crate) row_counts: RowCounts,
+}
+
+/// An object that awaits deletion.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Garbage {
+    pub(crate) object: ObjectName,
+    pub(crate) replaced_at_ms: i64,
+}
+
+/// An immutable object of a namespace.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ObjectName {
+    Segment(SegmentName),
+    /// The listing marker of an incarnation.
+    Marker(u64),
+}
+
+impl ObjectName {
+    pub(crate) fn get_key(self, namespace: &NamespaceName) -> String {
+        match self {
+            Self::Segment(name) => keys::get_object_key(namespace.as_str(), &name.to_string()),
+            Self::Marker(incarnation) => {
+                keys::get_marker_key(namespace.as_str(), &incarnation.to_string())
+            }
+        }
+    }
+}
+
+/// A head as it is in storage.
+#[derive(Default)]
+pub(crate) struct StoredHead {
+    pub(crate) head: Head,
+    /// `None` if there is no head object.
+    pub(crate) etag: Option<ETag>,
+    pub(crate) encoded_length: u64,
+}
+
+impl Head {
+    pub(crate) fn get_contents(&self, name: &NamespaceName) -> Result<&Contents> {
+        self.contents.as_ref().ok_or_else(|| EngineError::NamespaceNotFound(name.clone()))
+    }
+
+    /// Returns the segments; none in a tombstone.
+    pub(crate) fn get_segments(&self) -> &[HeadSegment] {
+        self.contents.as_ref().map_or(&[], |contents| &contents.segments)
+    }
+
+    /// Removes the segments that `is_removed` selects, and records their objects as garbage.
+    pub(crate) fn remove_segments(&mut self, now_ms: i64, is_removed: impl Fn(&HeadSegment) -> bool) {
+        let Some(contents) = &mut self.contents else { return };
+        for segment in contents.segments.extract_if(.., |segment| is_removed(segment)) {
+            if let Some(name) = segment.get_name() {
+                self.log.add_garbage(ObjectName::Segment(name), now_ms);
+            }
+        }
+    }
+
+    /// Reports whether the object `name` is live or within its grace period.
+    pub(crate) fn references_object(&self, name: SegmentName) -> bool {
+        self.get_segments().iter().any(|segment| segment.get_name() == Some(name))
+            || self.log.garbage.iter().any(|garbage| garbage.object == ObjectName::Segment(name))
+    }
+}
+
+impl Log {
+    /// Makes this the log that the swap `swap_id` produces.
+    pub(crate) fn record_swap(&mut self, swap_id: u64) {
+        self.sequence += 1;
+        if self.swap_ids.len() == SWAP_ID_COUNT_MAX {
+            self.swap_ids.pop_front();
+        }
+        self.swap_ids.push_back(swap_id);
+    }
+
+    /// Returns the id of the swap that produced `sequence`, if the log covers it.
+    pub(crate) fn get_swap_id(&self, sequence: u64) -> Option<u64> {
+        let age = usize::try_from(self.sequence.checked_sub(sequence)?).ok()?;
+        self.swap_ids.iter().rev().nth(age).copied()
+    }
+
+    pub(crate) fn find_receipt(&self, key: u128) -> Option<Receipt> {
+        self.receipts.iter().find(|receipt| receipt.key == key).copied()
+    }
+
+    /// Adds `receipt`. When the log is full, it replaces the one that expires first.
+    pub(crate) fn add_receipt(&mut self, receipt: Receipt) {
+        if self.receipts.len() == RECEIPT_COUNT_MAX {
+            self.receipts.pop_front();
+        }
+        let index = self.receipts.partition_point(|r| r.expires_at_ms <= receipt.expires_at_ms);
+        self.receipts.insert(index, receipt);
+    }
+
+    pub(crate) fn remove_expired_receipts(&mut self, now_ms: i64) {
+        self.receipts.drain(..self.receipts.partition_point(|r| r.expires_at_ms < now_ms));
+    }
+
+    pub(crate) fn add_garbage(&mut self, object: ObjectName, now_ms: i64) {
+        self.garbage.push(Garbage { object, replaced_at_ms: now_ms });
+    }
+}

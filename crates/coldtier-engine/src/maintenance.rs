@@ -1,0 +1,130 @@
+//! Schedules the compaction and garbage collection that a namespace needs after writes. Once both
+//! are done, the namespace has no task, timer or storage request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::{Priority, StorageError};
+use parking_lot::Mutex;
+
+use crate::commit::{CommitError, CommitResult};
+use crate::compaction::policy;
+use crate::engine::create_context;
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, OwnershipError};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The next time at which each namespace is maintained. A timer does not pin its namespace.
+#[derive(Default)]
+pub(crate) struct MaintenanceTimers(Mutex<BTreeMap<NamespaceName, Instant>>);
+
+impl Engine {
+    /// Starts the compactions that the cached head needs now, and sets a timer for later work.
+    /// The caller holds the namespace's commit lock.
+    pub(crate) fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        let stored = namespace.get_cached_head().stored;
+        if let Some(delay) = self.get_collection_delay(&stored.head.log) {
+            self.schedule_maintenance(&namespace.name, delay);
+        }
+        let Some(contents) = &stored.head.contents else { return };
+
+        let idle_inputs = policy::select_idle_inputs(contents, &self.config);
+        if !idle_inputs.is_empty() && namespace.compacting_ids.lock().is_empty() {
+            match self.get_remaining_time(contents.updated_at_ms, self.config.settle_delay) {
+                Duration::ZERO => self.start_compaction(namespace, &contents.schema, idle_inputs),
+                delay => self.schedule_maintenance(&namespace.name, delay),
+            }
+        }
+        loop {
+            let inputs =
+                policy::select_active_inputs(contents, &namespace.compacting_ids.lock(), &self.config);
+            if inputs.is_empty() {
+                return;
+            }
+            self.start_compaction(namespace, &contents.schema, inputs);
+        }
+    }
+
+    /// Returns the time until `period` has passed since the wall-clock time `since_ms`.
+    pub(crate) fn get_remaining_time(&self, since_ms: i64, period: Duration) -> Duration {
+        let elapsed_ms = self.runtime.get_unix_time_ms().saturating_sub(since_ms).max(0);
+        period.saturating_sub(Duration::from_millis(elapsed_ms as u64))
+    }
+
+    /// Picks up the work that an earlier owner of `name` left unfinished.
+    pub(crate) fn resume_maintenance(self: &Arc<Self>, name: &NamespaceName) {
+        self.schedule_maintenance(name, Duration::ZERO);
+    }
+
+    /// Continues after a `task` that succeeded or may succeed later.
+    pub(crate) fn finish_maintenance(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        task: &str,
+        result: CommitResult<()>,
+    ) {
+        match result {
+            Ok(()) | Err(CommitError::Stale | CommitError::Backpressure) => self.resume_maintenance(name),
+            Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {}
+            Err(CommitError::Failed(error)) if is_transient(&error) => {
+                tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
+                self.schedule_maintenance(name, self.runtime.add_jitter(RETRY_DELAY));
+            }
+            Err(error) => tracing::error!(namespace = %name, task, %error, "maintenance failed"),
+        }
+    }
+
+    /// Maintains `name` after `delay`, unless an earlier timer is set.
+    fn schedule_maintenance(self: &Arc<Self>, name: &NamespaceName, delay: Duration) {
+        let due_at = self.runtime.now() + delay;
+        {
+            let mut timers = self.maintenance_timers.0.lock();
+            if timers.get(name).is_some_and(|&earlier| earlier <= due_at + Duration::from_millis(10)) {
+                return;
+            }
+            timers.insert(name.clone(), due_at);
+        }
+        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        self.runtime.spawn(async move {
+            runtime.sleep_until(due_at).await;
+            let Some(engine) = engine.upgrade().filter(|e| e.take_timer(&name, due_at)) else { return };
+            // Boxed, so that a sleeping timer stays small.
+            if let Err(error) = Box::pin(engine.maintain_namespace(&name)).await {
+                engine.finish_maintenance(&name, "garbage collection", Err(error));
+            }
+        });
+    }
+
+    /// Removes the timer of `name`, unless the one that is due at `due_at` has been replaced.
+    fn take_timer(&self, name: &NamespaceName, due_at: Instant) -> bool {
+        let mut timers = self.maintenance_timers.0.lock();
+        timers.get(name) == Some(&due_at) && timers.remove(name).is_some()
+    }
+
+    async fn maintain_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+        self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, Priority::Commit, deadline);
+        let stored = self.load_current_head(&namespace, &context).await?;
+        let context = create_context(name, Priority::Compaction, deadline);
+        self.collect_garbage(&namespace, &stored.head.log, &context).await?;
+        let _commit_guard = namespace.commit_lock.lock().await;
+        self.start_maintenance(&namespace);
+        Ok(())
+    }
+}
+
+fn is_transient(error: &EngineError) -> bool {
+    matches!(
+        error,
+        EngineError::DeadlineExceeded
+            | EngineError::Ownership(_)
+            | EngineError::UnknownOutcome(_)
+            | EngineError::Storage(StorageError::Overloaded { .. } | StorageError::Unavailable { .. })
+    )
+}

@@ -1,0 +1,106 @@
+//! The in-memory state of one namespace.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use coldtier_runtime::Instant;
+use coldtier_storage::keys;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::NamespaceName;
+use crate::commit::PendingCommit;
+use crate::freshness::SharedRead;
+use crate::head::StoredHead;
+
+/// The memory of a namespace without its head.
+const OVERHEAD_BYTES: u64 = 1024;
+
+/// The memory of an opened segment beyond its stored root and inline data.
+const SEGMENT_OVERHEAD_BYTES: u64 = 2048;
+
+/// A namespace that this node has touched. Holding a reference pins it in the registry, so a slow
+/// response can never install an old head in the place of an evicted newer one.
+pub(crate) struct Namespace {
+    pub(crate) name: NamespaceName,
+    pub(crate) slot: u16,
+    cached: Mutex<CachedHead>,
+    /// The latest read of the head, while it is in flight.
+    pub(crate) shared_read: Mutex<Option<SharedRead>>,
+    /// Signalled when a newer head is installed.
+    pub(crate) head_changed: Notify,
+    pub(crate) pending_commits: Mutex<Vec<PendingCommit>>,
+    /// Held for the duration of a group commit, and while choosing compaction inputs.
+    pub(crate) commit_lock: tokio::sync::Mutex<()>,
+    /// The ids of the inputs of running compactions.
+    pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
+    /// The reference bit of the registry's CLOCK eviction.
+    pub(crate) was_accessed: AtomicBool,
+    /// The memory of all namespaces of the registry.
+    total_bytes: Arc<AtomicU64>,
+}
+
+/// The newest known head.
+#[derive(Clone, Default)]
+pub(crate) struct CachedHead {
+    pub(crate) stored: Arc<StoredHead>,
+    /// The head includes every write that was acknowledged before this instant.
+    pub(crate) confirmed_at: Option<Instant>,
+}
+
+impl Namespace {
+    pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>) -> Self {
+        total_bytes.fetch_add(estimate_memory(&StoredHead::default()), Ordering::Relaxed);
+        Self {
+            slot: name.compute_slot(),
+            name,
+            cached: Mutex::default(),
+            shared_read: Mutex::default(),
+            head_changed: Notify::new(),
+            pending_commits: Mutex::default(),
+            commit_lock: tokio::sync::Mutex::default(),
+            compacting_ids: Mutex::default(),
+            was_accessed: AtomicBool::new(false),
+            total_bytes,
+        }
+    }
+
+    pub(crate) fn get_head_key(&self) -> String {
+        keys::get_head_key(self.name.as_str())
+    }
+
+    pub(crate) fn get_cached_head(&self) -> CachedHead {
+        self.cached.lock().clone()
+    }
+
+    /// Records that `stored` was current at some time after `sent_at`, and returns the newest head.
+    pub(crate) fn install_head(&self, stored: Arc<StoredHead>, sent_at: Instant) -> Arc<StoredHead> {
+        let mut cached = self.cached.lock();
+        cached.confirmed_at = cached.confirmed_at.max(Some(sent_at));
+        if stored.head.log.sequence > cached.stored.head.log.sequence {
+            self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
+            self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);
+            cached.stored = stored;
+            self.head_changed.notify_waiters();
+        }
+        cached.stored.clone()
+    }
+
+    /// Makes the next request read the whole head. The head stays only to reject older ones.
+    pub(crate) fn invalidate_head(&self) {
+        self.cached.lock().confirmed_at = None;
+    }
+}
+
+impl Drop for Namespace {
+    fn drop(&mut self) {
+        let bytes = estimate_memory(&self.cached.get_mut().stored);
+        self.total_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
+fn estimate_memory(stored: &StoredHead) -> u64 {
+    let segment_count = stored.head.get_segments().len() as u64;
+    OVERHEAD_BYTES + segment_count * SEGMENT_OVERHEAD_BYTES + stored.encoded_length * 5 / 4
+}

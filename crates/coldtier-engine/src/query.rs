@@ -1,0 +1,96 @@
+//! The query path: load a head, then run the query's plan on its snapshot.
+
+use std::sync::Arc;
+
+use coldtier_index::model::{Filter, IndexError, Predicate, Query, QueryRequest, Ranking};
+use coldtier_index::query;
+use coldtier_runtime::BlockingClass;
+
+use crate::{
+    Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,
+};
+
+/// Up to these sizes an indexed query computes for about a millisecond at most, which does not
+/// justify a thread handoff.
+const INLINE_ROW_COUNT_MAX: u64 = 250_000;
+const INLINE_LIMIT_MAX: usize = 256;
+/// The same bound for a query that may visit every row.
+const INLINE_SCAN_ROW_COUNT_MAX: u64 = 2000;
+
+impl Engine {
+    /// Answers a query. It is correct on any node, and free of storage requests only on the owner.
+    pub async fn execute_query(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        request: QueryRequest,
+        consistency: Consistency,
+    ) -> Result<QueryOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = self.create_query_context(name);
+        let request = Arc::new(request);
+        let mut storage_round_trips = 0;
+        loop {
+            let loaded = self.load_head(&namespace, consistency, &context).await?;
+            let contents = loaded.stored.head.get_contents(name)?;
+            let row_count = contents.count_rows();
+            let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
+            let mut executor = self.create_executor(name, &contents.segments, &context, pool);
+            let (snapshot, request) = (contents.create_snapshot(), request.clone());
+            let result = executor
+                .run_plan(|reader| async move { query::execute_query(&snapshot, &reader, &request).await })
+                .await;
+            storage_round_trips += loaded.round_trip_count + executor.round_trip_count;
+
+            let error = match result {
+                Ok(response) => {
+                    self.prefetch_after_miss(&namespace, &contents.segments, &executor);
+                    return Ok(QueryOutcome {
+                        response,
+                        snapshot_version: loaded.stored.head.log.snapshot_version,
+                        row_count,
+                        updated_at_ms: contents.updated_at_ms,
+                        statistics: ReadStatistics::new(storage_round_trips, &context.counters),
+                    });
+                }
+                Err(error) => error,
+            };
+            if matches!(error, EngineError::Index(IndexError::IndexNotReady { .. })) {
+                self.resume_maintenance(name);
+            }
+            if !self.reload_if_collected(&namespace, &loaded.stored, &error, &context).await? {
+                return Err(error);
+            }
+            storage_round_trips += 1;
+        }
+    }
+
+    /// Reads the head and starts prefetching the segments.
+    pub async fn warm_cache(self: &Arc<Self>, name: &NamespaceName) -> Result<()> {
+        let stored = self.get_current_head(name).await?;
+        self.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
+        Ok(())
+    }
+}
+
+/// Reports whether `request` would delay the other tasks of the calling thread noticeably.
+fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
+    let is_query_expensive = |query: &Query| match query {
+        Query::Rows(query) if query.limit + query.offset > INLINE_LIMIT_MAX => true,
+        Query::Rows(query) if query.filter.as_ref().is_some_and(scans_rows) => true,
+        Query::Rows(query) if !matches!(query.ranking, Ranking::ExactNearest(_)) => {
+            row_count > INLINE_ROW_COUNT_MAX
+        }
+        _ => row_count > INLINE_SCAN_ROW_COUNT_MAX,
+    };
+    request.queries.iter().any(is_query_expensive)
+}
+
+fn scans_rows(filter: &Filter) -> bool {
+    match filter {
+        Filter::And(filters) | Filter::Or(filters) => filters.iter().any(scans_rows),
+        Filter::Not(filter) => scans_rows(filter),
+        Filter::Attribute(_, predicate) => {
+            matches!(predicate, Predicate::Regex(_) | Predicate::ContainsTokenSequence(_))
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Turns documents into a segment that a commit can add: inline if it fits the tail, else uploaded.
+
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_index::model::{Document, IndexError, Schema};
+use coldtier_index::plan::{DataLocation, SegmentName};
+use coldtier_index::segment::{BuiltSegment, Segment, SegmentBuilder};
+use coldtier_runtime::BlockingClass;
+use coldtier_storage::{RequestContext, UploadSource};
+use tempfile::{NamedTempFile, TempPath};
+
+use crate::head::{HeadSegment, ObjectName};
+use crate::namespace::Namespace;
+use crate::{Engine, Result};
+
+/// A built segment that has no location yet.
+pub(crate) struct SegmentOutput {
+    built: BuiltSegment,
+    data: OutputData,
+}
+
+enum OutputData {
+    Memory(Bytes),
+    File(TempPath),
+}
+
+/// A segment that is ready to be committed.
+#[derive(Clone)]
+pub(crate) struct NewSegment {
+    pub(crate) segment: HeadSegment,
+    /// The ordinal of each document, in the order in which they were added.
+    pub(crate) ordinals: Arc<[u32]>,
+}
+
+impl SegmentOutput {
+    /// Builds a segment of `documents` in memory.
+    pub(crate) fn build(schema: Arc<Schema>, documents: &[Document]) -> Result<Self, IndexError> {
+        let mut builder = SegmentBuilder::new(schema, None);
+        documents.iter().try_for_each(|document| builder.add(document))?;
+        Self::finish(builder, None)
+    }
+
+    /// Finishes `builder` into a file in `scratch_directory`, or else in memory.
+    pub(crate) fn finish(
+        builder: SegmentBuilder,
+        scratch_directory: Option<&Path>,
+    ) -> Result<Self, IndexError> {
+        let Some(directory) = scratch_directory else {
+            let mut data = Vec::new();
+            let built = builder.finish(&mut data)?;
+            data.shrink_to_fit();
+            return Ok(Self { built, data: OutputData::Memory(data.into()) });
+        };
+        let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
+        let mut writer = BufWriter::with_capacity(1 << 20, file);
+        let built = builder.finish(&mut writer)?;
+        writer.flush()?;
+        Ok(Self { built, data: OutputData::File(path) })
+    }
+}
+
+impl Engine {
+    /// Builds and stores a segment of `documents`, unless there are none.
+    pub(crate) async fn write_documents(
+        &self,
+        namespace: &Namespace,
+        schema: Arc<Schema>,
+        documents: Arc<[Document]>,
+        context: &RequestContext,
+    ) -> Result<Option<NewSegment>> {
+        if documents.is_empty() {
+            return Ok(None);
+        }
+        let build = move || SegmentOutput::build(schema, &documents);
+        let output = self.runtime.run_blocking(BlockingClass::Foreground, build).await?;
+        Ok(Some(self.store_segment(namespace, output, context).await?))
+    }
+
+    /// Gives `output` a location. The commit must check the generation of an uploaded segment.
+    pub(crate) async fn store_segment(
+        &self,
+        namespace: &Namespace,
+        SegmentOutput { built, data }: SegmentOutput,
+        context: &RequestContext,
+    ) -> Result<NewSegment> {
+        let name = self.create_segment_name(namespace);
+        let fits_tail = built.root.len() as u64 + built.data_length <= self.config.tail_bytes;
+        let location = match &data {
+            OutputData::Memory(bytes) if fits_tail => DataLocation::Inline(bytes.clone()),
+            _ => {
+                let source = match &data {
+                    OutputData::Memory(bytes) => UploadSource::Bytes(bytes.clone()),
+                    OutputData::File(path) => UploadSource::File(path.to_path_buf()),
+                };
+                let key = ObjectName::Segment(name).get_key(&namespace.name);
+                self.block_cache.upload(&key, source, context).await?;
+                DataLocation::Object(name)
+            }
+        };
+        let segment = HeadSegment::new(name.nonce, Segment::open(built.root, location)?);
+        Ok(NewSegment { segment, ordinals: built.ordinals.into() })
+    }
+
+    /// Names a new object in the newest known upload generation.
+    pub(crate) fn create_segment_name(&self, namespace: &Namespace) -> SegmentName {
+        let generation = namespace.get_cached_head().stored.head.log.upload_generation;
+        SegmentName { generation, nonce: self.runtime.generate_u128() }
+    }
+}

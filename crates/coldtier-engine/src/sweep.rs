@@ -1,0 +1,123 @@
+//! The slow sweep, which finds what a failed node left behind: orphaned uploads, pending garbage
+//! and unfinished compaction.
+//!
+//! An orphan is deleted only after a swap has raised the head's upload generation above the
+//! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::{ObjectEntry, Priority, RequestContext, keys};
+
+use crate::commit::{CommitResult, CommitScope, Mutation};
+use crate::compaction::policy;
+use crate::head::{Head, ObjectName};
+use crate::namespace::CachedHead;
+use crate::{Engine, NamespaceName, Result, WriteOutcome};
+
+const LIST_PAGE_SIZE: usize = 1000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A pass sleeps this many times, and sweeps an equal share of the slots in between.
+const STEPS_PER_PASS: usize = 64;
+
+/// Starts the task that sweeps every owned slot once per `sweep_interval`.
+pub(crate) fn start_sweep(engine: &Arc<Engine>) {
+    let step_delay = engine.config.sweep_interval / STEPS_PER_PASS as u32;
+    let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
+    // A random start covers all slots even if nodes restart more often than a pass takes.
+    let first_step = runtime.generate_u64() as usize % STEPS_PER_PASS;
+    engine.runtime.spawn(async move {
+        let mut due_at = runtime.now();
+        for step in (0..STEPS_PER_PASS).cycle().skip(first_step) {
+            due_at = runtime.now().max(due_at + step_delay);
+            runtime.sleep_until(due_at).await;
+            let Some(engine) = weak_engine.upgrade() else { return };
+            for slot in (step..keys::SLOT_COUNT).step_by(STEPS_PER_PASS).map(|slot| slot as u16) {
+                if let Err(error) = engine.sweep_slot(slot).await {
+                    tracing::warn!(slot, %error, "cannot list the slot for the sweep");
+                }
+            }
+        }
+    });
+}
+
+impl Engine {
+    /// Sweeps every namespace of `slot`, if this node owns it.
+    pub async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
+        if self.ownership.get_activation_time(slot).is_none() {
+            return Ok(());
+        }
+        let (prefix, mut start_after) = (keys::get_slot_prefix(slot), None);
+        loop {
+            let context = self.create_sweep_context();
+            let mut entries =
+                self.storage.list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context).await?;
+            for (name, segments) in group_by_namespace(&entries) {
+                if let Err(error) = self.sweep_namespace(&name, segments).await {
+                    tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
+                }
+            }
+            if entries.len() < LIST_PAGE_SIZE {
+                return Ok(());
+            }
+            start_after = entries.pop().map(|entry| entry.key);
+        }
+    }
+
+    /// Deletes those of the listed `segments` that are orphans, and resumes pending maintenance.
+    async fn sweep_namespace(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        mut segments: Vec<SegmentName>,
+    ) -> CommitResult<()> {
+        // Bypasses the registry, so that idle namespaces do not evict active ones.
+        let (key, context) = (keys::get_head_key(name.as_str()), self.create_sweep_context());
+        let stored = self.fetch_head(&key, &CachedHead::default(), &context).await?;
+        let head = &stored.head;
+        let is_unsettled = (head.contents.iter())
+            .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
+        if is_unsettled || !head.log.garbage.is_empty() {
+            self.resume_maintenance(name);
+        }
+
+        segments.retain(|&segment| !head.references_object(segment));
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let namespace = self.registry.open_namespace(name);
+        let head = self.commit(&namespace, Arc::new(GenerationIncrement), None).await?.head;
+        segments.retain(|&segment| {
+            segment.generation < head.log.upload_generation && !head.references_object(segment)
+        });
+        let orphans = segments.into_iter().map(ObjectName::Segment).collect();
+        Ok(self.delete_objects(name, orphans, &self.create_sweep_context()).await?)
+    }
+
+    fn create_sweep_context(&self) -> RequestContext {
+        RequestContext::new(Priority::Compaction, 0, self.runtime.now() + REQUEST_TIMEOUT)
+    }
+}
+
+/// Returns each namespace of the sorted `entries` with its segment objects.
+fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, Vec<SegmentName>)> {
+    let objects: Vec<_> = entries.iter().filter_map(|e| keys::parse_object_key(&e.key)).collect();
+    let parse_group = |group: &[(&str, &str)]| {
+        let segments = group.iter().filter_map(|(_, object)| SegmentName::parse(object));
+        Some((NamespaceName::parse(group[0].0).ok()?, segments.collect()))
+    };
+    objects.chunk_by(|left, right| left.0 == right.0).filter_map(parse_group).collect()
+}
+
+/// Raises the upload generation. Where there is no head, this creates a tombstone.
+struct GenerationIncrement;
+
+#[async_trait]
+impl Mutation for GenerationIncrement {
+    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.log.upload_generation += 1;
+        Ok(WriteOutcome::default())
+    }
+}

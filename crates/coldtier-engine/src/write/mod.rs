@@ -1,0 +1,152 @@
+//! The write path. Upserts are bound, built and uploaded concurrently with other writes; only the
+//! lookup of the rows that they replace runs inside the commit.
+
+mod resolve;
+mod rows;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_index::model::bind::bind_write;
+use coldtier_index::model::{Schema, WriteRequest};
+use coldtier_index::segment::Snapshot;
+use coldtier_runtime::BlockingClass;
+use coldtier_storage::{Priority, RequestContext};
+use futures::future::try_join;
+
+use self::resolve::{Resolution, RowOperations, resolve_write};
+use crate::commit::{
+    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
+};
+use crate::engine::create_context;
+use crate::head::{Contents, Head, HeadSegment, StoredHead};
+use crate::lifecycle::check_writable;
+use crate::namespace::Namespace;
+use crate::segment_writer::NewSegment;
+use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+
+/// A write that is bound to a schema and whose upserts are stored.
+struct PreparedWrite {
+    /// The schema that the write was bound against, and the one that results.
+    base_schema: Option<Arc<Schema>>,
+    schema: Arc<Schema>,
+    operations: Arc<RowOperations>,
+    /// Holds every upsert. Those that fail their condition are committed as deleted rows.
+    upserts: Option<NewSegment>,
+    may_create: bool,
+    /// The incarnation whose listing marker is stored.
+    incarnation: u64,
+}
+
+impl Engine {
+    /// Applies `request` atomically, and returns once it is durable and visible.
+    pub async fn write_rows(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        request: WriteRequest,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, Priority::Commit, options.deadline);
+        let request = Arc::new(request);
+        let prepare = |stored| self.prepare_write(&namespace, stored, request.clone(), &context);
+        self.commit_write(&namespace, &options, &context, prepare).await
+    }
+
+    async fn prepare_write(
+        &self,
+        namespace: &Namespace,
+        stored: Arc<StoredHead>,
+        request: Arc<WriteRequest>,
+        context: &RequestContext,
+    ) -> Result<PreparedWrite> {
+        let head = &stored.head;
+        let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
+        check_target(&namespace.name, head, may_create)?;
+
+        let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
+        let bind = {
+            let base_schema = base_schema.clone();
+            move || {
+                let (schema, bound) = bind_write(base_schema.as_deref(), &request)?;
+                Ok::<_, EngineError>((Arc::new(schema), RowOperations::new(bound, &request)))
+            }
+        };
+        let (schema, operations) = self.runtime.run_blocking(BlockingClass::Foreground, bind).await?;
+        let (upserts, ()) = try_join(
+            self.write_documents(namespace, schema.clone(), operations.upserts.clone(), context),
+            self.store_marker(&namespace.name, head, context),
+        )
+        .await?;
+        let (operations, incarnation) = (Arc::new(operations), head.log.incarnation);
+        Ok(PreparedWrite { base_schema, schema, operations, upserts, may_create, incarnation })
+    }
+}
+
+fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<()> {
+    if !may_create {
+        head.get_contents(name)?;
+    }
+    check_writable(name, head)
+}
+
+impl PreparedMutation for PreparedWrite {
+    fn get_new_segments(&self) -> &[HeadSegment] {
+        self.upserts.as_ref().map(|upserts| &upserts.segment).map_or(&[], std::slice::from_ref)
+    }
+}
+
+#[async_trait]
+impl Mutation for PreparedWrite {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let CommitScope { engine, namespace, context, now_ms } = *scope;
+        check_target(&namespace.name, head, self.may_create)?;
+        let current_schema = head.contents.as_ref().map(|contents| &contents.schema);
+        let is_schema_valid =
+            current_schema == self.base_schema.as_ref() || current_schema == Some(&self.schema);
+        if !is_schema_valid || head.log.incarnation != self.incarnation {
+            return Err(CommitError::Stale);
+        }
+        check_generation(head, self.get_new_segments())?;
+        engine.check_capacity(head, self.get_new_segments())?;
+
+        let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
+            self.resolve(scope, head.get_segments()).await?;
+        let patched = engine
+            .write_documents(namespace, self.schema.clone(), patched_documents.into(), context)
+            .await?
+            .map(|patched| patched.segment);
+        check_generation(head, &patched)?;
+        engine.check_capacity(head, patched.as_slice())?;
+
+        let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));
+        contents.schema = self.schema.clone();
+        for (segment, ordinals) in contents.segments.iter_mut().zip(&deleted_rows) {
+            segment.delete_rows(ordinals);
+        }
+        contents.segments.extend(patched);
+        if let Some(NewSegment { mut segment, ordinals }) = self.upserts.clone() {
+            segment.delete_rows(&skipped_upserts.iter().map(|&index| ordinals[index]).collect());
+            contents.segments.push(segment);
+        }
+        Ok(outcome)
+    }
+}
+
+impl PreparedWrite {
+    async fn resolve(&self, scope: &CommitScope<'_>, segments: &[HeadSegment]) -> Result<Resolution> {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let snapshot = Snapshot {
+            schema: self.schema.clone(),
+            segments: segments.iter().map(|segment| segment.live.clone()).collect(),
+        };
+        let operations = self.operations.clone();
+        let mut executor =
+            engine.create_executor(&namespace.name, segments, context, Some(BlockingClass::Foreground));
+        let resolution = executor
+            .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
+            .await?;
+        engine.prefetch_after_miss(namespace, segments, &executor);
+        Ok(resolution)
+    }
+}

@@ -1,0 +1,203 @@
+//! Resolves a write against a snapshot: which stored rows it deletes, and which rows it rewrites.
+//!
+//! Writes pay for these lookups so that a query never has to ask whether an id was overwritten.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use coldtier_index::model::{
+    BoundWrite, Document, Filter, Id, Patch, Result, WriteRequest,
+};
+use coldtier_index::plan::Reader;
+use coldtier_index::query::evaluate_condition;
+use coldtier_index::segment::Snapshot;
+use futures::future::{try_join, try_join3};
+
+use super::rows::{
+ RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_documents, read_ids};
+use crate::WriteOutcome;
+
+const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
+const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
+
+/// The operations of a write.
+pub(super) struct RowOperations {
+    pub(super) upserts: Arc<[Document]>,
+    /// Everything but the upserts.
+    bound: BoundWrite,
+    allow_partial_delete: bool,
+    allow_partial_patch: bool,
+    return_affected_ids: bool,
+}
+
+impl RowOperations {
+    pub(super) fn new(mut bound: BoundWrite, request: &WriteRequest) -> Self {
+        Self {
+            upserts: std::mem::take(&mut bound.upserts).into(),
+            bound,
+            allow_partial_delete: request.delete_by_filter_allow_partial,
+            allow_partial_patch: request.patch_by_filter_allow_partial,
+            return_affected_ids: request.return_affected_ids,
+        }
+    }
+
+    /// Lists the ids of the upserts, patches and deletes, in this order, each with whether its
+    /// operation needs the current document.
+    fn list_ids(&self) -> impl Iterator<Item = (&Id, bool)> {
+        let BoundWrite { patches, deletes, conditions, .. } = &self.bound;
+        let upserts = self.upserts.iter().map(|row| (&row.id, conditions.upsert.is_some()));
+        let patches = patches.iter().map(|(id, _)| (id, true));
+        upserts.chain(patches).chain(deletes.iter().map(|id| (id, conditions.delete.is_some())))
+    }
+}
+
+/// The effect of a write on a snapshot.
+#[derive(Default)]
+pub(super) struct Resolution {
+    /// The rows that are deleted, replaced or patched.
+    pub(super) deleted_rows: RowSet,
+    /// The indexes of the upserts that fail their condition.
+    pub(super) skipped_upserts: Vec<usize>,
+    /// The new versions of patched rows.
+    pub(super) patched_documents: Vec<Document>,
+    pub(super) outcome: WriteOutcome,
+}
+
+/// Resolves `operations` in one round, and one more if they need current documents.
+pub(super) async fn resolve_write(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    operations: &RowOperations,
+) -> Result<Resolution> {
+    let bound = &operations.bound;
+    let ids: Vec<Id> = operations.list_ids().map(|(id, _)| id.clone()).collect();
+    let (mut deleted_rows, mut patched_rows, mut addresses) = try_join3(
+        find_rows(snapshot, reader, bound.delete_by_filter.as_ref()),
+        find_rows(snapshot, reader, bound.patch_by_filter.as_ref().map(|(filter, _)| filter)),
+        locate_ids(snapshot, reader, &ids),
+    )
+    .await?;
+
+    // Each step sees the effect of the earlier ones: delete by filter, patch by filter, then ids.
+    let mut outcome = WriteOutcome::default();
+    let (row_count_max, allow_partial) = (DELETE_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_delete);
+    outcome.row_counts.has_remaining |=
+        limit_rows(&mut deleted_rows, "delete_by_filter", row_count_max, allow_partial)?;
+    outcome.row_counts.deleted = count_rows(&deleted_rows);
+    patched_rows.iter_mut().zip(&deleted_rows).for_each(|(patched, deleted)| *patched -= deleted);
+    let (row_count_max, allow_partial) = (PATCH_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_patch);
+    outcome.row_counts.has_remaining |=
+        limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
+    for address in &mut addresses {
+        address.take_if(|&mut (index, ordinal)| deleted_rows[index].contains(ordinal));
+    }
+
+    let mut needed_rows = patched_rows.clone();
+    for (address, (_, needs_document)) in addresses.iter().zip(operations.list_ids()) {
+        if let Some((index, ordinal)) = address.filter(|_| needs_document) {
+            needed_rows[index].insert(ordinal);
+        }
+    }
+    let reported_rows = if operations.return_affected_ids { &deleted_rows[..] } else { &[] };
+    let (documents, deleted_ids) = try_join(
+        read_documents(snapshot, reader, &needed_rows),
+        read_ids(snapshot, reader, reported_rows),
+    )
+    .await?;
+    outcome.affected_ids.deleted = deleted_ids;
+
+    let resolution = Resolution { deleted_rows, outcome, ..Resolution::default() };
+    let mut resolver = Resolver { snapshot, operations, documents, patched: BTreeSet::new(), resolution };
+    if let Some((_, patch)) = &bound.patch_by_filter {
+        list_addresses(&patched_rows).for_each(|address| resolver.patch_row(address, patch));
+    }
+    resolver.apply_operations_by_id(addresses)?;
+    Ok(resolver.finish())
+}
+
+/// Applies operations to the documents that were read for them.
+struct Resolver<'a> {
+    snapshot: &'a Snapshot,
+    operations: &'a RowOperations,
+    documents: BTreeMap<RowAddress, Document>,
+    /// The entries of `documents` that have changed.
+    patched: BTreeSet<RowAddress>,
+    resolution: Resolution,
+}
+
+impl Resolver<'_> {
+    /// `addresses` has the current row of each id of [`RowOperations::list_ids`].
+    fn apply_operations_by_id(&mut self, addresses: Vec<Option<RowAddress>>) -> Result<()> {
+        let RowOperations { upserts, bound, .. } = self.operations;
+        let mut addresses = addresses.into_iter();
+        for ((index, document), address) in upserts.iter().enumerate().zip(&mut addresses) {
+            if let Some(address) = address {
+                if !self.check_condition(&bound.conditions.upsert, address, Some(document))? {
+                    self.resolution.skipped_upserts.push(index);
+                    continue;
+                }
+                self.delete_row(address);
+            }
+            self.resolution.outcome.row_counts.upserted += 1;
+            self.resolution.outcome.affected_ids.upserted.push(document.id.clone());
+        }
+        for ((id, patch), address) in bound.patches.iter().zip(&mut addresses) {
+            let mut incoming = Document { id: id.clone(), attributes: Vec::new() };
+            apply_patch(&mut incoming, patch);
+            if let Some(address) = address
+                && self.check_condition(&bound.conditions.patch, address, Some(&incoming))?
+            {
+                self.patch_row(address, patch);
+            }
+        }
+        for (id, address) in bound.deletes.iter().zip(addresses) {
+            if let Some(address) = address
+                && self.check_condition(&bound.conditions.delete, address, None)?
+            {
+                self.delete_row(address);
+                self.resolution.outcome.row_counts.deleted += 1;
+                self.resolution.outcome.affected_ids.deleted.push(id.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_condition(
+        &self,
+        condition: &Option<Filter>,
+        address: RowAddress,
+        incoming: Option<&Document>,
+    ) -> Result<bool> {
+        condition.as_ref().map_or(Ok(true), |condition| {
+            evaluate_condition(&self.snapshot.schema, condition, &self.documents[&address], incoming)
+        })
+    }
+
+    fn delete_row(&mut self, address: RowAddress) {
+        self.resolution.deleted_rows[address.0].insert(address.1);
+        self.patched.remove(&address);
+    }
+
+    fn patch_row(&mut self, address: RowAddress, patch: &Patch) {
+        let document = self.documents.get_mut(&address).expect("every patched row was read");
+        apply_patch(document, patch);
+        self.resolution.deleted_rows[address.0].insert(address.1);
+        if self.patched.insert(address) {
+            self.resolution.outcome.row_counts.patched += 1;
+            self.resolution.outcome.affected_ids.patched.push(document.id.clone());
+        }
+    }
+
+    fn finish(mut self) -> Resolution {
+        let patched = self.patched.iter().filter_map(|address| self.documents.remove(address));
+        self.resolution.patched_documents = patched.collect();
+        if !self.operations.return_affected_ids {
+            self.resolution.outcome.affected_ids = Default::default();
+        }
+        self.resolution
+    }
+}
+
+fn apply_patch(document: &mut Document, patch: &Patch) {
+    patch.iter().for_each(|(id, value)| document.set_value(*id, value.clone()));
+}

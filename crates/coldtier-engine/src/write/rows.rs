@@ -1,0 +1,109 @@
+//! Finds and reads rows across all segments of a snapshot.
+
+use std::collections::BTreeMap;
+
+use coldtier_index::model::{Document, Filter, Id, IndexError, Result};
+use coldtier_index::plan::{Reader, try_join_all};
+use coldtier_index::query::find_matches;
+use coldtier_index::segment::{Segment, Snapshot};
+use roaring::RoaringBitmap;
+
+/// A set of stored rows: the ordinals of each segment.
+pub(super) type RowSet = Vec<RoaringBitmap>;
+
+/// A stored row: its segment index and ordinal.
+pub(super) type RowAddress = (usize, u32);
+
+pub(super) fn count_rows(rows: &[RoaringBitmap]) -> u64 {
+    rows.iter().map(RoaringBitmap::len).sum()
+}
+
+pub(super) fn list_addresses(rows: &[RoaringBitmap]) -> impl Iterator<Item = RowAddress> {
+    rows.iter().enumerate().flat_map(|(index, ordinals)| ordinals.iter().map(move |o| (index, o)))
+}
+
+/// Cuts the matches of request field `field` to `row_count_max`, and reports whether any remain.
+pub(super) fn limit_rows(
+    rows: &mut [RoaringBitmap],
+    field: &str,
+    row_count_max: u64,
+    allow_partial: bool,
+) -> Result<bool> {
+    let row_count = count_rows(rows);
+    if row_count > row_count_max && !allow_partial {
+        return Err(IndexError::InvalidRequest(format!(
+            "{field} matches {row_count} rows, above the limit of {row_count_max}; \
+             set {field}_allow_partial and repeat the write while rows_remaining is true"
+        )));
+    }
+    let mut excess_count = row_count.saturating_sub(row_count_max);
+    for ordinals in rows {
+        let removed_count = excess_count.min(ordinals.len());
+        ordinals.remove_biggest(removed_count);
+        excess_count -= removed_count;
+    }
+    Ok(row_count > row_count_max)
+}
+
+/// Returns the live rows that match `filter`; none without a filter.
+pub(super) async fn find_rows(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    filter: Option<&Filter>,
+) -> Result<RowSet> {
+    match filter {
+        Some(filter) => find_matches(snapshot, reader, filter).await,
+        None => Ok(vec![RoaringBitmap::new(); snapshot.segments.len()]),
+    }
+}
+
+/// Returns the live row of each id.
+pub(super) async fn locate_ids(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    ids: &[Id],
+) -> Result<Vec<Option<RowAddress>>> {
+    let lookups = snapshot.segments.iter().map(|live| live.segment.find_ids(reader, ids));
+    let mut addresses = vec![None; ids.len()];
+    for (index, ordinals) in try_join_all(lookups).await?.into_iter().enumerate() {
+        let deleted = &snapshot.segments[index].deleted;
+        for (address, ordinal) in addresses.iter_mut().zip(ordinals) {
+            if let Some(ordinal) = ordinal.filter(|&ordinal| !deleted.contains(ordinal)) {
+                *address = Some((index, ordinal));
+            }
+        }
+    }
+    Ok(addresses)
+}
+
+pub(super) async fn read_documents(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    rows: &[RoaringBitmap],
+) -> Result<BTreeMap<RowAddress, Document>> {
+    let reads = list_ordinals(snapshot, rows).map(|(segment, ordinals)| async move {
+        segment.read_documents(reader, &snapshot.schema, &ordinals).await
+    });
+    let documents = try_join_all(reads.collect::<Vec<_>>()).await?;
+    Ok(list_addresses(rows).zip(documents.into_iter().flatten()).collect())
+}
+
+pub(super) async fn read_ids(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    rows: &[RoaringBitmap],
+) -> Result<Vec<Id>> {
+    let reads = list_ordinals(snapshot, rows)
+        .map(|(segment, ordinals)| async move { segment.read_ids(reader, &ordinals).await });
+    Ok(try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
+}
+
+/// Pairs each segment that has some of `rows` with their ordinals.
+fn list_ordinals<'a>(
+    snapshot: &'a Snapshot,
+    rows: &'a [RoaringBitmap],
+) -> impl Iterator<Item = (&'a Segment, Vec<u32>)> {
+    (snapshot.segments.iter().zip(rows))
+        .filter(|(_, ordinals)| !ordinals.is_empty())
+        .map(|(live, ordinals)| (&*live.segment, ordinals.iter().collect()))
+}
