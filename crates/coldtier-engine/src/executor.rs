@@ -80,7 +80,9 @@ impl Engine {
         segments: &[HeadSegment],
         executor: &Executor,
     ) {
-        if executor.round_trip_count > 0 && self.ownership.get_activation_time(namespace.slot).is_some() {
+        if executor.round_trip_count > 0
+            && self.ownership.get_activation_time(namespace.slot).is_some()
+        {
             self.prefetch_segments(&namespace.name, segments);
         }
     }
@@ -88,7 +90,10 @@ impl Engine {
 
 impl Executor {
     /// Runs the plan that `create_future` describes.
-    pub(crate) async fn run_plan<T, F>(&mut self, create_future: impl FnOnce(Reader) -> F) -> Result<T>
+    pub(crate) async fn run_plan<T, F>(
+        &mut self,
+        create_future: impl FnOnce(Reader) -> F,
+    ) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, IndexError>> + Send + 'static,

@@ -60,9 +60,10 @@ impl Engine {
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
         let mut loaded = match confirmed_at {
             // Renewing the confirmation lets eventual reads outlast the lease.
-            Some(time) if is_current(time) => {
-                LoadedHead { stored: namespace.install_head(stored, arrived_at), round_trip_count: 0 }
-            }
+            Some(time) if is_current(time) => LoadedHead {
+                stored: namespace.install_head(stored, arrived_at),
+                round_trip_count: 0,
+            },
             Some(time) if is_recent(time) => LoadedHead { stored, round_trip_count: 0 },
             _ => {
                 let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
@@ -77,7 +78,9 @@ impl Engine {
             loaded.round_trip_count += 1;
         }
         match loaded.stored.head.log.snapshot_version {
-            current if current < requested => Err(EngineError::VersionNotReached { requested, current }),
+            current if current < requested => {
+                Err(EngineError::VersionNotReached { requested, current })
+            }
             _ => Ok(loaded),
         }
     }
@@ -93,7 +96,8 @@ impl Engine {
             let mut shared_read = namespace.shared_read.lock();
             let in_flight = shared_read.as_ref().filter(|read| is_shareable(read.sent_at));
             in_flight.and_then(|read| read.future.upgrade()).unwrap_or_else(|| {
-                let (engine, namespace, context) = (self.clone(), namespace.clone(), context.clone());
+                let (engine, namespace, context) =
+                    (self.clone(), namespace.clone(), context.clone());
                 let future = async move { engine.read_head(&namespace, &context).await };
                 let future = future.boxed().shared();
                 let sent_at = self.runtime.now();
@@ -158,6 +162,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<bool> {
         Ok(matches!(error, EngineError::Storage(StorageError::NotFound { .. }))
-            && self.read_head(namespace, context).await?.head.log.sequence > stored.head.log.sequence)
+            && self.read_head(namespace, context).await?.head.log.sequence
+                > stored.head.log.sequence)
     }
 }

@@ -36,16 +36,22 @@ impl Engine {
             return Ok(());
         }
         let is_expired = |garbage: &Garbage| {
-            self.get_remaining_time(garbage.replaced_at_ms, self.config.garbage_grace_period).is_zero()
+            self.get_remaining_time(garbage.replaced_at_ms, self.config.garbage_grace_period)
+                .is_zero()
         };
-        let objects: Vec<_> = log.garbage.iter().filter(|g| is_expired(g)).map(|g| g.object).collect();
+        let objects: Vec<_> =
+            log.garbage.iter().filter(|g| is_expired(g)).map(|g| g.object).collect();
         self.delete_objects(&namespace.name, objects.clone(), context).await?;
         self.commit(namespace, Arc::new(GarbageRemoval { objects }), None).await.map(drop)
     }
 
     /// Deletes the objects of `segments` in the background. Their commit must have definitely
     /// failed. What this misses is left to the sweep.
-    pub(crate) fn discard_segments(self: &Arc<Self>, name: &NamespaceName, segments: &[HeadSegment]) {
+    pub(crate) fn discard_segments(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        segments: &[HeadSegment],
+    ) {
         let objects = segments.iter().filter_map(HeadSegment::get_name).map(ObjectName::Segment);
         let (engine, name, objects) = (self.clone(), name.clone(), objects.collect());
         self.runtime.spawn(async move {

@@ -26,7 +26,8 @@ impl Engine {
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, Priority::Commit, options.deadline);
-        let outcome = self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await?;
+        let outcome =
+            self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await?;
         // Unlist the name before replying. Garbage collection repeats this if it fails.
         let incarnation = namespace.get_cached_head().stored.head.log.incarnation;
         let marker_key = ObjectName::Marker(incarnation.saturating_sub(1)).get_key(name);
@@ -81,10 +82,14 @@ impl Engine {
             match try_join(try_join_all(copies), marker).await {
                 Ok((segments, ())) => {
                     let now_ms = self.runtime.get_unix_time_ms();
-                    let contents = Contents { segments, ..Contents::new(source_contents.schema.clone(), now_ms) };
+                    let contents = Contents {
+                        segments,
+                        ..Contents::new(source_contents.schema.clone(), now_ms)
+                    };
                     return Ok(PreparedCopy { contents, incarnation: head.log.incarnation });
                 }
-                Err(error) if self.reload_if_collected(source, &stored, &error, context).await? => {}
+                Err(error)
+                    if self.reload_if_collected(source, &stored, &error, context).await? => {}
                 Err(error) => return Err(error),
             }
         }

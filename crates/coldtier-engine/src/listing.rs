@@ -26,7 +26,8 @@ impl Engine {
         let context = RequestContext::new(Priority::Query, xxh3_64(prefix.as_bytes()), deadline);
         let shards = keys::get_marker_prefixes();
         // One more name than the page holds shows whether there is a next page.
-        let listings = shards.iter().map(|s| self.list_shard(s, prefix, cursor, page_size + 1, &context));
+        let listings =
+            shards.iter().map(|s| self.list_shard(s, prefix, cursor, page_size + 1, &context));
         let all_names: BTreeSet<_> = try_join_all(listings).await?.into_iter().flatten().collect();
         let has_next_page = all_names.len() > page_size;
         let names: Vec<_> = all_names.into_iter().take(page_size).collect();

@@ -40,8 +40,11 @@ impl Engine {
             }
         }
         loop {
-            let inputs =
-                policy::select_active_inputs(contents, &namespace.compacting_ids.lock(), &self.config);
+            let inputs = policy::select_active_inputs(
+                contents,
+                &namespace.compacting_ids.lock(),
+                &self.config,
+            );
             if inputs.is_empty() {
                 return;
             }
@@ -68,7 +71,9 @@ impl Engine {
         result: CommitResult<()>,
     ) {
         match result {
-            Ok(()) | Err(CommitError::Stale | CommitError::Backpressure) => self.resume_maintenance(name),
+            Ok(()) | Err(CommitError::Stale | CommitError::Backpressure) => {
+                self.resume_maintenance(name)
+            }
             Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {}
             Err(CommitError::Failed(error)) if is_transient(&error) => {
                 tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
@@ -83,7 +88,10 @@ impl Engine {
         let due_at = self.runtime.now() + delay;
         {
             let mut timers = self.maintenance_timers.0.lock();
-            if timers.get(name).is_some_and(|&earlier| earlier <= due_at + Duration::from_millis(10)) {
+            if timers
+                .get(name)
+                .is_some_and(|&earlier| earlier <= due_at + Duration::from_millis(10))
+            {
                 return;
             }
             timers.insert(name.clone(), due_at);
@@ -91,7 +99,9 @@ impl Engine {
         let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
             runtime.sleep_until(due_at).await;
-            let Some(engine) = engine.upgrade().filter(|e| e.take_timer(&name, due_at)) else { return };
+            let Some(engine) = engine.upgrade().filter(|e| e.take_timer(&name, due_at)) else {
+                return;
+            };
             // Boxed, so that a sleeping timer stays small.
             if let Err(error) = Box::pin(engine.maintain_namespace(&name)).await {
                 engine.finish_maintenance(&name, "garbage collection", Err(error));
@@ -125,6 +135,8 @@ fn is_transient(error: &EngineError) -> bool {
         EngineError::DeadlineExceeded
             | EngineError::Ownership(_)
             | EngineError::UnknownOutcome(_)
-            | EngineError::Storage(StorageError::Overloaded { .. } | StorageError::Unavailable { .. })
+            | EngineError::Storage(
+                StorageError::Overloaded { .. } | StorageError::Unavailable { .. }
+            )
     )
 }

@@ -75,7 +75,11 @@ impl Namespace {
     }
 
     /// Records that `stored` was current at some time after `sent_at`, and returns the newest head.
-    pub(crate) fn install_head(&self, stored: Arc<StoredHead>, sent_at: Instant) -> Arc<StoredHead> {
+    pub(crate) fn install_head(
+        &self,
+        stored: Arc<StoredHead>,
+        sent_at: Instant,
+    ) -> Arc<StoredHead> {
         let mut cached = self.cached.lock();
         cached.confirmed_at = cached.confirmed_at.max(Some(sent_at));
         if stored.head.log.sequence > cached.stored.head.log.sequence {

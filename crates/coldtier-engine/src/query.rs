@@ -37,7 +37,9 @@ impl Engine {
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             let result = executor
-                .run_plan(|reader| async move { query::execute_query(&snapshot, &reader, &request).await })
+                .run_plan(|reader| async move {
+                    query::execute_query(&snapshot, &reader, &request).await
+                })
                 .await;
             storage_round_trips += loaded.round_trip_count + executor.round_trip_count;
 

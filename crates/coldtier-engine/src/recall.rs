@@ -24,8 +24,12 @@ impl Engine {
         let stored = self.get_current_head(name).await?;
         let contents = stored.head.get_contents(name)?;
         let context = self.create_query_context(name);
-        let mut executor =
-            self.create_executor(name, &contents.segments, &context, Some(BlockingClass::Foreground));
+        let mut executor = self.create_executor(
+            name,
+            &contents.segments,
+            &context,
+            Some(BlockingClass::Foreground),
+        );
         let snapshot = contents.create_snapshot();
         let rows = self.sample_rows(contents, request.sample_count);
         let plan = |reader| async move {
@@ -45,7 +49,8 @@ impl Engine {
 
     /// Draws the segment index and ordinal of `count` live rows, with replacement.
     fn sample_rows(&self, contents: &Contents, count: usize) -> Vec<(usize, u32)> {
-        let live_ordinals: Vec<_> = contents.segments.iter().map(|s| s.list_live_ordinals()).collect();
+        let live_ordinals: Vec<_> =
+            contents.segments.iter().map(|s| s.list_live_ordinals()).collect();
         let sample_row = |_| {
             let mut rank = self.runtime.generate_u64().checked_rem(contents.count_rows())?;
             live_ordinals.iter().enumerate().find_map(|(index, ordinals)| {
@@ -71,11 +76,17 @@ async fn read_queries(
         snapshot.segments[index].segment.read_documents(reader, &snapshot.schema, &[ordinal]).await
     });
     let documents = try_join_all(reads).await?;
-    let vectors = documents.iter().flatten().filter_map(|document| match document.get_value(attribute.id)? {
-        Value::Vector(Vector::F32(elements)) => Some(elements.clone()),
-        Value::Vector(Vector::F16(elements)) => Some(elements.iter().map(|&e| e.into()).collect()),
-        Value::Vector(Vector::I8(elements)) => Some(elements.iter().map(|&e| e.into()).collect()),
-        _ => None,
+    let vectors = documents.iter().flatten().filter_map(|document| {
+        match document.get_value(attribute.id)? {
+            Value::Vector(Vector::F32(elements)) => Some(elements.clone()),
+            Value::Vector(Vector::F16(elements)) => {
+                Some(elements.iter().map(|&e| e.into()).collect())
+            }
+            Value::Vector(Vector::I8(elements)) => {
+                Some(elements.iter().map(|&e| e.into()).collect())
+            }
+            _ => None,
+        }
     });
     Ok(vectors.map(|vector| VectorQuery { attribute: name.clone(), vector }).collect())
 }
@@ -104,7 +115,11 @@ async fn compare_searches(
     };
     let exact_filter = request.filter.clone().unwrap_or(Filter::And(Vec::new()));
     Ok(RecallSample {
-        approximate_rows: search(Ranking::ApproximateNearest(query.clone()), request.filter.clone()).await?,
+        approximate_rows: search(
+            Ranking::ApproximateNearest(query.clone()),
+            request.filter.clone(),
+        )
+        .await?,
         exact_rows: search(Ranking::ExactNearest(query.clone()), Some(exact_filter)).await?,
         query_vector: query.vector,
     })

@@ -46,7 +46,8 @@ impl Registry {
             if self.total_bytes.load(Ordering::Relaxed) <= self.capacity_bytes {
                 break;
             }
-            entries.visit_oldest(|namespace| !namespace.was_accessed.swap(false, Ordering::Relaxed));
+            entries
+                .visit_oldest(|namespace| !namespace.was_accessed.swap(false, Ordering::Relaxed));
         }
         namespace
     }

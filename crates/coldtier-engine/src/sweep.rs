@@ -53,8 +53,10 @@ impl Engine {
         let (prefix, mut start_after) = (keys::get_slot_prefix(slot), None);
         loop {
             let context = self.create_sweep_context();
-            let mut entries =
-                self.storage.list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context).await?;
+            let mut entries = self
+                .storage
+                .list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
+                .await?;
             for (name, segments) in group_by_namespace(&entries) {
                 if let Err(error) = self.sweep_namespace(&name, segments).await {
                     tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");

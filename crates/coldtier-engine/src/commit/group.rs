@@ -115,7 +115,8 @@ impl Engine {
             }
             let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
             let context = create_context(&namespace.name, Priority::Commit, deadline);
-            if self.swap_head(namespace, &base, &mut head, &context).await? == SwapResult::Rejected {
+            if self.swap_head(namespace, &base, &mut head, &context).await? == SwapResult::Rejected
+            {
                 return Ok(None);
             }
             // Without the lease, a new owner may have cached the head from before the swap.

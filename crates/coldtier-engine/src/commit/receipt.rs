@@ -31,7 +31,11 @@ pub(super) fn find_receipt(log: &Log, options: &WriteOptions) -> Option<Receipt>
     log.find_receipt(identify_write(options).key_hash)
 }
 
-pub(super) fn create_receipt(options: &WriteOptions, outcome: &WriteOutcome, now_ms: i64) -> Receipt {
+pub(super) fn create_receipt(
+    options: &WriteOptions,
+    outcome: &WriteOutcome,
+    now_ms: i64,
+) -> Receipt {
     let Idempotency { key_hash, request_hash } = identify_write(options);
     let window_ms = options.idempotency.map_or(COMMIT_ID_WINDOW_MS, |_| IDEMPOTENCY_WINDOW_MS);
     Receipt {

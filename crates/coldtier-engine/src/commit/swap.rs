@@ -57,7 +57,9 @@ impl Engine {
                     None if current.etag == base.etag => "storage did not confirm the swap".into(),
                     None if !is_in_doubt => return Ok(SwapResult::Rejected),
                     None => {
-                        return Err(EngineError::UnknownOutcome("too many commits followed it".into()));
+                        return Err(EngineError::UnknownOutcome(
+                            "too many commits followed it".into(),
+                        ));
                     }
                 },
                 Err(error) if !is_in_doubt => return Err(error),

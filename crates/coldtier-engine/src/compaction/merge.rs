@@ -81,7 +81,9 @@ async fn read_batch(
     ordinals: Vec<u32>,
 ) -> Result<Vec<Document>> {
     let segment = segment.live.segment;
-    executor.run_plan(|reader| async move { segment.read_documents(&reader, &schema, &ordinals).await }).await
+    executor
+        .run_plan(|reader| async move { segment.read_documents(&reader, &schema, &ordinals).await })
+        .await
 }
 
 #[async_trait]
@@ -103,7 +105,9 @@ impl Mutation for Merge {
             input_offset += input.count_live_rows();
         }
         segment.delete_rows(&dead_rows);
-        head.remove_segments(scope.now_ms, |old| self.inputs.iter().any(|input| input.id == old.id));
+        head.remove_segments(scope.now_ms, |old| {
+            self.inputs.iter().any(|input| input.id == old.id)
+        });
         head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
         Ok(WriteOutcome::default())
     }

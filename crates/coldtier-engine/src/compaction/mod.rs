@@ -13,11 +13,11 @@ use coldtier_runtime::BlockingClass;
 use coldtier_storage::Priority;
 use tokio::sync::Semaphore;
 
+use crate::Engine;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
-use crate::Engine;
 
 /// Merges up to this size have permits of their own, so that they never wait for a long one.
 const SMALL_MERGE_BYTES_MAX: u64 = 64 << 20;
@@ -60,7 +60,11 @@ struct Compaction {
 
 impl Engine {
     /// Fails if adding `new_segments` would exceed the limit on segment objects.
-    pub(crate) fn check_capacity(&self, head: &Head, new_segments: &[HeadSegment]) -> CommitResult<()> {
+    pub(crate) fn check_capacity(
+        &self,
+        head: &Head,
+        new_segments: &[HeadSegment],
+    ) -> CommitResult<()> {
         let Some(contents) = &head.contents else { return Ok(()) };
         let needs_object = |segment: &HeadSegment| {
             let tail_bytes = contents.count_tail_bytes() + segment.get_stored_bytes();
@@ -75,7 +79,11 @@ impl Engine {
     }
 
     /// Drops the empty segments of `head` and merges its tail, as part of a commit.
-    pub(crate) async fn compact_tail(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<()> {
+    pub(crate) async fn compact_tail(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &mut Head,
+    ) -> CommitResult<()> {
         let compacting_ids = scope.namespace.compacting_ids.lock().clone();
         head.remove_segments(scope.now_ms, |segment| {
             segment.count_live_rows() == 0 && !compacting_ids.contains(&segment.id)
@@ -85,7 +93,13 @@ impl Engine {
         if !inputs.is_empty() {
             let (schema, inputs) = (contents.schema.clone(), inputs.into_iter().cloned().collect());
             let merge = self
-                .merge_segments(scope.namespace, schema, inputs, BlockingClass::Foreground, scope.context)
+                .merge_segments(
+                    scope.namespace,
+                    schema,
+                    inputs,
+                    BlockingClass::Foreground,
+                    scope.context,
+                )
                 .await?;
             merge.apply(scope, head).await?;
         }
@@ -123,13 +137,15 @@ impl Compaction {
         let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
         let is_small = live_bytes <= SMALL_MERGE_BYTES_MAX;
         let merge = {
-            let permits = if is_small { &compactor.small_permits } else { &compactor.large_permits };
+            let permits =
+                if is_small { &compactor.small_permits } else { &compactor.large_permits };
             let _permit = permits.acquire().await;
             let deadline =
                 engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
             engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
             let context = create_context(&namespace.name, Priority::Compaction, deadline);
-            let (schema, inputs, pool) = (schema.clone(), inputs.clone(), BlockingClass::Background);
+            let (schema, inputs, pool) =
+                (schema.clone(), inputs.clone(), BlockingClass::Background);
             Arc::new(engine.merge_segments(namespace, schema, inputs, pool, &context).await?)
         };
         let output = merge.output.segment.clone();

@@ -75,7 +75,10 @@ pub(crate) fn select_active_inputs<'a>(
 }
 
 /// Selects the inputs that leave one base object and at most one small one.
-pub(crate) fn select_idle_inputs<'a>(contents: &'a Contents, config: &EngineConfig) -> Segments<'a> {
+pub(crate) fn select_idle_inputs<'a>(
+    contents: &'a Contents,
+    config: &EngineConfig,
+) -> Segments<'a> {
     let (mut inputs, objects) = partition_available(contents, &BTreeSet::new());
     let is_tail_full = count_stored_bytes(&inputs) > config.tail_bytes;
     let Some((&base, small_objects)) = objects.split_last() else {
@@ -83,8 +86,11 @@ pub(crate) fn select_idle_inputs<'a>(contents: &'a Contents, config: &EngineConf
     };
     inputs.extend(small_objects);
     let is_base_outgrown = !small_objects.is_empty()
-        && count_live_bytes(&inputs) as f64 > SMALL_TO_BASE_RATIO_MAX * base.estimate_live_bytes() as f64;
-    let is_outdated = |segments| needs_rewrite(segments, &contents.schema, IDLE_DELETED_RATIO_MAX);
+        && count_live_bytes(&inputs) as f64
+            > SMALL_TO_BASE_RATIO_MAX * base.estimate_live_bytes() as f64;
+    let is_outdated = |segments: &[&HeadSegment]| {
+        needs_rewrite(segments, &contents.schema, IDLE_DELETED_RATIO_MAX)
+    };
     if is_base_outgrown || is_outdated(&[base]) {
         inputs.push(base);
     } else if !is_tail_full && small_objects.len() <= 1 && !is_outdated(small_objects) {

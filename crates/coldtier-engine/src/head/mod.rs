@@ -103,7 +103,11 @@ impl Head {
     }
 
     /// Removes the segments that `is_removed` selects, and records their objects as garbage.
-    pub(crate) fn remove_segments(&mut self, now_ms: i64, is_removed: impl Fn(&HeadSegment) -> bool) {
+    pub(crate) fn remove_segments(
+        &mut self,
+        now_ms: i64,
+        is_removed: impl Fn(&HeadSegment) -> bool,
+    ) {
         let Some(contents) = &mut self.contents else { return };
         for segment in contents.segments.extract_if(.., |segment| is_removed(segment)) {
             if let Some(name) = segment.get_name() {

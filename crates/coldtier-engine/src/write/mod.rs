@@ -72,7 +72,8 @@ impl Engine {
                 Ok::<_, EngineError>((Arc::new(schema), RowOperations::new(bound, &request)))
             }
         };
-        let (schema, operations) = self.runtime.run_blocking(BlockingClass::Foreground, bind).await?;
+        let (schema, operations) =
+            self.runtime.run_blocking(BlockingClass::Foreground, bind).await?;
         let (upserts, ()) = try_join(
             self.write_documents(namespace, schema.clone(), operations.upserts.clone(), context),
             self.store_marker(&namespace.name, head, context),
@@ -134,15 +135,23 @@ impl Mutation for PreparedWrite {
 }
 
 impl PreparedWrite {
-    async fn resolve(&self, scope: &CommitScope<'_>, segments: &[HeadSegment]) -> Result<Resolution> {
+    async fn resolve(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+    ) -> Result<Resolution> {
         let CommitScope { engine, namespace, context, .. } = *scope;
         let snapshot = Snapshot {
             schema: self.schema.clone(),
             segments: segments.iter().map(|segment| segment.live.clone()).collect(),
         };
         let operations = self.operations.clone();
-        let mut executor =
-            engine.create_executor(&namespace.name, segments, context, Some(BlockingClass::Foreground));
+        let mut executor = engine.create_executor(
+            &namespace.name,
+            segments,
+            context,
+            Some(BlockingClass::Foreground),
+        );
         let resolution = executor
             .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
             .await?;

@@ -5,16 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use coldtier_index::model::{
-    BoundWrite, Document, Filter, Id, Patch, Result, WriteRequest,
-};
+use coldtier_index::model::{BoundWrite, Document, Filter, Id, Patch, Result, WriteRequest};
 use coldtier_index::plan::Reader;
 use coldtier_index::query::evaluate_condition;
 use coldtier_index::segment::Snapshot;
 use futures::future::{try_join, try_join3};
 
 use super::rows::{
- RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_documents, read_ids};
+    RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids,
+    read_documents, read_ids,
+};
 use crate::WriteOutcome;
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
@@ -80,12 +80,14 @@ pub(super) async fn resolve_write(
 
     // Each step sees the effect of the earlier ones: delete by filter, patch by filter, then ids.
     let mut outcome = WriteOutcome::default();
-    let (row_count_max, allow_partial) = (DELETE_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_delete);
+    let (row_count_max, allow_partial) =
+        (DELETE_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_delete);
     outcome.row_counts.has_remaining |=
         limit_rows(&mut deleted_rows, "delete_by_filter", row_count_max, allow_partial)?;
     outcome.row_counts.deleted = count_rows(&deleted_rows);
     patched_rows.iter_mut().zip(&deleted_rows).for_each(|(patched, deleted)| *patched -= deleted);
-    let (row_count_max, allow_partial) = (PATCH_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_patch);
+    let (row_count_max, allow_partial) =
+        (PATCH_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_patch);
     outcome.row_counts.has_remaining |=
         limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
     for address in &mut addresses {
@@ -107,7 +109,8 @@ pub(super) async fn resolve_write(
     outcome.affected_ids.deleted = deleted_ids;
 
     let resolution = Resolution { deleted_rows, outcome, ..Resolution::default() };
-    let mut resolver = Resolver { snapshot, operations, documents, patched: BTreeSet::new(), resolution };
+    let mut resolver =
+        Resolver { snapshot, operations, documents, patched: BTreeSet::new(), resolution };
     if let Some((_, patch)) = &bound.patch_by_filter {
         list_addresses(&patched_rows).for_each(|address| resolver.patch_row(address, patch));
     }
@@ -169,7 +172,12 @@ impl Resolver<'_> {
         incoming: Option<&Document>,
     ) -> Result<bool> {
         condition.as_ref().map_or(Ok(true), |condition| {
-            evaluate_condition(&self.snapshot.schema, condition, &self.documents[&address], incoming)
+            evaluate_condition(
+                &self.snapshot.schema,
+                condition,
+                &self.documents[&address],
+                incoming,
+            )
         })
     }
 

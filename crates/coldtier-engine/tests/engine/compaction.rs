@@ -1,0 +1,94 @@
+//! The bounds that every committed state keeps, and the settled form.
+
+use coldtier_engine::{Consistency, EngineConfig, EngineError, NamespaceMetadata};
+use coldtier_index::model::*;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+fn count_objects(metadata: &NamespaceMetadata) -> usize {
+    metadata.segments.iter().filter(|segment| segment.name.is_some()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_rounds_do_not_depend_on_the_write_history() {
+    let node = TestNode::start_owner().await;
+    for id in 0..500 {
+        node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+    }
+    let query = create_query(create_id_ranking(), None, &["text"]);
+    let cold_node = node.fail_over().await;
+    let (rows, statistics) = cold_node.query_rows(query, Consistency::default()).await.unwrap();
+    assert_eq!((rows.len(), statistics.storage_round_trips), (500, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_bulk_writes_keep_the_bounds_and_settle() {
+    let (node, config) = (TestNode::start_owner().await, create_config());
+    let write_batches = async |writer_index: u64| {
+        for start in (writer_index * 300..(writer_index + 1) * 300).step_by(150) {
+            // Half the writers send batches that fit the tail.
+            let split = if writer_index.is_multiple_of(2) { 75 } else { 149 };
+            node.write_rows(create_upsert(start..start + split)).await.unwrap();
+            node.write_rows(create_upsert(start + split..start + 150)).await.unwrap();
+            let metadata = node.get_metadata().await;
+            assert!(count_objects(&metadata) <= config.segment_count_max + 2, "{metadata:?}");
+            assert!(metadata.head_bytes < 4 * config.tail_bytes, "{metadata:?}");
+        }
+    };
+    join_all((0..30).map(write_batches)).await;
+    sleep_seconds(20).await;
+    let metadata = node.get_metadata().await;
+    assert!(count_objects(&metadata) <= 2 && metadata.unsettled_row_count == 0, "{metadata:?}");
+    node.assert_ids(0..9000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_is_refused_when_compaction_is_behind() {
+    let config =
+        EngineConfig { compaction_concurrency: 0, segment_count_max: 2, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    node.write_rows(create_upsert(300..600)).await.unwrap();
+    let result = node.write_rows(create_upsert(600..900)).await;
+    assert!(matches!(result, Err(EngineError::CompactionBehind(_))), "{result:?}");
+    node.write_rows(create_delete(0..1)).await.unwrap();
+    node.assert_ids(1..600).await;
+    assert_eq!(node.store.list_segment_keys().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_deleted_during_a_compaction_stay_deleted() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    node.write_rows(create_delete(0..10)).await.unwrap();
+    for start in [300, 600, 900] {
+        node.write_rows(create_upsert(start..start + 300)).await.unwrap();
+    }
+    assert_eq!(node.engine.get_metrics().compaction_backlog, 1);
+    node.write_rows(create_delete(200..700)).await.unwrap();
+    sleep_seconds(20).await;
+    assert_eq!(count_objects(&node.get_metadata().await), 1);
+    node.fail_over().await.assert_ids((10..200).chain(700..1200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn schema_change_rebuilds_the_segments() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..500)).await.unwrap();
+    let full_text = Some(Some(FullTextOptions::new(TokenizerKind::Code)));
+    let schema = [("path".into(), AttributeChange { full_text, ..Default::default() })].into();
+    node.write_rows(WriteRequest { schema, ..Default::default() }).await.unwrap();
+
+    let text = TextQuery { input: TextInput::Text("src".into()), last_as_prefix: false };
+    let query = create_query(Ranking::Score(Score::Bm25("path".into(), text)), None, &[]);
+    // The owner dies before it can rebuild.
+    let node = node.fail_over().await;
+    let result = node.query_rows(query.clone(), Consistency::default()).await;
+    assert!(
+        matches!(result, Err(EngineError::Index(IndexError::IndexNotReady { .. }))),
+        "{result:?}"
+    );
+    sleep_seconds(2).await;
+    assert_eq!(node.query_rows(query, Consistency::default()).await.unwrap().0.len(), 500);
+}

@@ -1,0 +1,89 @@
+//! Garbage collection and the orphan sweep.
+
+use std::time::Duration;
+
+use coldtier_engine::{Consistency, EngineConfig};
+use coldtier_storage::keys;
+use futures::future::join;
+
+use crate::harness::*;
+
+async fn sweep_namespace(node: &TestNode) {
+    node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_segments_are_deleted_after_the_grace_period() {
+    let node = TestNode::start_owner().await;
+    for _ in 0..3 {
+        node.write_rows(create_upsert(0..300)).await.unwrap();
+    }
+    sleep_seconds(100).await;
+    assert_eq!(node.store.list_segment_keys().len(), 3);
+    sleep_seconds(100).await;
+    assert_eq!(node.store.list_segment_keys().len(), 1);
+    assert_eq!(node.get_metadata().await.garbage_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_finishes_the_deletion_of_a_dead_owner() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    node.delete_namespace().await.unwrap();
+    let node = node.fail_over().await;
+    sleep_seconds(25 * 60 * 60).await;
+    assert_eq!(node.store.objects.list_keys(), [keys::get_head_key(node.name.as_str())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_writer_cannot_publish_a_swept_segment() {
+    let writer = TestNode::start_owner().await;
+    let sweeper = writer.start_peer(create_config()).activate().await;
+    writer.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
+    let sweep_during_swap = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert_eq!(sweeper.store.list_segment_keys().len(), 1);
+        sweep_namespace(&sweeper).await;
+        assert_eq!(sweeper.store.list_segment_keys().len(), 0);
+    };
+    let (result, ()) = join(writer.write_rows(create_upsert(0..300)), sweep_during_swap).await;
+    result.unwrap();
+    writer.fail_over().await.assert_ids(0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_of_a_settled_namespace_writes_nothing() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    node.store.take_requests();
+    sweep_namespace(&node).await;
+    assert_eq!(node.store.take_put_count(), 0);
+    node.fail_over().await.assert_ids(0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_of_a_collected_segment_reloads_the_head() {
+    let config = EngineConfig { garbage_grace_period: Duration::ZERO, ..create_config() };
+    let owner = TestNode::start_owner().await.start_peer(config).activate().await;
+    owner.write_rows(create_upsert(0..300)).await.unwrap();
+    let reader = owner.start_peer(create_config());
+    reader.get_metadata().await;
+    owner.write_rows(create_upsert(0..400)).await.unwrap();
+    sleep_seconds(1).await;
+    assert_eq!(reader.query_ids(EVENTUAL).await.unwrap().len(), 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_segment_is_an_error_that_names_it() {
+    use coldtier_storage::Priority;
+    use coldtier_storage::backend::{Operation, Request};
+
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    let key = node.store.list_segment_keys().remove(0);
+    let request =
+        Request { key: key.clone(), operation: Operation::Delete, priority: Priority::Commit };
+    node.store.objects.apply_request(request).unwrap();
+    let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();
+    assert!(error.to_string().contains(&key), "{error}");
+}

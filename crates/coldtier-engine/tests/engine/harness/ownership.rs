@@ -1,0 +1,42 @@
+//! A lease on every slot that a test grants and revokes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_engine::{CommitPermit, Ownership, OwnershipError, WriteGuard};
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
+
+#[derive(Clone, Default)]
+pub(crate) struct TestOwnership {
+    pub(crate) activated_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl WriteGuard for TestOwnership {
+    fn check_write(&self) -> Result<(), OwnershipError> {
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl CommitPermit for TestOwnership {
+    async fn wait_for_lease(&self, _: Instant) -> Result<(), OwnershipError> {
+        self.activated_at.lock().map(drop).ok_or(OwnershipError::NotOwner)
+    }
+}
+
+#[async_trait]
+impl Ownership for TestOwnership {
+    fn get_activation_time(&self, _: u16) -> Option<Instant> {
+        *self.activated_at.lock()
+    }
+
+    async fn acquire_commit_permit(
+        &self,
+        _: u16,
+        deadline: Instant,
+    ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
+        self.wait_for_lease(deadline).await?;
+        Ok(Box::new(self.clone()))
+    }
+}

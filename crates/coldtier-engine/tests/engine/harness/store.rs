@@ -1,0 +1,85 @@
+//! An in-memory store with latency, a request log and scripted faults.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_storage::backend::{Operation, Request, Response};
+use coldtier_storage::{Backend, BackendError, MemoryBackend};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+const ONE_WAY_LATENCY: Duration = Duration::from_millis(40);
+
+/// A fault of one PUT of a head.
+#[derive(Clone, Copy)]
+pub(crate) enum SwapFault {
+    /// The PUT applies, and its connection breaks after this time.
+    DroppedResponse(Duration),
+    /// The connection breaks at once, and the PUT applies after this time.
+    LateArrival(Duration),
+    /// The PUT applies and is answered after this time.
+    Delay(Duration),
+}
+
+#[derive(Default)]
+pub(crate) struct TestStore {
+    pub(crate) objects: Arc<MemoryBackend>,
+    pub(crate) swap_faults: Mutex<VecDeque<SwapFault>>,
+    pub(crate) is_unreachable: Mutex<bool>,
+    requests: Mutex<Vec<Request>>,
+}
+
+impl TestStore {
+    /// Returns and forgets the requests so far.
+    pub(crate) fn take_requests(&self) -> Vec<Request> {
+        std::mem::take(&mut self.requests.lock())
+    }
+
+    /// Returns the number of PUTs so far, and forgets all requests.
+    pub(crate) fn take_put_count(&self) -> usize {
+        let is_put = |request: &&Request| matches!(request.operation, Operation::Put { .. });
+        self.take_requests().iter().filter(is_put).count()
+    }
+
+    pub(crate) fn list_segment_keys(&self) -> Vec<String> {
+        let is_segment = |key: &String| !key.starts_with('x') && !key.ends_with("/head");
+        self.objects.list_keys().into_iter().filter(is_segment).collect()
+    }
+}
+
+#[async_trait]
+impl Backend for TestStore {
+    async fn execute(&self, request: Request) -> Result<Response, BackendError> {
+        self.requests.lock().push(request.clone());
+        if *self.is_unreachable.lock() {
+            return Err(BackendError::NotSent("connection refused".into()));
+        }
+        let is_swap =
+            request.key.ends_with("/head") && matches!(request.operation, Operation::Put { .. });
+        let fault = is_swap.then(|| self.swap_faults.lock().pop_front()).flatten();
+        let broken_connection = Err(BackendError::Unknown("connection reset".into()));
+        sleep(ONE_WAY_LATENCY).await;
+        match fault {
+            Some(SwapFault::DroppedResponse(delay)) => {
+                let _ = self.objects.apply_request(request);
+                sleep(delay).await;
+                return broken_connection;
+            }
+            Some(SwapFault::LateArrival(delay)) => {
+                let objects = self.objects.clone();
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    objects.apply_request(request)
+                });
+                return broken_connection;
+            }
+            Some(SwapFault::Delay(delay)) => sleep(delay).await,
+            None => {}
+        }
+        let response = self.objects.apply_request(request);
+        sleep(ONE_WAY_LATENCY).await;
+        response
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests of the engine on an in-memory store, in virtual time.
+
+mod commit;
+mod compaction;
+mod freshness;
+mod garbage;
+mod harness;
+mod lifecycle;
+mod oracle;
+mod writes;
