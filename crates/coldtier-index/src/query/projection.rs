@@ -10,6 +10,7 @@ use crate::model::{
 };
 use crate::plan::try_join_all;
 use crate::segment::Row;
+use crate::vector::ExactScorer;
 
 /// Returns [`IdSource::Index`] if `query` can be answered without reading any row.
 pub(super) fn select_id_source(schema: &Schema, query: &RowQuery) -> IdSource {
@@ -86,7 +87,7 @@ impl<'a> Projector<'a> {
                 }
                 (&Computation::Distance(attribute_id, vector_type, query), Some(row)) => {
                     let stored = row.get_vector_bytes(attribute_id)?;
-                    todo!("{stored:?} {vector_type:?} {query:?}")
+                    ExactScorer::new(vector_type, query).compute_distance(stored)?
                 }
                 (Computation::Distance(..), None) => continue,
             };

@@ -13,6 +13,7 @@ use super::sort::sort_rows;
 use super::values::{read_key_tuples, request_small_fields};
 use crate::model::limits::MAX_RESULT_ROW_COUNT;
 use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
+use crate::vector::{VectorSearch, search_vectors};
 
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
@@ -115,8 +116,27 @@ async fn find_neighbors(
     count: usize,
     is_exact: bool,
 ) -> Result<Vec<Hit>> {
-    let _ = (context.reader, query, filter, count, is_exact, RowSet::to_bitmap);
-    todo!()
+    let attribute = context.find_attribute(&query.attribute)?;
+    let search = VectorSearch {
+        attribute_id: attribute.get_definition()?.id,
+        vector: &query.vector,
+        metric: attribute.get_vector_type()?.metric,
+        top_k: count,
+        is_exact,
+    };
+    let matches = async {
+        if filter.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(read_matches(context, filter).await?.iter().map(RowSet::to_bitmap).collect()))
+    };
+    let neighbors = search_vectors(context.snapshot, context.reader, &search, matches).await?;
+    let hits = neighbors.into_iter().map(|neighbor| Hit {
+        segment_index: neighbor.segment_index,
+        ordinal: neighbor.ordinal,
+        score: neighbor.distance,
+    });
+    Ok(hits.collect())
 }
 
 /// Returns the first `count` hits that satisfy `limit_per_key`, by ranking more candidates until
