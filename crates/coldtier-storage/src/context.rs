@@ -20,6 +20,23 @@ pub enum Priority {
     Compaction,
 }
 
+impl Priority {
+    pub(crate) fn get_name(self) -> &'static str {
+        match self {
+            Self::Lease => "lease",
+            Self::Query => "query",
+            Self::Commit => "commit",
+            Self::Prefetch => "prefetch",
+            Self::Compaction => "compaction",
+        }
+    }
+
+    /// Returns whether no client waits for requests of this priority.
+    pub(crate) fn is_background(self) -> bool {
+        self >= Self::Prefetch
+    }
+}
+
 /// Describes on whose behalf storage requests are sent.
 #[derive(Clone, Debug)]
 pub struct RequestContext {

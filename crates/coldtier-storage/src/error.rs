@@ -64,4 +64,8 @@ impl StorageError {
             source => Self::Unavailable { key, source },
         }
     }
+
+    pub(crate) fn from_unexpected_response(key: &str) -> Self {
+        Self::from_backend(key, BackendError::Unknown("the response has the wrong type".into()))
+    }
 }

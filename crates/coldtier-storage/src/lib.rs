@@ -13,15 +13,22 @@ mod context;
 mod error;
 pub mod keys;
 mod metrics;
+mod scheduler;
 mod setup;
 mod storage;
+mod verify;
 
-pub use backend::{Backend, BackendError, ETag, MemoryBackend, ObjectEntry};
+pub use backend::{
+    Backend, BackendError, BucketRouter, ETag, MemoryBackend, ObjectEntry, S3Backend, S3Config,
+    S3Credentials,
+};
 pub use cache::{
     BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, UploadSource,
 };
 pub use context::{Priority, RequestContext, RequestCounters};
 pub use error::StorageError;
 pub use metrics::{OperationMetrics, StorageMetrics};
+pub use scheduler::StorageConfig;
 pub use setup::{SetupError, StoreArgs};
-pub use storage::{GetOutcome, Storage, StorageConfig, SwapOutcome};
+pub use storage::{GetOutcome, Storage, SwapOutcome};
+pub use verify::verify_store;

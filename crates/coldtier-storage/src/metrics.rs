@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::backend::Operation;
+
 /// The totals of one operation since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct OperationMetrics {
@@ -45,5 +47,18 @@ impl StorageMetrics {
     pub fn list_operations(&self) -> [(&'static str, OperationMetrics); 5] {
         let Self { get, put, delete, copy, list, .. } = *self;
         [("get", get), ("put", put), ("delete", delete), ("copy", copy), ("list", list)]
+    }
+
+    pub(crate) fn select_operation(&mut self, operation: &Operation) -> &mut OperationMetrics {
+        match operation {
+            Operation::Get { .. } => &mut self.get,
+            Operation::Delete | Operation::AbortUpload { .. } => &mut self.delete,
+            Operation::Copy { .. } => &mut self.copy,
+            Operation::List { .. } => &mut self.list,
+            Operation::Put { .. }
+            | Operation::CreateUpload
+            | Operation::UploadPart { .. }
+            | Operation::CompleteUpload { .. } => &mut self.put,
+        }
     }
 }

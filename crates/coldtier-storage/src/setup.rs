@@ -1,24 +1,180 @@
-//! Command-line options of the store.
-#![allow(unused_variables)]
-use crate::Backend;
-use coldtier_runtime::Runtime;
+//! Builds the backend from the command line and the `AWS_*` environment variables.
+
 use std::sync::Arc;
+
+use coldtier_runtime::Runtime;
+use url::Url;
+
+use crate::{
+    Backend, BucketRouter, S3Backend, S3Config, S3Credentials, StorageError, verify_store,
+};
+
+const DEFAULT_REGION: &str = "us-east-1";
 
 /// The object-store options of a node. Use with `#[command(flatten)]`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreArgs {
-    /// Object store as s3://BUCKET/PREFIX[?endpoint=URL]. Repeat to spread keys over buckets.
-    #[arg(long = "store", env = "COLDTIER_STORE", value_delimiter = ',', required = true)]
+    /// Object store, as `s3://BUCKET/PREFIX[?endpoint=URL]`. Repeat it to spread keys over buckets
+    #[arg(
+        long = "store",
+        value_name = "URL",
+        env = "COLDTIER_STORE",
+        value_delimiter = ',',
+        required = true
+    )]
     pub stores: Vec<String>,
+    /// Use the role of the instance or container instead of `AWS_ACCESS_KEY_ID`
+    #[arg(long, env = "COLDTIER_INSTANCE_CREDENTIALS")]
+    pub instance_credentials: bool,
 }
 
-/// The store cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum SetupError {}
+/// The store cannot be used. A `position` counts the `--store` options from 1.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SetupError {
+    /// A `--store` value or its endpoint is invalid.
+    #[error("invalid --store {store}: {reason}")]
+    InvalidStore {
+        /// The option's value.
+        store: String,
+        /// The defect.
+        reason: String,
+    },
+    /// Static keys are absent.
+    #[error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --instance-credentials")]
+    MissingCredentials,
+    /// The store gave no usable answer. A later attempt may succeed.
+    #[error("--store number {position} is unreachable, so it could not be verified: {error}")]
+    Unreachable {
+        /// The bucket's position.
+        position: usize,
+        /// The last failure.
+        error: StorageError,
+    },
+    /// The store refuses this node's requests.
+    #[error("--store number {position} refuses requests; check the bucket and keys: {reason}")]
+    Refused {
+        /// The bucket's position.
+        position: usize,
+        /// The store's response.
+        reason: String,
+    },
+    /// The store would lose acknowledged writes.
+    #[error("--store number {position} does not enforce conditional writes: {violation}")]
+    ConditionsIgnored {
+        /// The bucket's position.
+        position: usize,
+        /// The observed behavior.
+        violation: &'static str,
+    },
+    /// The `--store` list differs from the one that initialized the buckets.
+    #[error("--store number {position} does not match the list that created the store: {reason}")]
+    BucketMismatch {
+        /// The bucket's position.
+        position: usize,
+        /// The difference.
+        reason: String,
+    },
+}
 
 impl StoreArgs {
-    /// Builds the backend and verifies the store.
+    /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
-        todo!()
+        let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
+        for config in self.parse_configs(|name| std::env::var(name).ok())? {
+            buckets.push(Arc::new(S3Backend::new(&config)?));
+        }
+        verify_store(&buckets, runtime).await?;
+        Ok(Arc::new(BucketRouter::new(buckets)))
+    }
+
+    fn parse_configs(
+        &self,
+        get_variable: impl Fn(&str) -> Option<String>,
+    ) -> Result<Vec<S3Config>, SetupError> {
+        let get_variable = |name| get_variable(name).filter(|value| !value.is_empty());
+        let require_key = |name| get_variable(name).ok_or(SetupError::MissingCredentials);
+        let credentials = if self.instance_credentials {
+            S3Credentials::Instance
+        } else {
+            S3Credentials::Static {
+                access_key_id: require_key("AWS_ACCESS_KEY_ID")?,
+                secret_access_key: require_key("AWS_SECRET_ACCESS_KEY")?,
+                session_token: get_variable("AWS_SESSION_TOKEN"),
+            }
+        };
+        let defaults = S3Config {
+            bucket: String::new(),
+            prefix: String::new(),
+            endpoint: get_variable("AWS_ENDPOINT_URL"),
+            region: get_variable("AWS_REGION").unwrap_or_else(|| DEFAULT_REGION.to_owned()),
+            allow_http: get_variable("AWS_ALLOW_HTTP")
+                .is_some_and(|value| value == "1" || value.eq_ignore_ascii_case("true")),
+            credentials,
+        };
+        let parse = |store: &String| {
+            parse_store(store, defaults.clone())
+                .map_err(|reason| SetupError::InvalidStore { store: store.clone(), reason })
+        };
+        self.stores.iter().map(parse).collect()
+    }
+}
+
+/// Overrides the location in `config` with the parts of the URL `store`.
+fn parse_store(store: &str, mut config: S3Config) -> Result<S3Config, String> {
+    let url = Url::parse(store).ok().filter(|url| url.scheme() == "s3" && url.has_host());
+    let url = url.ok_or("expected s3://BUCKET/PREFIX[?endpoint=URL]")?;
+    config.bucket = url.authority().to_owned();
+    config.prefix = url.path().trim_matches('/').to_owned();
+    for (name, value) in url.query_pairs() {
+        if name != "endpoint" {
+            return Err(format!("unknown parameter {name}, expected endpoint"));
+        }
+        config.endpoint = Some(value.into_owned());
+    }
+    if let Some(endpoint) = &config.endpoint {
+        match Url::parse(endpoint).as_ref().map(Url::scheme) {
+            Ok("https") => {}
+            Ok("http") if config.allow_http => {}
+            Ok("http") => return Err(format!("endpoint {endpoint} needs AWS_ALLOW_HTTP=true")),
+            _ => return Err(format!("endpoint {endpoint} is not an http or https URL")),
+        }
+    }
+    Ok(config)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VARIABLES: [(&str, &str); 4] = [
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+        ("AWS_ALLOW_HTTP", "true"),
+    ];
+
+    fn parse(store: &str, variables: &[(&str, &str)]) -> Result<S3Config, SetupError> {
+        let args = StoreArgs { stores: vec![store.to_owned()], instance_credentials: false };
+        let get_variable = |name: &str| {
+            variables.iter().find(|(key, _)| *key == name).map(|(_, value)| value.to_string())
+        };
+        args.parse_configs(get_variable).map(|mut configs| configs.remove(0))
+    }
+
+    #[test]
+    fn store_endpoint_overrides_environment() {
+        let config = parse("s3://data/a/b/?endpoint=http://127.0.0.1:2", &VARIABLES).unwrap();
+        assert_eq!((config.bucket.as_str(), config.prefix.as_str()), ("data", "a/b"));
+        assert_eq!(config.endpoint.unwrap(), "http://127.0.0.1:2");
+        assert_eq!(parse("s3://data", &VARIABLES).unwrap().endpoint.unwrap(), VARIABLES[2].1);
+    }
+
+    #[test]
+    fn rejects_missing_keys_and_invalid_urls() {
+        assert_eq!(parse("s3://data", &VARIABLES[1..]).err(), Some(SetupError::MissingCredentials));
+        assert!(parse("s3://data", &VARIABLES[..3]).is_err());
+        for store in ["data", "gs://data", "s3:///a", "s3://data?x=1", "s3://data?endpoint=x"] {
+            assert!(matches!(parse(store, &VARIABLES), Err(SetupError::InvalidStore { .. })));
+        }
     }
 }

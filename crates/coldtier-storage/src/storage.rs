@@ -1,16 +1,17 @@
-//! The scheduled object-store client.
-#![allow(unused_variables, dead_code)]
-use crate::backend::{Operation, PutCondition, Request, Response};
-use crate::{
-    Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageError, StorageMetrics,
-};
-use bytes::Bytes;
-use coldtier_runtime::Runtime;
+//! The typed interface to the scheduler.
+
+use std::ops::Range;
 use std::sync::Arc;
 
-/// The limits of a [`Storage`]. Use `StorageConfig::default()`.
-#[derive(Clone, Debug, Default)]
-pub struct StorageConfig {}
+use bytes::Bytes;
+use coldtier_runtime::Runtime;
+
+use crate::backend::{Operation, PutCondition, Response};
+use crate::scheduler::Scheduler;
+use crate::{
+    Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
+    StorageMetrics,
+};
 
 /// The result of [`Storage::get`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,28 +46,13 @@ pub enum SwapOutcome {
 /// An object-store client with scheduling, retries, hedging and metrics. Clones share all state.
 #[derive(Clone)]
 pub struct Storage {
-    backend: Arc<dyn Backend>,
-    runtime: Runtime,
+    scheduler: Arc<Scheduler>,
 }
 
 impl Storage {
     /// Creates a client. It starts no task.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
-        Self { backend, runtime }
-    }
-
-    async fn execute(
-        &self,
-        key: &str,
-        operation: Operation,
-        context: &RequestContext,
-    ) -> Result<Response, BackendError> {
-        let request = Request { key: key.to_owned(), operation, priority: context.priority };
-        context.counters.record_request();
-        self.runtime
-            .run_until(context.deadline, self.backend.execute(request))
-            .await
-            .unwrap_or_else(|_| Err(BackendError::Unknown("timeout".into())))
+        Self { scheduler: Arc::new(Scheduler::new(backend, runtime, config)) }
     }
 
     /// Reads a whole object. Every attempt is sent after the call begins.
@@ -76,18 +62,13 @@ impl Storage {
         if_none_match: Option<&ETag>,
         context: &RequestContext,
     ) -> Result<GetOutcome, StorageError> {
-        match self
-            .execute(
-                key,
-                Operation::Get { range: None, if_none_match: if_none_match.cloned() },
-                context,
-            )
-            .await
-        {
+        let operation = Operation::Get { range: None, if_none_match: if_none_match.cloned() };
+        match self.execute(key, operation, context).await {
             Ok(Response::Object { bytes, etag }) => Ok(GetOutcome::Found { bytes, etag }),
-            Ok(_) => Ok(GetOutcome::NotModified),
-            Err(BackendError::NotFound) => Ok(GetOutcome::NotFound),
-            Err(error) => Err(StorageError::from_backend(key, error)),
+            Ok(Response::NotModified) if if_none_match.is_some() => Ok(GetOutcome::NotModified),
+            Ok(_) => Err(StorageError::from_unexpected_response(key)),
+            Err(StorageError::NotFound { .. }) => Ok(GetOutcome::NotFound),
+            Err(error) => Err(error),
         }
     }
 
@@ -101,9 +82,9 @@ impl Storage {
         context: &RequestContext,
     ) -> SwapOutcome {
         let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
-        match self.execute(key, Operation::Put { body, condition }, context).await {
+        match self.scheduler.execute(key, Operation::Put { body, condition }, context).await {
             Ok(Response::Stored(etag)) => SwapOutcome::Committed(etag),
-            Ok(_) => todo!(),
+            Ok(_) => SwapOutcome::Unknown(StorageError::from_unexpected_response(key)),
             Err(BackendError::NotFound | BackendError::PreconditionFailed) => SwapOutcome::Rejected,
             Err(error @ BackendError::Unknown(_)) => {
                 SwapOutcome::Unknown(StorageError::from_backend(key, error))
@@ -119,28 +100,29 @@ impl Storage {
         body: Bytes,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
-        self.execute(key, Operation::Put { body, condition: PutCondition::Always }, context)
-            .await
-            .map(drop)
-            .map_err(|e| StorageError::from_backend(key, e))
+        let operation = Operation::Put { body, condition: PutCondition::Always };
+        self.execute(key, operation, context).await.map(drop)
     }
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, key: &str, context: &RequestContext) -> Result<(), StorageError> {
-        self.execute(key, Operation::Delete, context)
-            .await
-            .map(drop)
-            .map_err(|e| StorageError::from_backend(key, e))
+        match self.execute(key, Operation::Delete, context).await {
+            Ok(_) | Err(StorageError::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Copies an object inside the store.
+    /// Copies an object of up to 5 GiB inside one bucket.
+    /// [`BlockCache::copy`](crate::BlockCache::copy) has neither limit.
     pub async fn copy(
         &self,
         source_key: &str,
         destination_key: &str,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
-        todo!()
+        let operation = Operation::Copy { source_key: source_key.to_owned() };
+        let result = self.scheduler.execute(destination_key, operation, context).await;
+        result.map(drop).map_err(|error| StorageError::from_backend(source_key, error))
     }
 
     /// Lists the keys that start with `prefix` and sort after the whole key `start_after`. Fewer
@@ -152,11 +134,60 @@ impl Storage {
         limit: usize,
         context: &RequestContext,
     ) -> Result<Vec<ObjectEntry>, StorageError> {
-        todo!()
+        let mut listed: Vec<ObjectEntry> = Vec::new();
+        while listed.len() < limit {
+            let last_key = listed.last().map(|entry| entry.key.as_str()).or(start_after);
+            let operation = Operation::List {
+                start_after: last_key.map(str::to_owned),
+                limit: limit - listed.len(),
+            };
+            let response = self.execute(prefix, operation, context).await?;
+            let Response::Listing { entries, is_truncated } = response else {
+                return Err(StorageError::from_unexpected_response(prefix));
+            };
+            listed.extend(entries);
+            if !is_truncated {
+                break;
+            }
+        }
+        Ok(listed)
     }
 
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> StorageMetrics {
-        StorageMetrics::default()
+        self.scheduler.get_metrics()
+    }
+
+    /// Reads the stored bytes in `range`.
+    pub(crate) async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        context: &RequestContext,
+    ) -> Result<Bytes, StorageError> {
+        let operation = Operation::Get { range: Some(range), if_none_match: None };
+        match self.execute(key, operation, context).await? {
+            Response::Object { bytes, .. } => Ok(bytes),
+            _ => Err(StorageError::from_unexpected_response(key)),
+        }
+    }
+
+    pub(crate) async fn execute(
+        &self,
+        key: &str,
+        operation: Operation,
+        context: &RequestContext,
+    ) -> Result<Response, StorageError> {
+        let result = self.scheduler.execute(key, operation, context).await;
+        result.map_err(|error| StorageError::from_backend(key, error))
+    }
+
+    /// Returns whether requests, rather than bytes, limit reads of `key` now.
+    pub(crate) fn is_request_limited(&self, key: &str) -> bool {
+        self.scheduler.is_request_limited(key)
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        self.scheduler.get_runtime()
     }
 }

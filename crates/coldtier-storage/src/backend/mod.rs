@@ -3,6 +3,9 @@
 //! Requests are values, so routing, scheduling and fault injection each wrap a single method.
 
 mod memory;
+mod router;
+mod s3;
+mod s3_transport;
 
 use std::fmt;
 use std::ops::Range;
@@ -12,6 +15,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use memory::MemoryBackend;
+pub use router::BucketRouter;
+pub use s3::{S3Backend, S3Config, S3Credentials};
 
 use crate::Priority;
 

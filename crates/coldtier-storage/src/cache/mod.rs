@@ -1,9 +1,29 @@
-//! The block cache.
-#![allow(unused_variables, dead_code)]
-use crate::{RequestContext, Storage, StorageError};
-use bytes::Bytes;
+//! The block cache: verified ranges of immutable objects, from memory, disk or the store.
+//!
+//! Keys are never reused, so cached bytes are never stale. The design is in `journal/cache.md`.
+
+mod disk;
+mod extent_map;
+mod fetch;
+mod memory;
+mod object;
+mod pages;
+mod planner;
+mod prefetch;
+mod upload;
+
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_runtime::BlockingClass;
+
+use self::disk::DiskCache;
+use self::memory::MemoryCache;
+use self::object::{Object, ObjectRegistry, compute_object_id};
+use self::prefetch::Prefetcher;
+use crate::{Storage, StorageError};
 
 /// The capacities of a [`BlockCache`].
 #[derive(Clone, Debug)]
@@ -51,80 +71,126 @@ pub enum UploadSource {
 
 /// Caches immutable objects in memory and on disk. Clones share all state.
 #[derive(Clone)]
-pub struct BlockCache {}
+pub struct BlockCache {
+    tiers: Arc<Tiers>,
+}
 
 /// A handle to one immutable object. Offsets are logical: they exclude checksums.
 #[derive(Clone)]
-pub struct CachedObject {}
+pub struct CachedObject {
+    tiers: Arc<Tiers>,
+    object: Arc<Object>,
+}
+
+struct Tiers {
+    storage: Storage,
+    memory: MemoryCache,
+    disk: Option<Arc<DiskCache>>,
+    objects: ObjectRegistry,
+    prefetcher: Prefetcher,
+}
+
+/// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
+/// object never evicts its own first bytes.
+#[derive(Clone, Copy)]
+struct FillLimits {
+    memory_bytes: u64,
+    total_bytes: u64,
+}
+
+impl Tiers {
+    fn get_fill_limits(&self) -> FillLimits {
+        let memory_bytes = self.memory.get_capacity() / 2;
+        let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_capacity() / 2);
+        FillLimits { memory_bytes, total_bytes: memory_bytes.max(disk_bytes) }
+    }
+}
 
 impl BlockCache {
     /// Creates a cache and recovers the disk cache's index, which blocks. An unusable disk cache is
     /// logged and left out.
     pub fn new(storage: Storage, config: CacheConfig) -> Self {
-        Self {}
+        let disk = config.disk.and_then(|config| {
+            let directory = config.directory.display();
+            DiskCache::open(&config, storage.get_runtime().clone())
+                .inspect_err(
+                    |error| tracing::warn!(%directory, %error, "the disk cache is disabled"),
+                )
+                .ok()
+        });
+        let tiers = Tiers {
+            storage,
+            memory: MemoryCache::new(config.memory_capacity),
+            disk: disk.map(Arc::new),
+            objects: ObjectRegistry::default(),
+            prefetcher: Prefetcher::new(),
+        };
+        Self { tiers: Arc::new(tiers) }
     }
+
     /// Returns a handle to an object of `logical_length` bytes, without I/O. Keep it for as long as
     /// the object is in use.
     pub fn open(&self, key: &str, logical_length: u64) -> CachedObject {
-        CachedObject {}
+        CachedObject {
+            tiers: self.tiers.clone(),
+            object: self.tiers.objects.open(key, logical_length),
+        }
     }
-    /// Stores `source` under the new key `key` and adds it to the cache.
-    pub async fn upload(
-        &self,
-        key: &str,
-        source: UploadSource,
-        context: &RequestContext,
-    ) -> Result<(), StorageError> {
-        todo!()
-    }
-    /// Copies an uploaded object of `logical_length` bytes to a new key.
-    pub async fn copy(
-        &self,
-        source_key: &str,
-        destination_key: &str,
-        logical_length: u64,
-        context: &RequestContext,
-    ) -> Result<(), StorageError> {
-        todo!()
-    }
-    /// Drops the cached bytes of `key`. The stored object stays.
+
+    /// Drops the cached bytes of `key` and stops its prefetch. The stored object stays.
     pub fn remove(&self, key: &str) {
-        todo!()
+        let id = compute_object_id(key);
+        if let Some(object) = self.tiers.objects.find(id) {
+            object.invalidate();
+            self.tiers.memory.remove_object(&object);
+        }
+        if let Some(disk) = &self.tiers.disk {
+            disk.remove_object(id);
+        }
     }
-    /// Drops all cached bytes, in memory and on disk, and stops all prefetches.
+
+    /// Drops all cached bytes, in memory and on disk, and stops all prefetches. Reads that began
+    /// earlier complete, but do not fill the cache.
     pub async fn clear(&self) {
-        todo!()
+        self.tiers.objects.list().iter().for_each(|object| object.invalidate());
+        self.tiers.memory.clear();
+        if let Some(disk) = self.tiers.disk.clone() {
+            let runtime = self.tiers.storage.get_runtime();
+            runtime.run_blocking(BlockingClass::Disk, move || disk.clear()).await;
+        }
     }
+
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> CacheMetrics {
-        CacheMetrics::default()
+        CacheMetrics {
+            memory_bytes: self.tiers.memory.get_used_bytes(),
+            prefetch_bytes: self.tiers.prefetcher.get_loaded_bytes(),
+            active_prefetch_count: self.tiers.prefetcher.count_active(),
+            ..self.tiers.disk.as_ref().map(|disk| disk.get_metrics()).unwrap_or_default()
+        }
     }
 }
 
 impl CachedObject {
     /// Returns `range` if it is in memory.
     pub fn get_range(&self, range: Range<u64>) -> Option<Bytes> {
-        todo!()
+        self.get_ranges(&[range]).pop()?
     }
+
     /// Returns each of `ranges` that is in memory.
     pub fn get_ranges(&self, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
-        todo!()
+        self.tiers.memory.get_ranges(&self.object, ranges)
     }
-    /// Returns `ranges`, in any order and possibly overlapping, in at most one storage round.
-    pub async fn fetch_ranges(
-        &self,
-        ranges: &[Range<u64>],
-        context: &RequestContext,
-    ) -> Result<Vec<Bytes>, StorageError> {
-        todo!()
-    }
-    /// Loads `ranges`, in order, in the background. It is nearly free when they are cached or a
-    /// prefetch of this object is running.
-    pub fn prefetch(&self, ranges: &[Range<u64>]) {
-        todo!()
-    }
-    /// Returns whether a prefetch of this object is queued or running.
-    pub fn is_prefetching(&self) -> bool {
-        todo!()
+
+    fn check_range(&self, range: &Range<u64>) -> Result<(), StorageError> {
+        let Object { key, length, .. } = &*self.object;
+        if range.start <= range.end && range.end <= *length {
+            return Ok(());
+        }
+        Err(StorageError::InvalidRange {
+            key: key.clone(),
+            range: range.clone(),
+            object_length: *length,
+        })
     }
 }

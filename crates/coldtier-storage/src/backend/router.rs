@@ -1,0 +1,43 @@
+//! Spreads keys over buckets.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Backend, BackendError, Operation, Request, Response};
+
+/// Selects a bucket by a key's first path component, so that a listing never spans buckets.
+pub struct BucketRouter {
+    buckets: Vec<Arc<dyn Backend>>,
+}
+
+impl BucketRouter {
+    /// Creates a router. The count and order of `buckets` are part of the stored format; see
+    /// [`verify_store`](crate::verify_store).
+    ///
+    /// # Panics
+    /// If `buckets` is empty.
+    pub fn new(buckets: Vec<Arc<dyn Backend>>) -> Self {
+        assert!(!buckets.is_empty(), "a store needs at least one bucket");
+        Self { buckets }
+    }
+
+    fn select_bucket(&self, key: &str) -> usize {
+        let component = key.split_once('/').map_or(key, |(component, _)| component);
+        (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize
+    }
+}
+
+#[async_trait]
+impl Backend for BucketRouter {
+    async fn execute(&self, request: Request) -> Result<Response, BackendError> {
+        let bucket_index = self.select_bucket(&request.key);
+        if let Operation::Copy { source_key } = &request.operation
+            && self.select_bucket(source_key) != bucket_index
+        {
+            return Err(BackendError::Refused(format!("source {source_key} is in another bucket")));
+        }
+        self.buckets[bucket_index].execute(request).await
+    }
+}

@@ -1,0 +1,164 @@
+//! The disk cache's index, and its persistent form.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cache::extent_map::{ExtentMap, get_length};
+use crate::cache::pages::compute_encoded_length;
+
+/// Sequence, object id, start, end, position and checksum.
+pub(super) const SLOT_SIZE: usize = 56;
+
+/// A range of an object and the position of its first page. Positions only grow; a file offset is a
+/// position modulo the size of the data file.
+#[derive(Clone)]
+pub(super) struct Record {
+    pub(super) object_id: u128,
+    pub(super) range: Range<u64>,
+    pub(super) position: u64,
+}
+
+/// The sizes of the two ring files.
+#[derive(Clone, Copy)]
+pub(super) struct Geometry {
+    pub(super) data_size: u64,
+    pub(super) slot_count: u64,
+}
+
+impl Geometry {
+    /// Serializes a record. The checksum's seed invalidates all slots when the capacity changes.
+    pub(super) fn encode_slot(self, sequence: u64, record: &Record) -> Vec<u8> {
+        let mut slot = Vec::with_capacity(SLOT_SIZE);
+        slot.put_u64_le(sequence);
+        slot.put_u128_le(record.object_id);
+        slot.put_u64_le(record.range.start);
+        slot.put_u64_le(record.range.end);
+        slot.put_u64_le(record.position);
+        slot.put_u64_le(xxh3_64_with_seed(&slot, self.data_size));
+        slot
+    }
+
+    fn decode_slot(self, slot: &[u8; SLOT_SIZE]) -> Option<(u64, Record)> {
+        let mut fields = &slot[..];
+        let sequence = fields.get_u64_le();
+        let record = Record {
+            object_id: fields.get_u128_le(),
+            range: fields.get_u64_le()..fields.get_u64_le(),
+            position: fields.get_u64_le(),
+        };
+        (self.encode_slot(sequence, &record) == slot).then_some((sequence, record))
+    }
+}
+
+pub(super) struct DiskIndex {
+    geometry: Geometry,
+    /// By position, which is the order of eviction.
+    records: BTreeMap<u64, Record>,
+    /// The position of each cached extent.
+    objects: FxHashMap<u128, ExtentMap<u64>>,
+    next_position: u64,
+    next_sequence: u64,
+    used_bytes: u64,
+}
+
+impl DiskIndex {
+    /// Rebuilds the index from the contents of the index file, ignoring invalid slots.
+    pub(super) fn recover(geometry: Geometry, slots: &[u8]) -> Self {
+        let mut index = Self {
+            geometry,
+            records: BTreeMap::new(),
+            objects: FxHashMap::default(),
+            next_position: 0,
+            next_sequence: 0,
+            used_bytes: 0,
+        };
+        let decode = |slot| geometry.decode_slot(slot);
+        let mut records: Vec<_> = slots.as_chunks().0.iter().filter_map(decode).collect();
+        records.sort_unstable_by_key(|(_, record)| record.position);
+        for (sequence, record) in records {
+            index.next_sequence = index.next_sequence.max(sequence + 1);
+            index.next_position = record.position + get_encoded_length(&record);
+            index.evict_records();
+            index.insert_record(record);
+        }
+        index
+    }
+
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub(super) fn get_extents(&self, object_id: u128) -> Option<&ExtentMap<u64>> {
+        self.objects.get(&object_id)
+    }
+
+    /// Returns the position of `length` contiguous bytes, and evicts the records that they overwrite.
+    pub(super) fn allocate_space(&mut self, length: u64) -> Option<u64> {
+        let data_size = self.geometry.data_size;
+        if length > data_size {
+            return None;
+        }
+        let mut position = self.next_position;
+        if position % data_size + length > data_size {
+            position = position.next_multiple_of(data_size);
+        }
+        self.next_position = position + length;
+        self.evict_records();
+        Some(position)
+    }
+
+    /// Makes a written record visible and returns its sequence number.
+    pub(super) fn publish_record(&mut self, record: Record) -> u64 {
+        self.insert_record(record);
+        self.evict_records();
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    pub(super) fn remove_record(&mut self, position: u64) {
+        let Some(record) = self.records.remove(&position) else { return };
+        self.used_bytes -= get_encoded_length(&record);
+        if let Some(extents) = self.objects.get_mut(&record.object_id) {
+            extents.remove_if(record.range.start, |&value| value == position);
+            if extents.is_empty() {
+                self.objects.remove(&record.object_id);
+            }
+        }
+    }
+
+    pub(super) fn remove_object(&mut self, object_id: u128) {
+        let extents = self.objects.remove(&object_id).unwrap_or_default();
+        extents.into_extents().for_each(|extent| self.remove_record(extent.value));
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.records.clear();
+        self.objects.clear();
+        self.used_bytes = 0;
+    }
+
+    fn insert_record(&mut self, record: Record) {
+        let extents = self.objects.entry(record.object_id).or_default();
+        let Some(replaced) = extents.insert(record.range.clone(), record.position) else { return };
+        replaced.iter().for_each(|extent| self.remove_record(extent.value));
+        self.used_bytes += get_encoded_length(&record);
+        self.records.insert(record.position, record);
+    }
+
+    fn evict_records(&mut self) {
+        while let Some((&position, _)) = self.records.first_key_value()
+            && (position + self.geometry.data_size < self.next_position
+                || self.records.len() as u64 > self.geometry.slot_count)
+        {
+            self.remove_record(position);
+        }
+    }
+}
+
+fn get_encoded_length(record: &Record) -> u64 {
+    compute_encoded_length(get_length(&record.range))
+}

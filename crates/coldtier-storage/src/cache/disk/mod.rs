@@ -1,0 +1,211 @@
+//! The disk tier: a ring file of pages and a ring file of index slots.
+//!
+//! The index is only a hint. Each page's checksum covers its object and offset, so a crash, a torn
+//! write, a concurrent overwrite or a corrupt disk causes a miss. Nothing is synced or locked.
+
+mod index;
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use coldtier_runtime::{BlockingClass, Instant, Runtime};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::index::{DiskIndex, Geometry, Record, SLOT_SIZE};
+use super::extent_map::get_length;
+use super::object::FillToken;
+use super::pages::{Block, PageCodec, compute_encoded_length};
+use super::{CacheMetrics, DiskCacheConfig};
+
+const BYTES_PER_SLOT: u64 = 32 << 10;
+/// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
+/// prefetch, it addresses 2 TiB.
+const MAX_SLOT_COUNT: u64 = 1 << 18;
+/// Background writes beyond this many queued bytes are dropped.
+const MAX_WRITE_BACKLOG: usize = 96 << 20;
+const READS_PER_JOB: usize = 16;
+/// After this time the store is faster than a stalled disk.
+const READ_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(super) struct DiskCache {
+    runtime: Runtime,
+    geometry: Geometry,
+    data_file: File,
+    index_file: File,
+    index: Mutex<DiskIndex>,
+    write_backlog: Arc<Semaphore>,
+    read_bytes: AtomicU64,
+    error_count: AtomicU64,
+}
+
+/// A part of a record.
+#[derive(Clone)]
+struct DiskRead {
+    range: Range<u64>,
+    record: Record,
+}
+
+impl DiskCache {
+    pub(super) fn open(config: &DiskCacheConfig, runtime: Runtime) -> io::Result<Self> {
+        let slot_count = (config.capacity / BYTES_PER_SLOT).clamp(1, MAX_SLOT_COUNT);
+        let index_size = slot_count * SLOT_SIZE as u64;
+        let geometry =
+            Geometry { data_size: config.capacity.saturating_sub(index_size), slot_count };
+        fs::create_dir_all(&config.directory)?;
+        let data_file = open_file(&config.directory.join("blocks.data"), geometry.data_size)?;
+        let mut index_file = open_file(&config.directory.join("blocks.index"), index_size)?;
+        let mut slots = Vec::new();
+        index_file.read_to_end(&mut slots)?;
+        Ok(Self {
+            runtime,
+            geometry,
+            data_file,
+            index_file,
+            index: Mutex::new(DiskIndex::recover(geometry, &slots)),
+            write_backlog: Arc::new(Semaphore::new(MAX_WRITE_BACKLOG)),
+            read_bytes: AtomicU64::new(0),
+            error_count: AtomicU64::new(0),
+        })
+    }
+
+    pub(super) fn get_capacity(&self) -> u64 {
+        self.geometry.data_size
+    }
+
+    /// Returns metrics in which only the disk's fields are set.
+    pub(super) fn get_metrics(&self) -> CacheMetrics {
+        CacheMetrics {
+            disk_bytes: self.index.lock().get_used_bytes(),
+            disk_read_bytes: self.read_bytes.load(Ordering::Relaxed),
+            disk_error_count: self.error_count.load(Ordering::Relaxed),
+            ..Default::default()
+        }
+    }
+
+    /// Returns the parts of `ranges` that are not on disk.
+    pub(super) fn find_missing(&self, object_id: u128, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        match self.index.lock().get_extents(object_id) {
+            Some(extents) => extents.subtract_from(&ranges, |_, _| {}),
+            None => ranges,
+        }
+    }
+
+    /// Returns those parts of the page-aligned `ranges` that the disk delivers intact and in time.
+    pub(super) async fn read_blocks(
+        self: &Arc<Self>,
+        object_id: u128,
+        ranges: &[Range<u64>],
+        deadline: Instant,
+    ) -> Vec<Block> {
+        let mut reads = Vec::new();
+        if let Some(extents) = self.index.lock().get_extents(object_id) {
+            extents.subtract_from(ranges, |range, extent| {
+                let record =
+                    Record { object_id, range: extent.range.clone(), position: extent.value };
+                reads.push(DiskRead { range, record });
+            });
+        }
+        let deadline = deadline.min(self.runtime.now() + READ_TIMEOUT);
+        let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
+            let (disk, reads) = (self.clone(), reads.to_vec());
+            let read_all =
+                move || reads.iter().flat_map(|read| disk.read_pages(read)).collect::<Vec<_>>();
+            self.runtime
+                .run_until(deadline, self.runtime.run_blocking(BlockingClass::Disk, read_all))
+        });
+        join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
+    }
+
+    /// Stores consecutive `blocks` as one record.
+    pub(super) async fn write_blocks(self: Arc<Self>, token: FillToken, blocks: Vec<Block>) {
+        let runtime = self.runtime.clone();
+        let write = move || {
+            if let Err(error) = self.write_record(&token, &blocks) {
+                self.report_error("write", &error);
+            }
+        };
+        runtime.run_blocking(BlockingClass::Disk, write).await;
+    }
+
+    /// Stores consecutive `blocks` in the background, unless the disk is behind.
+    pub(super) fn queue_write(self: &Arc<Self>, token: FillToken, blocks: Vec<Block>) {
+        let length = blocks.iter().map(|block| block.bytes.len() as u32).sum();
+        if let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length) {
+            let write = self.clone().write_blocks(token, blocks);
+            self.runtime.spawn(async move {
+                write.await;
+                drop(backlog);
+            });
+        }
+    }
+
+    pub(super) fn remove_object(&self, object_id: u128) {
+        self.index.lock().remove_object(object_id);
+    }
+
+    /// Forgets all records, also for the next start. Later writes reuse the data file's space.
+    pub(super) fn clear(&self) {
+        self.index.lock().clear();
+        if let Err(error) = self.index_file.set_len(0) {
+            self.report_error("truncation", &error);
+        }
+    }
+
+    /// Returns the blocks of `read`. A failure removes the record and returns none.
+    fn read_pages(&self, DiskRead { range, record }: &DiskRead) -> Vec<Block> {
+        let position = record.position + compute_encoded_length(range.start - record.range.start);
+        let mut encoded = vec![0; compute_encoded_length(get_length(range)) as usize];
+        let result = self.data_file.read_exact_at(&mut encoded, position % self.geometry.data_size);
+        let result = result.and_then(|()| {
+            let blocks = PageCodec::for_disk(record.object_id).decode(range.clone(), &encoded);
+            blocks.map_err(|offset| io::Error::other(format!("invalid page at offset {offset}")))
+        });
+        self.read_bytes.fetch_add(get_length(range), Ordering::Relaxed);
+        result.unwrap_or_else(|error| {
+            self.report_error("read", &error);
+            self.index.lock().remove_record(record.position);
+            Vec::new()
+        })
+    }
+
+    fn write_record(&self, token: &FillToken, blocks: &[Block]) -> io::Result<()> {
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
+        let object_id = token.object.id;
+        let encoded = PageCodec::for_disk(object_id).encode(blocks);
+        let Some(position) = self.index.lock().allocate_space(encoded.len() as u64) else {
+            return Ok(());
+        };
+        self.data_file.write_all_at(&encoded, position % self.geometry.data_size)?;
+        let record = Record { object_id, range: first.start..last.get_range().end, position };
+        let sequence = match self.index.lock() {
+            mut index if token.is_valid() => index.publish_record(record.clone()),
+            _ => return Ok(()),
+        };
+        let slot_offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
+        self.index_file.write_all_at(&self.geometry.encode_slot(sequence, &record), slot_offset)
+    }
+
+    /// Counts `error`, and logs it at exponentially growing intervals.
+    fn report_error(&self, operation: &str, error: &io::Error) {
+        let error_count = self.error_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if error_count.is_power_of_two() {
+            tracing::warn!(%error, error_count, "disk cache {operation} failed");
+        }
+    }
+}
+
+fn open_file(path: &Path, max_size: u64) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    if file.metadata()?.len() > max_size {
+        file.set_len(max_size)?;
+    }
+    Ok(file)
+}

@@ -1,0 +1,243 @@
+//! The memory tier.
+//!
+//! A hit takes only its object's read lock and sets a reference bit. New blocks enter a probation
+//! queue and move to a protected queue if they were referenced by the time they reach its front, so
+//! prefetch and scans do not evict the working set.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::slice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::extent_map::{Extent, get_length};
+use super::object::{FillToken, Object};
+use super::pages::{Block, align_range};
+
+/// The bookkeeping of one block: its queue entry, map entry and allocation headers.
+const BLOCK_OVERHEAD: u64 = 320;
+/// The bookkeeping of an object that has blocks: its key, state and first map node.
+const OBJECT_OVERHEAD: u64 = 1536;
+/// A hit across blocks copies. From this length on, the copy replaces the blocks.
+const MIN_COALESCED_LENGTH: u64 = 64 << 10;
+/// Up to this length the copy includes the whole of each block, so that no byte is cached twice.
+const MAX_COALESCED_LENGTH: u64 = 8 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueueKind {
+    Probation,
+    Protected,
+}
+
+pub(super) struct MemoryEntry {
+    block: Block,
+    id: u64,
+    queue: QueueKind,
+    is_referenced: AtomicBool,
+}
+
+impl MemoryEntry {
+    fn mark_referenced(&self) {
+        // An unconditional store would invalidate the cache line on every other core.
+        if !self.is_referenced.load(Ordering::Relaxed) {
+            self.is_referenced.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Stays queued, and counted, after its block was replaced or removed.
+struct QueueEntry {
+    object: Arc<Object>,
+    start: u64,
+    id: u64,
+    overhead: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<QueueEntry>,
+    used_bytes: u64,
+}
+
+#[derive(Default)]
+struct Queues {
+    probation: Queue,
+    protected: Queue,
+    next_id: u64,
+}
+
+pub(super) struct MemoryCache {
+    capacity: u64,
+    /// Acquired before any object's `extents`.
+    queues: Mutex<Queues>,
+}
+
+impl MemoryCache {
+    pub(super) fn new(capacity: u64) -> Self {
+        Self { capacity, queues: Mutex::default() }
+    }
+
+    pub(super) fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.queues.lock().get_used_bytes()
+    }
+
+    pub(super) fn get_ranges(
+        &self,
+        object: &Arc<Object>,
+        ranges: &[Range<u64>],
+    ) -> Vec<Option<Bytes>> {
+        let extents = object.extents.read();
+        let get_range = |range: &Range<u64>| {
+            let entry = &extents.find(range).filter(|_| !range.is_empty())?.value;
+            entry.mark_referenced();
+            Some(entry.block.slice(range))
+        };
+        let mut results: Vec<_> = ranges.iter().map(get_range).collect();
+        drop(extents);
+        for (result, range) in results.iter_mut().zip(ranges) {
+            if result.is_none() && range.start <= range.end && range.end <= object.length {
+                *result = self.join_blocks(object, range);
+            }
+        }
+        results
+    }
+
+    /// Adds the cached blocks that overlap `ranges` to `blocks`, and returns the uncached parts.
+    pub(super) fn collect_blocks(
+        &self,
+        object: &Object,
+        ranges: &[Range<u64>],
+        blocks: &mut Vec<Block>,
+    ) -> Vec<Range<u64>> {
+        let extents = object.extents.read();
+        extents.subtract_from(ranges, |_, extent| blocks.push(extent.value.block.clone()))
+    }
+
+    pub(super) fn insert_blocks(&self, token: &FillToken, blocks: &[Block], queue: QueueKind) {
+        let mut queues = self.queues.lock();
+        if !token.is_valid() {
+            return;
+        }
+        for block in blocks {
+            queues.insert_block(&token.object, block.clone(), queue);
+        }
+        while queues.get_used_bytes() > self.capacity {
+            queues.advance_eviction(self.capacity);
+        }
+    }
+
+    pub(super) fn remove_object(&self, object: &Object) {
+        let mut queues = self.queues.lock();
+        let extents = std::mem::take(&mut *object.extents.write());
+        extents.into_extents().for_each(|extent| queues.release_bytes(&extent));
+    }
+
+    pub(super) fn clear(&self) {
+        let mut queues = self.queues.lock();
+        let Queues { probation, protected, .. } = std::mem::take(&mut *queues);
+        for entry in probation.entries.into_iter().chain(protected.entries) {
+            *entry.object.extents.write() = Default::default();
+        }
+    }
+
+    /// Returns `range` if several blocks together cover it.
+    fn join_blocks(&self, object: &Arc<Object>, range: &Range<u64>) -> Option<Bytes> {
+        let token = FillToken::new(object);
+        let mut blocks = Vec::new();
+        let uncovered = object.extents.read().subtract_from(slice::from_ref(range), |_, extent| {
+            extent.value.mark_referenced();
+            blocks.push(extent.value.block.clone());
+        });
+        if !uncovered.is_empty() {
+            return None;
+        }
+        if get_length(range) < MIN_COALESCED_LENGTH {
+            return Some(concatenate_blocks(&blocks, range));
+        }
+        let mut span = blocks.first()?.start..blocks.last()?.get_range().end;
+        if get_length(&span) > MAX_COALESCED_LENGTH {
+            span = align_range(range, object.length);
+        }
+        let joined = Block { start: span.start, bytes: concatenate_blocks(&blocks, &span) };
+        if get_length(&span) <= self.capacity / 4 {
+            self.insert_blocks(&token, slice::from_ref(&joined), QueueKind::Probation);
+        }
+        Some(joined.slice(range))
+    }
+}
+
+/// Returns `range` from `blocks`, which are in order, may overlap, and together cover it.
+pub(super) fn concatenate_blocks(blocks: &[Block], range: &Range<u64>) -> Bytes {
+    if let [block] = blocks {
+        return block.slice(range);
+    }
+    let mut bytes = Vec::with_capacity(get_length(range) as usize);
+    for block in blocks {
+        let start = range.start + bytes.len() as u64;
+        bytes.extend_from_slice(&block.slice(&(start..block.get_range().end.min(range.end))));
+    }
+    bytes.into()
+}
+
+impl Queues {
+    fn get_used_bytes(&self) -> u64 {
+        self.probation.used_bytes + self.protected.used_bytes
+    }
+
+    fn select_queue(&mut self, kind: QueueKind) -> &mut Queue {
+        match kind {
+            QueueKind::Probation => &mut self.probation,
+            QueueKind::Protected => &mut self.protected,
+        }
+    }
+
+    fn insert_block(&mut self, object: &Arc<Object>, block: Block, kind: QueueKind) {
+        let mut extents = object.extents.write();
+        let overhead = BLOCK_OVERHEAD + if extents.is_empty() { OBJECT_OVERHEAD } else { 0 };
+        let (range, id) = (block.get_range(), self.next_id);
+        let entry = MemoryEntry { block, id, queue: kind, is_referenced: AtomicBool::new(false) };
+        let Some(replaced) = extents.insert(range.clone(), entry) else { return };
+        replaced.iter().for_each(|extent| self.release_bytes(extent));
+        self.next_id += 1;
+        let entry = QueueEntry { object: object.clone(), start: range.start, id, overhead };
+        self.select_queue(kind).push_entry(entry, get_length(&range));
+    }
+
+    fn release_bytes(&mut self, extent: &Extent<MemoryEntry>) {
+        self.select_queue(extent.value.queue).used_bytes -= get_length(&extent.range);
+    }
+
+    /// Evicts the front block of one queue, or moves it to the protected queue if it was referenced.
+    fn advance_eviction(&mut self, capacity: u64) {
+        let is_probation_full = self.probation.used_bytes > capacity / 4;
+        let queue = if is_probation_full { &mut self.probation } else { &mut self.protected };
+        let Some(entry) = queue.entries.pop_front() else { return };
+        queue.used_bytes -= entry.overhead;
+        let mut extents = entry.object.extents.write();
+        let Some(mut extent) = extents.remove_if(entry.start, |value| value.id == entry.id) else {
+            return;
+        };
+        self.release_bytes(&extent);
+        if std::mem::take(extent.value.is_referenced.get_mut()) {
+            let length = get_length(&extent.range);
+            extents
+                .insert(extent.range, MemoryEntry { queue: QueueKind::Protected, ..extent.value });
+            drop(extents);
+            self.protected.push_entry(entry, length);
+        }
+    }
+}
+
+impl Queue {
+    fn push_entry(&mut self, entry: QueueEntry, block_length: u64) {
+        self.used_bytes += entry.overhead + block_length;
+        self.entries.push_back(entry);
+    }
+}

@@ -1,0 +1,92 @@
+//! The state that all handles of one object share.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::extent_map::ExtentMap;
+use super::fetch::InFlightRead;
+use super::memory::MemoryEntry;
+use super::prefetch::PrefetchState;
+
+pub(super) struct Object {
+    pub(super) key: String,
+    pub(super) id: u128,
+    pub(super) length: u64,
+    pub(super) extents: RwLock<ExtentMap<MemoryEntry>>,
+    pub(super) in_flight_reads: Mutex<Vec<InFlightRead>>,
+    pub(super) prefetch: Mutex<PrefetchState>,
+    generation: AtomicU64,
+}
+
+/// The right to add bytes of an object to the cache, until the object is invalidated.
+#[derive(Clone)]
+pub(super) struct FillToken {
+    pub(super) object: Arc<Object>,
+    generation: u64,
+}
+
+impl FillToken {
+    pub(super) fn new(object: &Arc<Object>) -> Self {
+        Self { object: object.clone(), generation: object.generation.load(Ordering::SeqCst) }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        self.object.generation.load(Ordering::SeqCst) == self.generation
+    }
+}
+
+impl Object {
+    /// Revokes all fill tokens, cancels the prefetch and stops sharing reads in flight.
+    pub(super) fn invalidate(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
+        *self.prefetch.lock() = PrefetchState::default();
+        self.in_flight_reads.lock().clear();
+    }
+}
+
+pub(super) fn compute_object_id(key: &str) -> u128 {
+    xxh3_128(key.as_bytes())
+}
+
+/// Finds the objects that have a handle or bytes in memory.
+#[derive(Default)]
+pub(super) struct ObjectRegistry(Mutex<FxHashMap<u128, Weak<Object>>>);
+
+impl ObjectRegistry {
+    pub(super) fn open(&self, key: &str, length: u64) -> Arc<Object> {
+        let id = compute_object_id(key);
+        let mut objects = self.0.lock();
+        if let Some(object) = objects.get(&id).and_then(Weak::upgrade) {
+            return object;
+        }
+        // Pruning a full table and doubling the remainder takes amortized constant time.
+        if objects.len() == objects.capacity() {
+            objects.retain(|_, object| object.strong_count() > 0);
+            let live_count = objects.len();
+            objects.reserve(live_count);
+        }
+        let object = Arc::new(Object {
+            key: key.to_owned(),
+            id,
+            length,
+            extents: RwLock::default(),
+            in_flight_reads: Mutex::default(),
+            prefetch: Mutex::default(),
+            generation: AtomicU64::new(0),
+        });
+        objects.insert(id, Arc::downgrade(&object));
+        object
+    }
+
+    pub(super) fn find(&self, id: u128) -> Option<Arc<Object>> {
+        self.0.lock().get(&id)?.upgrade()
+    }
+
+    pub(super) fn list(&self) -> Vec<Arc<Object>> {
+        self.0.lock().values().filter_map(Weak::upgrade).collect()
+    }
+}

@@ -1,0 +1,136 @@
+//! The checksummed page format, used in the store and in the disk cache.
+//!
+//! Each page is up to [`PAGE_SIZE`] logical bytes followed by their XXH3 hash, little-endian. The
+//! hash is seeded with the page's offset, so a valid page at the wrong position is detected too.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(super) const PAGE_SIZE: u64 = 4096;
+const CHECKSUM_SIZE: u64 = 8;
+const FORMAT_VERSION: u8 = 1;
+/// The allocation and eviction unit of the memory cache. Blocks end at its multiples.
+const BLOCK_SIZE: u64 = 64 * PAGE_SIZE;
+
+/// Consecutive logical bytes of an object.
+#[derive(Clone)]
+pub(super) struct Block {
+    pub(super) start: u64,
+    pub(super) bytes: Bytes,
+}
+
+impl Block {
+    pub(super) fn get_range(&self) -> Range<u64> {
+        self.start..self.start + self.bytes.len() as u64
+    }
+
+    /// Returns `range`, which must lie inside this block, without copying.
+    pub(super) fn slice(&self, range: &Range<u64>) -> Bytes {
+        self.bytes.slice((range.start - self.start) as usize..(range.end - self.start) as usize)
+    }
+
+    /// Copies this block into blocks that can be evicted separately.
+    pub(super) fn split_for_cache(&self) -> Vec<Block> {
+        let copy = |range: Range<u64>| Block {
+            start: range.start,
+            bytes: Bytes::copy_from_slice(&self.slice(&range)),
+        };
+        split_at_multiples(self.get_range(), BLOCK_SIZE).map(copy).collect()
+    }
+}
+
+/// Encodes and verifies the pages of one object.
+#[derive(Clone, Copy)]
+pub(super) struct PageCodec {
+    seed: u64,
+}
+
+impl PageCodec {
+    /// Returns the codec of a stored object. It omits the key, so the store can copy the object.
+    pub(super) fn for_store(logical_length: u64) -> Self {
+        Self::new(&logical_length.to_le_bytes())
+    }
+
+    /// Returns the codec of an object in the disk cache, where other objects overwrite it.
+    pub(super) fn for_disk(object_id: u128) -> Self {
+        Self::new(&object_id.to_le_bytes())
+    }
+
+    fn new(identity: &[u8]) -> Self {
+        Self { seed: xxh3_64(&[&[FORMAT_VERSION], identity].concat()) }
+    }
+
+    /// Encodes consecutive `blocks` that start at page boundaries.
+    pub(super) fn encode(self, blocks: &[Block]) -> Vec<u8> {
+        let logical_length = blocks.iter().map(|block| block.bytes.len() as u64).sum();
+        let mut encoded = Vec::with_capacity(compute_encoded_length(logical_length) as usize);
+        for block in blocks {
+            let offsets = (block.start..).step_by(PAGE_SIZE as usize);
+            for (page, offset) in block.bytes.chunks(PAGE_SIZE as usize).zip(offsets) {
+                encoded.extend_from_slice(page);
+                encoded.extend_from_slice(&self.compute_checksum(page, offset));
+            }
+        }
+        encoded
+    }
+
+    /// Verifies the pages of the page-aligned `range`. The error is the first invalid page's offset.
+    pub(super) fn decode(self, range: Range<u64>, mut encoded: &[u8]) -> Result<Vec<Block>, u64> {
+        let decode_block = |block: Range<u64>| {
+            let mut bytes = Vec::with_capacity((block.end - block.start) as usize);
+            for Range { start, end } in split_at_multiples(block.clone(), PAGE_SIZE) {
+                let page = encoded.split_off(..(end - start) as usize).ok_or(start)?;
+                let checksum = encoded.split_off(..CHECKSUM_SIZE as usize).ok_or(start)?;
+                if checksum != self.compute_checksum(page, start) {
+                    return Err(start);
+                }
+                bytes.extend_from_slice(page);
+            }
+            Ok(Block { start: block.start, bytes: bytes.into() })
+        };
+        split_at_multiples(range, BLOCK_SIZE).map(decode_block).collect()
+    }
+
+    fn compute_checksum(self, page: &[u8], offset: u64) -> [u8; CHECKSUM_SIZE as usize] {
+        xxh3_64_with_seed(page, self.seed ^ offset).to_le_bytes()
+    }
+}
+
+/// Returns the encoded size of `logical_length` bytes that start at a page boundary.
+pub(super) fn compute_encoded_length(logical_length: u64) -> u64 {
+    logical_length + logical_length.div_ceil(PAGE_SIZE) * CHECKSUM_SIZE
+}
+
+/// Extends `range` to whole pages of an object of `object_length` bytes.
+pub(super) fn align_range(range: &Range<u64>, object_length: u64) -> Range<u64> {
+    range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object_length)
+}
+
+/// Splits `range` at every multiple of `size`.
+pub(super) fn split_at_multiples(range: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    (range.start / size..range.end.div_ceil(size))
+        .map(move |index| range.start.max(index * size)..range.end.min((index + 1) * size))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_changed_truncated_and_misplaced_pages() {
+        let block = Block { start: PAGE_SIZE, bytes: vec![7; 2 * PAGE_SIZE as usize + 5].into() };
+        let (codec, range) = (PageCodec::for_disk(1), block.get_range());
+        let encoded = codec.encode(std::slice::from_ref(&block));
+        assert_eq!(codec.decode(range.clone(), &encoded).unwrap()[0].bytes, block.bytes);
+        for index in 0..encoded.len() {
+            let mut changed = encoded.clone();
+            changed[index] ^= 1;
+            assert!(codec.decode(range.clone(), &changed).is_err());
+            assert!(codec.decode(range.clone(), &encoded[..index]).is_err());
+        }
+        assert!(codec.decode(0..PAGE_SIZE, &encoded).is_err());
+        assert!(PageCodec::for_disk(2).decode(range, &encoded).is_err());
+    }
+}

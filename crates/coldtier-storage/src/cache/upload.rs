@@ -1,0 +1,216 @@
+//! Writes immutable objects as checksummed pages.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::slice;
+
+use bytes::Bytes;
+use coldtier_runtime::BlockingClass;
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use super::extent_map::get_length;
+use super::memory::{QueueKind, concatenate_blocks};
+use super::object::FillToken;
+use super::pages::{Block, PAGE_SIZE, PageCodec, compute_encoded_length, split_at_multiples};
+use super::{BlockCache, CachedObject, UploadSource};
+use crate::backend::{Operation, Response};
+use crate::{BackendError, ETag, RequestContext, StorageError};
+
+/// Up to this length, one PUT is faster than the three round trips of a multipart upload.
+const MAX_SINGLE_PUT_LENGTH: u64 = 16 << 20;
+const MIN_PART_LENGTH: u64 = 8 << 20;
+const MAX_PART_COUNT: u64 = 10_000;
+/// 290 MB/s, with about 100 MiB of buffers.
+const MAX_CONCURRENT_PARTS: usize = 6;
+
+enum Source {
+    Local(UploadSource),
+    Stored(CachedObject),
+}
+
+struct Upload<'a> {
+    destination: CachedObject,
+    token: FillToken,
+    source: Source,
+    context: &'a RequestContext,
+}
+
+impl BlockCache {
+    /// Stores `source` under the new key `key` and adds it to the cache.
+    pub async fn upload(
+        &self,
+        key: &str,
+        source: UploadSource,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let length = match &source {
+            UploadSource::Bytes(bytes) => bytes.len() as u64,
+            UploadSource::File(path) => {
+                path.metadata().map_err(|error| convert_file_error(key, path, &error))?.len()
+            }
+        };
+        self.write_object(key, length, Source::Local(source), context).await
+    }
+
+    /// Copies an uploaded object of `logical_length` bytes to a new key. The bytes pass through this
+    /// node only if the store refuses to copy them: between buckets, or above its size limit.
+    pub async fn copy(
+        &self,
+        source_key: &str,
+        destination_key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        match self.tiers.storage.copy(source_key, destination_key, context).await {
+            Err(StorageError::Unavailable { source: BackendError::Refused(_), .. }) => {
+                let source = Source::Stored(self.open(source_key, logical_length));
+                self.write_object(destination_key, logical_length, source, context).await
+            }
+            result => result,
+        }
+    }
+
+    async fn write_object(
+        &self,
+        key: &str,
+        length: u64,
+        source: Source,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let destination = self.open(key, length);
+        let token = FillToken::new(&destination.object);
+        let upload = Upload { destination, token, source, context };
+        let result = if length <= MAX_SINGLE_PUT_LENGTH {
+            upload.write_whole().await
+        } else {
+            upload.write_in_parts().await
+        };
+        result.inspect_err(|_| self.remove(key))
+    }
+}
+
+impl Upload<'_> {
+    fn get_key(&self) -> &str {
+        &self.destination.object.key
+    }
+
+    async fn execute(&self, operation: Operation) -> Result<Response, StorageError> {
+        self.destination.tiers.storage.execute(self.get_key(), operation, self.context).await
+    }
+
+    async fn write_whole(&self) -> Result<(), StorageError> {
+        let body = self.prepare_part(0..self.destination.object.length).await?;
+        self.destination.tiers.storage.put(self.get_key(), body, self.context).await
+    }
+
+    async fn write_in_parts(&self) -> Result<(), StorageError> {
+        let Response::UploadCreated(upload_id) = self.execute(Operation::CreateUpload).await?
+        else {
+            return Err(StorageError::from_unexpected_response(self.get_key()));
+        };
+        let result = self.complete_upload(&upload_id).await;
+        if result.is_err()
+            && let Err(error) = self.execute(Operation::AbortUpload { upload_id }).await
+        {
+            tracing::warn!(%error, "cannot abort a multipart upload");
+        }
+        result
+    }
+
+    async fn complete_upload(&self, upload_id: &str) -> Result<(), StorageError> {
+        let length = self.destination.object.length;
+        let part_length = length.div_ceil(MAX_PART_COUNT).next_multiple_of(PAGE_SIZE);
+        let ranges = split_at_multiples(0..length, part_length.max(MIN_PART_LENGTH));
+        let parts = stream::iter(ranges.enumerate())
+            .map(|(part_index, range)| self.write_part(upload_id, part_index, range))
+            .buffered(MAX_CONCURRENT_PARTS)
+            .try_collect()
+            .await?;
+        match self
+            .execute(Operation::CompleteUpload { upload_id: upload_id.to_owned(), parts })
+            .await
+        {
+            // An earlier attempt whose response was lost may have completed the upload.
+            Err(StorageError::NotFound { .. }) => {
+                let (storage, end) =
+                    (&self.destination.tiers.storage, compute_encoded_length(length));
+                storage.get_range(self.get_key(), end - 1..end, self.context).await.map(drop)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    async fn write_part(
+        &self,
+        upload_id: &str,
+        part_index: usize,
+        range: Range<u64>,
+    ) -> Result<ETag, StorageError> {
+        let body = self.prepare_part(range).await?;
+        match self
+            .execute(Operation::UploadPart { upload_id: upload_id.to_owned(), part_index, body })
+            .await?
+        {
+            Response::Stored(etag) => Ok(etag),
+            _ => Err(StorageError::from_unexpected_response(self.get_key())),
+        }
+    }
+
+    /// Returns the pages of `range`, and adds its bytes to the cache.
+    async fn prepare_part(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
+        let block = Block { start: range.start, bytes: self.read_source(range).await? };
+        let (tiers, token) = (self.destination.tiers.clone(), self.token.clone());
+        let limits = tiers.get_fill_limits();
+        let end = block.get_range().end;
+        let is_cached = matches!(self.source, Source::Local(_)) && end <= limits.total_bytes;
+        let encode = move || {
+            let pages = PageCodec::for_store(token.object.length).encode(slice::from_ref(&block));
+            (pages, if is_cached { block.split_for_cache() } else { Vec::new() })
+        };
+        let (pages, blocks) =
+            tiers.storage.get_runtime().run_blocking(BlockingClass::Disk, encode).await;
+        if end <= limits.memory_bytes {
+            tiers.memory.insert_blocks(&self.token, &blocks, QueueKind::Probation);
+        }
+        if let Some(disk) = &tiers.disk {
+            disk.queue_write(self.token.clone(), blocks);
+        }
+        Ok(pages.into())
+    }
+
+    async fn read_source(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
+        match &self.source {
+            Source::Local(UploadSource::Bytes(bytes)) => {
+                Ok(bytes.slice(range.start as usize..range.end as usize))
+            }
+            Source::Local(UploadSource::File(path)) => {
+                let runtime = self.destination.tiers.storage.get_runtime();
+                let owned_path = path.clone();
+                let read = runtime
+                    .run_blocking(BlockingClass::Disk, move || read_file(&owned_path, range));
+                read.await.map_err(|error| convert_file_error(self.get_key(), path, &error))
+            }
+            Source::Stored(_) if range.is_empty() => Ok(Bytes::new()),
+            Source::Stored(source) => {
+                let blocks = source.read_from_store(range.clone(), self.context).await?;
+                Ok(concatenate_blocks(&blocks, &range))
+            }
+        }
+    }
+}
+
+fn read_file(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let mut bytes = vec![0; get_length(&range) as usize];
+    File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+    Ok(bytes.into())
+}
+
+fn convert_file_error(key: &str, path: &Path, error: &io::Error) -> StorageError {
+    StorageError::SourceFile {
+        key: key.to_owned(),
+        message: format!("{}: {error}", path.display()),
+    }
+}

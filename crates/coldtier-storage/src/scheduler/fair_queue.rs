@@ -1,0 +1,70 @@
+//! A queue that serves tenants in turn.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+/// Identifies a queued item. Sequence numbers order the items of one tenant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket {
+    tenant: u64,
+    sequence: u64,
+}
+
+/// Round robin between tenants, first in first out within each.
+pub(super) struct FairQueue<T> {
+    items: BTreeMap<Ticket, T>,
+    tenant_lengths: BTreeMap<u64, usize>,
+    last_served_tenant: u64,
+    next_sequence: u64,
+}
+
+impl<T> FairQueue<T> {
+    pub(super) fn new() -> Self {
+        Self {
+            items: BTreeMap::new(),
+            tenant_lengths: BTreeMap::new(),
+            last_served_tenant: 0,
+            next_sequence: 0,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns whether `tenant` may add an item. Beyond `capacity`, only tenants below half an
+    /// equal share may, up to twice the capacity, so one tenant's backlog does not refuse others.
+    pub(super) fn has_capacity(&self, tenant: u64, capacity: usize) -> bool {
+        let tenant_length = self.tenant_lengths.get(&tenant).copied().unwrap_or(0);
+        self.len() < capacity
+            || (self.len() < 2 * capacity
+                && 2 * tenant_length * self.tenant_lengths.len() < capacity)
+    }
+
+    pub(super) fn push(&mut self, tenant: u64, item: T) -> Ticket {
+        let ticket = Ticket { tenant, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        *self.tenant_lengths.entry(tenant).or_default() += 1;
+        self.items.insert(ticket, item);
+        ticket
+    }
+
+    /// Removes the next item if `is_ready` accepts it.
+    pub(super) fn pop_if(&mut self, is_ready: impl FnOnce(&T) -> bool) -> Option<T> {
+        let last = Ticket { tenant: self.last_served_tenant, sequence: u64::MAX };
+        let mut following = self.items.range((Bound::Excluded(last), Bound::Unbounded));
+        let next = following.next().or(self.items.first_key_value());
+        let (&ticket, _) = next.filter(|(_, item)| is_ready(item))?;
+        self.last_served_tenant = ticket.tenant;
+        self.remove(ticket)
+    }
+
+    pub(super) fn remove(&mut self, ticket: Ticket) -> Option<T> {
+        let item = self.items.remove(&ticket)?;
+        match self.tenant_lengths.get_mut(&ticket.tenant) {
+            Some(length) if *length > 1 => *length -= 1,
+            _ => drop(self.tenant_lengths.remove(&ticket.tenant)),
+        }
+        Some(item)
+    }
+}

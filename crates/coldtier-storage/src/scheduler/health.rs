@@ -1,0 +1,122 @@
+//! What recent responses say about the store: latency, throttling and the budgets for extra attempts.
+
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use rustc_hash::FxHashMap;
+
+/// The nominal transfer rate of one connection.
+const BYTES_PER_SECOND: f64 = 90e6;
+const INITIAL_MEDIAN_LATENCY: Duration = Duration::from_millis(100);
+/// The relative step by which each sample moves the median estimate towards itself.
+const MEDIAN_STEP: f64 = 0.01;
+/// A multiple of the median, unlike a percentile, sends no hedge when latency is constant.
+const HEDGE_DELAY_FACTOR: f64 = 1.75;
+/// On a fast store, shorter stalls are more likely this node's own than the store's.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const HEDGES_PER_SUCCESS: f64 = 0.1;
+const MAX_HEDGE_TOKENS: f64 = 16.0;
+
+const RETRIES_PER_SUCCESS: f64 = 0.5;
+const RETRIES_PER_SECOND: f64 = 10.0;
+const MAX_RETRY_TOKENS: f64 = 200.0;
+
+const MIN_PAUSE: Duration = Duration::from_millis(250);
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+
+/// The unit that the store throttles: reads or writes below a two-character prefix.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Partition {
+    prefix: [u8; 2],
+    is_read: bool,
+}
+
+impl Partition {
+    pub(super) fn new(key: &str, is_read: bool) -> Self {
+        Self { prefix: key.as_bytes().first_chunk().copied().unwrap_or_default(), is_read }
+    }
+}
+
+/// A partition counts as throttled for twice `pause` after `start`.
+struct Backoff {
+    start: Instant,
+    pause: Duration,
+}
+
+pub(super) struct Health {
+    median_latency: Duration,
+    hedge_tokens: f64,
+    retry_tokens: f64,
+    last_retry_refill: Instant,
+    backoffs: FxHashMap<Partition, Backoff>,
+}
+
+impl Health {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            median_latency: INITIAL_MEDIAN_LATENCY,
+            hedge_tokens: MAX_HEDGE_TOKENS,
+            retry_tokens: MAX_RETRY_TOKENS,
+            last_retry_refill: now,
+            backoffs: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn record_success(&mut self) {
+        self.hedge_tokens = MAX_HEDGE_TOKENS.min(self.hedge_tokens + HEDGES_PER_SUCCESS);
+        self.retry_tokens = MAX_RETRY_TOKENS.min(self.retry_tokens + RETRIES_PER_SUCCESS);
+    }
+
+    pub(super) fn record_read_latency(&mut self, latency: Duration, byte_count: u64) {
+        let is_above = latency > self.median_latency + estimate_transfer(byte_count);
+        let factor = if is_above { 1.0 + MEDIAN_STEP } else { 1.0 - MEDIAN_STEP };
+        let min_median = MIN_HEDGE_DELAY.div_f64(HEDGE_DELAY_FACTOR);
+        self.median_latency = self.median_latency.mul_f64(factor).max(min_median);
+    }
+
+    /// Doubles the partition's pause if throttling outlasted the current one.
+    pub(super) fn record_throttle(&mut self, partition: Partition, now: Instant) {
+        let pause = match self.get_backoff(partition, now) {
+            Some(backoff) if now < backoff.start + backoff.pause => return,
+            Some(backoff) => MAX_PAUSE.min(2 * backoff.pause),
+            None => MIN_PAUSE,
+        };
+        self.backoffs.insert(partition, Backoff { start: now, pause });
+    }
+
+    /// Returns the mean delay of background requests, if `partition` is throttled.
+    pub(super) fn get_pause(&self, partition: Partition, now: Instant) -> Option<Duration> {
+        self.get_backoff(partition, now).map(|backoff| backoff.pause)
+    }
+
+    pub(super) fn compute_hedge_delay(&self, expected_bytes: u64) -> Duration {
+        (self.median_latency + estimate_transfer(expected_bytes)).mul_f64(HEDGE_DELAY_FACTOR)
+    }
+
+    pub(super) fn try_spend_hedge(&mut self, partition: Partition, now: Instant) -> bool {
+        self.get_backoff(partition, now).is_none() && try_spend_token(&mut self.hedge_tokens)
+    }
+
+    pub(super) fn try_spend_retry(&mut self, now: Instant) -> bool {
+        let refill = (now - self.last_retry_refill).as_secs_f64() * RETRIES_PER_SECOND;
+        self.last_retry_refill = now;
+        self.retry_tokens = MAX_RETRY_TOKENS.min(self.retry_tokens + refill);
+        try_spend_token(&mut self.retry_tokens)
+    }
+
+    fn get_backoff(&self, partition: Partition, now: Instant) -> Option<&Backoff> {
+        self.backoffs.get(&partition).filter(|backoff| now < backoff.start + 2 * backoff.pause)
+    }
+}
+
+fn try_spend_token(tokens: &mut f64) -> bool {
+    let is_available = *tokens >= 1.0;
+    if is_available {
+        *tokens -= 1.0;
+    }
+    is_available
+}
+
+fn estimate_transfer(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
+}

@@ -1,0 +1,253 @@
+//! Turns a request into attempts: admission, timeouts, retries and hedging.
+//! The measurements behind the constants are in `journal/scheduler.md`.
+
+mod admission;
+mod fair_queue;
+mod health;
+mod policy;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, Runtime};
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+
+use self::admission::{Admission, Permit};
+use self::health::{Health, Partition};
+use crate::backend::{Operation, Request, Response};
+use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
+
+type Outcome = Result<Response, BackendError>;
+
+/// The limits of a [`Storage`](crate::Storage).
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// The bound on requests in flight, each of which holds a connection. At 85 ms a request, 512
+    /// allow 6,000 requests a second.
+    pub max_in_flight_requests: u64,
+    /// The bound on the body bytes of requests in flight.
+    pub max_in_flight_bytes: u64,
+    /// The queue length of one priority at which requests are refused. At the default limits,
+    /// 2,048 requests drain in four round trips.
+    pub max_queued_requests: usize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            max_in_flight_requests: 512,
+            max_in_flight_bytes: 192 << 20,
+            max_queued_requests: 2048,
+        }
+    }
+}
+
+pub(crate) struct Scheduler {
+    backend: Arc<dyn Backend>,
+    runtime: Runtime,
+    admission: Admission,
+    health: Mutex<Health>,
+    metrics: Mutex<StorageMetrics>,
+}
+
+/// One request and the values derived from it.
+struct Call<'a> {
+    key: &'a str,
+    operation: Operation,
+    context: &'a RequestContext,
+    partition: Partition,
+    expected_bytes: u64,
+}
+
+impl Scheduler {
+    pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
+        let health = Mutex::new(Health::new(runtime.now()));
+        Self {
+            backend,
+            runtime,
+            admission: Admission::new(config),
+            health,
+            metrics: Mutex::default(),
+        }
+    }
+
+    /// Sends attempts until one gives a final outcome. Overload of this node is reported as
+    /// [`BackendError::Throttled`].
+    pub(crate) async fn execute(
+        &self,
+        key: &str,
+        operation: Operation,
+        context: &RequestContext,
+    ) -> Outcome {
+        let partition = Partition::new(key, policy::is_read(&operation));
+        let expected_bytes = policy::estimate_bytes(&operation);
+        let call = Call { key, operation, context, partition, expected_bytes };
+        let mut delay = Duration::ZERO;
+        let mut failure_count = 0;
+        loop {
+            let permit = self.wait_for_admission(&call, delay).await?;
+            let error = match self.send_hedged(&call, permit, failure_count).await {
+                Ok(response) => return Ok(response),
+                Err(error) => error,
+            };
+            failure_count += 1;
+            delay = self.plan_retry(&call, &error, failure_count).ok_or(error)?;
+        }
+    }
+
+    pub(crate) fn is_request_limited(&self, key: &str) -> bool {
+        let pause = self.health.lock().get_pause(Partition::new(key, true), self.runtime.now());
+        pause.is_some() || self.admission.is_request_limited()
+    }
+
+    pub(crate) fn get_metrics(&self) -> StorageMetrics {
+        let (in_flight_request_count, queued_request_count) = self.admission.count_requests();
+        StorageMetrics { in_flight_request_count, queued_request_count, ..*self.metrics.lock() }
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Waits for `delay`, for the partition's backoff and for a permit. A lease needs no permit.
+    async fn wait_for_admission(
+        &self,
+        call: &Call<'_>,
+        mut delay: Duration,
+    ) -> Result<Option<Permit<'_>>, BackendError> {
+        let RequestContext { priority, tenant, deadline, .. } = *call.context;
+        if priority.is_background()
+            && let Some(pause) = self.health.lock().get_pause(call.partition, self.runtime.now())
+        {
+            delay += self.runtime.add_jitter(pause);
+        }
+        if !delay.is_zero() {
+            self.runtime.sleep(delay.min(deadline - self.runtime.now())).await;
+        }
+        if priority == Priority::Lease {
+            return Ok(None);
+        }
+        let acquire = self.admission.acquire(priority, tenant, call.expected_bytes);
+        let permit = self.runtime.run_until(deadline, acquire).await.ok().flatten();
+        if permit.is_none() {
+            self.metrics.lock().overload_count += 1;
+            return Err(BackendError::Throttled);
+        }
+        Ok(permit)
+    }
+
+    /// Returns the delay before the next attempt, or `None` if `error` is final.
+    fn plan_retry(
+        &self,
+        call: &Call,
+        error: &BackendError,
+        failure_count: u32,
+    ) -> Option<Duration> {
+        let backoff = policy::compute_backoff(&call.operation, error, failure_count)?;
+        let delay = self.runtime.add_jitter(backoff);
+        let now = self.runtime.now();
+        // The budget protects a failing store. A throttling store protects itself.
+        let is_exempt =
+            *error == BackendError::Throttled || call.context.priority == Priority::Lease;
+        let is_allowed = now + delay < call.context.deadline
+            && (is_exempt || self.health.lock().try_spend_retry(now));
+        self.metrics.lock().retry_count += u64::from(is_allowed);
+        is_allowed.then_some(delay)
+    }
+
+    /// Sends an attempt, and a second one if the first is a slow read that a client waits for.
+    async fn send_hedged(
+        &self,
+        call: &Call<'_>,
+        permit: Option<Permit<'_>>,
+        failure_count: u32,
+    ) -> Outcome {
+        let start = self.runtime.now();
+        let timeout = policy::compute_timeout(&call.operation, failure_count);
+        let deadline = call.context.deadline.min(start + timeout);
+        let mut first = pin!(self.send_attempt(call, permit, deadline));
+        if !matches!(call.operation, Operation::Get { .. }) || call.context.priority.is_background()
+        {
+            return first.await;
+        }
+        let hedge_delay = self.health.lock().compute_hedge_delay(call.expected_bytes);
+        if let Ok(outcome) = self.runtime.run_until(start + hedge_delay, &mut first).await {
+            return outcome;
+        }
+        let permit = match call.context.priority {
+            Priority::Lease => None,
+            _ => match self.admit_hedge(call) {
+                None => return first.await,
+                permit => permit,
+            },
+        };
+        self.metrics.lock().hedge_count += 1;
+        let second = pin!(self.send_attempt(call, permit, deadline));
+        let (Either::Left((outcome, other)) | Either::Right((outcome, other))) =
+            select(first, second).await;
+        match outcome {
+            Ok(_) | Err(BackendError::NotFound) => outcome,
+            Err(_) => other.await,
+        }
+    }
+
+    fn admit_hedge(&self, call: &Call) -> Option<Permit<'_>> {
+        let permit = self.admission.try_acquire(call.context.priority, call.expected_bytes)?;
+        self.health.lock().try_spend_hedge(call.partition, self.runtime.now()).then_some(permit)
+    }
+
+    async fn send_attempt(
+        &self,
+        call: &Call<'_>,
+        _permit: Option<Permit<'_>>,
+        deadline: Instant,
+    ) -> Outcome {
+        let start = self.runtime.now();
+        if start >= deadline {
+            return Err(BackendError::NotSent("the deadline has passed".into()));
+        }
+        call.context.counters.record_request();
+        self.metrics.lock().select_operation(&call.operation).request_count += 1;
+        let request = Request {
+            key: call.key.to_owned(),
+            operation: call.operation.clone(),
+            priority: call.context.priority,
+        };
+        let outcome = self.runtime.run_until(deadline, self.backend.execute(request)).await;
+        let outcome = outcome.unwrap_or_else(|_| {
+            Err(BackendError::Unknown(format!("no response within {:.0?}", deadline - start)))
+        });
+        self.record_outcome(call, &outcome, start);
+        outcome
+    }
+
+    fn record_outcome(&self, call: &Call, outcome: &Outcome, start: Instant) {
+        let now = self.runtime.now();
+        let mut metrics = self.metrics.lock();
+        let totals = metrics.select_operation(&call.operation);
+        match outcome {
+            Ok(response) => {
+                let byte_count = policy::count_bytes(&call.operation, response);
+                totals.byte_count += byte_count;
+                call.context.counters.record_storage_bytes(byte_count);
+                let mut health = self.health.lock();
+                health.record_success();
+                if matches!(call.operation, Operation::Get { .. }) {
+                    health.record_read_latency(now - start, byte_count);
+                }
+            }
+            Err(BackendError::Throttled) => {
+                totals.throttle_count += 1;
+                self.health.lock().record_throttle(call.partition, now);
+            }
+            Err(BackendError::Refused(_) | BackendError::NotSent(_) | BackendError::Unknown(_)) => {
+                totals.failure_count += 1;
+            }
+            Err(
+                BackendError::NotFound | BackendError::PreconditionFailed | BackendError::Conflict,
+            ) => {}
+        }
+    }
+}

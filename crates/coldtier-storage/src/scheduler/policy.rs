@@ -1,0 +1,78 @@
+//! The size, timeout and retry rule of each operation.
+
+use std::time::Duration;
+
+use crate::BackendError;
+use crate::backend::{Operation, PutCondition, Response};
+
+/// The assumed size of an object that is read whole: a head or the routing map.
+const WHOLE_OBJECT_BYTES: u64 = 384 << 10;
+/// An attempt times out if it transfers at less than a twentieth of the nominal rate.
+const MIN_BYTES_PER_SECOND: f64 = 4.5e6;
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// Leaves a commit time to resolve an unknown outcome before its own deadline.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The duration of these requests grows with the size of an object that they do not carry.
+const SERVER_SIDE_TIMEOUT: Duration = Duration::from_secs(120);
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A store that refuses connections fails a request after 310 ms of backoff.
+const MAX_ATTEMPTS: u32 = 6;
+/// A partition that throttles every attempt fails a request after 2.1 s of backoff.
+const MAX_THROTTLED_ATTEMPTS: u32 = 10;
+
+pub(super) fn is_read(operation: &Operation) -> bool {
+    matches!(operation, Operation::Get { .. } | Operation::List { .. })
+}
+
+/// Returns the expected body size of the request and its response.
+pub(super) fn estimate_bytes(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Get { range: Some(range), .. } => range.end - range.start,
+        Operation::Get { range: None, .. } => WHOLE_OBJECT_BYTES,
+        Operation::Put { body, .. } | Operation::UploadPart { body, .. } => body.len() as u64,
+        _ => 0,
+    }
+}
+
+/// Returns the body size of a successful request and its response.
+pub(super) fn count_bytes(operation: &Operation, response: &Response) -> u64 {
+    match response {
+        Response::Object { bytes, .. } => bytes.len() as u64,
+        Response::Stored(_) => estimate_bytes(operation),
+        _ => 0,
+    }
+}
+
+/// Returns the timeout of an attempt. It grows with `failure_count`, so a slow store still answers.
+pub(super) fn compute_timeout(operation: &Operation, failure_count: u32) -> Duration {
+    let base = match operation {
+        Operation::Get { .. } => READ_TIMEOUT,
+        Operation::Copy { .. } | Operation::CompleteUpload { .. } => SERVER_SIDE_TIMEOUT,
+        _ => WRITE_TIMEOUT,
+    };
+    let transfer = Duration::from_secs_f64(estimate_bytes(operation) as f64 / MIN_BYTES_PER_SECOND);
+    (base + transfer) * (1 << failure_count.min(3))
+}
+
+/// Returns the mean delay after `failure_count` failures, or `None` if `error` is final.
+pub(super) fn compute_backoff(
+    operation: &Operation,
+    error: &BackendError,
+    failure_count: u32,
+) -> Option<Duration> {
+    let is_swap =
+        matches!(operation, Operation::Put { condition, .. } if *condition != PutCondition::Always);
+    let max_attempts = match error {
+        BackendError::NotFound | BackendError::PreconditionFailed | BackendError::Refused(_) => 1,
+        // A second attempt could be rejected because the first one applied.
+        BackendError::Unknown(_) if is_swap => 1,
+        BackendError::Unknown(_) | BackendError::NotSent(_) | BackendError::Conflict => {
+            MAX_ATTEMPTS
+        }
+        BackendError::Throttled => MAX_THROTTLED_ATTEMPTS,
+    };
+    (failure_count < max_attempts)
+        .then(|| MAX_BACKOFF.min(INITIAL_BACKOFF * (1 << (failure_count - 1))))
+}

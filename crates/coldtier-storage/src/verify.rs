@@ -1,0 +1,181 @@
+//! The start-up check of the store.
+//!
+//! Each bucket records `<format> <store id> <position> <bucket count>` at [`IDENTITY_KEY`], by a
+//! conditional create, so nodes that start together agree. Once all buckets have a record, each
+//! gets [`INITIALIZED_KEY`], which tells a replaced bucket from an interrupted initialization.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_runtime::Runtime;
+use futures::future::{join_all, try_join, try_join_all};
+
+use crate::{
+    Backend, BackendError, ETag, GetOutcome, Priority, RequestContext, SetupError, Storage,
+    StorageConfig, StorageError, SwapOutcome,
+};
+
+const IDENTITY_KEY: &str = "store/identity";
+const INITIALIZED_KEY: &str = "store/initialized";
+const FORMAT: &str = "coldtier-1";
+const RACING_WRITE_COUNT: u8 = 3;
+/// The time after which a store that gives no answer is reported as unreachable.
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Checks that every bucket enforces conditional writes, and that `buckets` is the list that
+/// initialized the store. Initializes an empty store. Any number of nodes may call it at once.
+pub async fn verify_store(
+    buckets: &[Arc<dyn Backend>],
+    runtime: &Runtime,
+) -> Result<(), SetupError> {
+    let deadline = runtime.now() + VERIFY_TIMEOUT;
+    let open_bucket = |(backend, position): (&Arc<dyn Backend>, usize)| Bucket {
+        position,
+        storage: Storage::new(backend.clone(), runtime.clone(), StorageConfig::default()),
+        context: RequestContext::new(Priority::Commit, 0, deadline),
+    };
+    let buckets: Vec<Bucket> = buckets.iter().zip(1..).map(open_bucket).collect();
+    loop {
+        let probes = buckets.iter().map(|bucket| bucket.probe_conditions(runtime.generate_u128()));
+        match try_join(verify_identities(&buckets, runtime), try_join_all(probes)).await {
+            Err(SetupError::Unreachable { error, .. })
+                if deadline - runtime.now() > 4 * RETRY_INTERVAL =>
+            {
+                tracing::warn!(%error, "the store is unreachable, retrying");
+                runtime.sleep(runtime.add_jitter(RETRY_INTERVAL)).await;
+            }
+            result => return result.map(drop),
+        }
+    }
+}
+
+async fn verify_identities(buckets: &[Bucket], runtime: &Runtime) -> Result<(), SetupError> {
+    // Markers are written last and read first, so a marker implies that every record is visible.
+    let read_all = |key| try_join_all(buckets.iter().map(move |bucket| bucket.read_text(key)));
+    let markers = read_all(INITIALIZED_KEY).await?;
+    let records = read_all(IDENTITY_KEY).await?;
+    let mut store_id = None;
+    for (bucket, record) in buckets.iter().zip(&records) {
+        match record {
+            Some(record) => bucket.check_record(record, buckets.len(), &mut store_id)?,
+            None if markers.iter().all(Option::is_none) => {}
+            None => return Err(bucket.build_mismatch(format!("{IDENTITY_KEY} is absent"))),
+        }
+    }
+    for (bucket, _) in buckets.iter().zip(&records).filter(|(_, record)| record.is_none()) {
+        let id = store_id.clone().unwrap_or_else(|| format!("{:032x}", runtime.generate_u128()));
+        let proposal = format!("{FORMAT} {id} {} {}", bucket.position, buckets.len());
+        bucket.swap(IDENTITY_KEY, proposal.into(), None).await?;
+        let record = bucket.read_text(IDENTITY_KEY).await?.unwrap_or_default();
+        bucket.check_record(&record, buckets.len(), &mut store_id)?;
+    }
+    for (bucket, _) in buckets.iter().zip(&markers).filter(|(_, marker)| marker.is_none()) {
+        bucket.swap(INITIALIZED_KEY, Bytes::new(), None).await?;
+    }
+    Ok(())
+}
+
+struct Bucket {
+    position: usize,
+    storage: Storage,
+    context: RequestContext,
+}
+
+impl Bucket {
+    /// Checks an identity record. The first record determines `store_id`.
+    fn check_record(
+        &self,
+        record: &str,
+        bucket_count: usize,
+        store_id: &mut Option<String>,
+    ) -> Result<(), SetupError> {
+        let reason = match record.split(' ').collect::<Vec<_>>()[..] {
+            [FORMAT, id, position, count] => {
+                if position.parse() != Ok(self.position) || count.parse() != Ok(bucket_count) {
+                    format!("it was number {position} of {count}, and the list has {bucket_count}")
+                } else if store_id.get_or_insert_with(|| id.to_owned()) != id {
+                    format!("it belongs to another store (id {id})")
+                } else {
+                    return Ok(());
+                }
+            }
+            _ => format!("{IDENTITY_KEY} is {record:?}, expected format {FORMAT}"),
+        };
+        Err(self.build_mismatch(reason))
+    }
+
+    /// Tests conditional writes on a key that no other node uses.
+    async fn probe_conditions(&self, probe_id: u128) -> Result<(), SetupError> {
+        let key = format!("store/probe-{probe_id:032x}");
+        let violation = self.find_violation(&key).await?;
+        if let Err(error) = self.storage.delete(&key, &self.context).await {
+            tracing::warn!(%error, "cannot delete the probe object");
+        }
+        let position = self.position;
+        violation
+            .map_or(Ok(()), |violation| Err(SetupError::ConditionsIgnored { position, violation }))
+    }
+
+    async fn find_violation(&self, key: &str) -> Result<Option<&'static str>, SetupError> {
+        let [created] = &self.race_swaps(key, 0, None).await?[..] else {
+            return Ok(Some(
+                "concurrent writes with If-None-Match did not have exactly one winner",
+            ));
+        };
+        if self.race_swaps(key, 1, Some(created)).await?.len() != 1 {
+            return Ok(Some("concurrent writes with If-Match did not have exactly one winner"));
+        }
+        Ok(None)
+    }
+
+    /// Sends concurrent swaps with distinct bodies and returns the tags of those that committed.
+    async fn race_swaps(
+        &self,
+        key: &str,
+        round: u8,
+        expected: Option<&ETag>,
+    ) -> Result<Vec<ETag>, SetupError> {
+        let swap = |index| self.swap(key, vec![round, index].into(), expected);
+        let outcomes = join_all((0..RACING_WRITE_COUNT).map(swap)).await;
+        outcomes.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        body: Bytes,
+        expected: Option<&ETag>,
+    ) -> Result<Option<ETag>, SetupError> {
+        match self.storage.swap(key, body, expected, &self.context).await {
+            SwapOutcome::Committed(etag) => Ok(Some(etag)),
+            SwapOutcome::Rejected => Ok(None),
+            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
+                Err(self.convert_error(error))
+            }
+        }
+    }
+
+    async fn read_text(&self, key: &str) -> Result<Option<String>, SetupError> {
+        match self.storage.get(key, None, &self.context).await {
+            Ok(GetOutcome::Found { bytes, .. }) => Ok(Some(String::from_utf8_lossy(&bytes).into())),
+            Ok(_) => Ok(None),
+            Err(error) => Err(self.convert_error(error)),
+        }
+    }
+
+    fn convert_error(&self, error: StorageError) -> SetupError {
+        let position = self.position;
+        match error {
+            StorageError::Unavailable { source: BackendError::Refused(reason), .. } => {
+                SetupError::Refused { position, reason }
+            }
+            error => SetupError::Unreachable { position, error },
+        }
+    }
+
+    fn build_mismatch(&self, reason: String) -> SetupError {
+        SetupError::BucketMismatch { position: self.position, reason }
+    }
+}
