@@ -200,9 +200,10 @@ impl Segment {
         ordinals: &[u32],
     ) -> Result<Vec<Bytes>> {
         let rows = self.read_rows(reader, ordinals).await?;
-        rows.iter()
-            .map(|row| Ok(row.bytes.slice_ref(row.get_vector_bytes(attribute_id)?)))
-            .collect()
+        // Two passes let the cache misses of the first overlap.
+        let vectors = rows.iter().map(|row| row.get_vector_bytes(attribute_id));
+        let vectors: Vec<_> = vectors.collect::<Result<_>>()?;
+        Ok(rows.iter().zip(vectors).map(|(row, vector)| row.bytes.slice_ref(vector)).collect())
     }
 
     /// Returns the document of each ordinal, without the attributes that `schema` lacks.

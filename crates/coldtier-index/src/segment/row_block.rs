@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::column::StoredArray;
@@ -73,13 +72,16 @@ impl RowLayout {
         let runs: Vec<_> = ordinals.chunk_by(|&a, &b| get_block(a) == get_block(b)).collect();
         let blocks: Vec<_> = runs.iter().map(|run| get_block(run[0])).collect();
         let contents = data.read_ranges(&self.locate_blocks(data, &blocks).await?).await?;
-        let mut rows = Vec::with_capacity(ordinals.len());
+        // Slicing updates a reference count atomically, which would serialize the cache misses on
+        // the blocks' offsets if both were in one loop.
+        let mut locations = Vec::with_capacity(ordinals.len());
         for (run, block) in runs.into_iter().zip(&contents) {
             for &ordinal in run {
-                rows.push(Row { bytes: self.slice_row(block, ordinal)?, symbols: &self.symbols });
+                locations.push((block, self.locate_row(block, ordinal)?));
             }
         }
-        Ok(rows)
+        let rows = locations.into_iter().map(|(block, range)| block.slice(range));
+        Ok(rows.map(|bytes| Row { bytes, symbols: &self.symbols }).collect())
     }
 
     async fn locate_blocks(
@@ -100,7 +102,7 @@ impl RowLayout {
         offsets.as_chunks().0.iter().map(check_range).collect()
     }
 
-    fn slice_row(&self, block: &Bytes, ordinal: u32) -> Result<Bytes> {
+    fn locate_row(&self, block: &[u8], ordinal: u32) -> Result<Range<usize>> {
         let index = ordinal % self.rows_per_block;
         let block_row_count = self.rows_per_block.min(self.row_count - (ordinal - index));
         let rows_start = block_row_count as usize * size_of::<u32>();
@@ -112,6 +114,6 @@ impl RowLayout {
                 block.len()
             )));
         }
-        Ok(block.slice(range))
+        Ok(range)
     }
 }

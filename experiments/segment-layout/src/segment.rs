@@ -1,0 +1,154 @@
+//! Measures the build time, the section sizes and the cached reads of one segment.
+
+use std::hint::black_box;
+use std::io::{BufWriter, Read, Seek};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use coldtier_index::model::{self, ElementType, Id, Schema};
+use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader};
+use coldtier_index::segment::{Segment, SegmentBuilder};
+use coldtier_index::text::Tokenizer;
+
+use crate::corpus::{Corpus, create_schema};
+use crate::measure_nanoseconds;
+
+const READ_COUNT: usize = 100_000;
+
+pub fn measure_segment(corpus: &Corpus, element_type: ElementType, row_count: usize) -> Result<()> {
+    let schema = Arc::new(create_schema(element_type));
+    let segment = build_segment(corpus, &schema, element_type, row_count)?;
+    let text_size: usize = corpus.chunks.iter().cycle().take(row_count).map(|c| c.text.len()).sum();
+    let raw_size =
+        text_size + row_count * if element_type == ElementType::F16 { 1536 } else { 3072 };
+    let stored_size = segment.data_length() as usize + segment.root().len();
+    println!("text: {} B per row; root: {} B", text_size / row_count, segment.root().len());
+    println!("stored: {stored_size} B, {:.3}x", stored_size as f64 / raw_size as f64);
+    print_sections(&segment, &schema)?;
+    measure_row_reads(&segment, &schema)?;
+    measure_term_reads(&segment, &schema, corpus)
+}
+
+fn run_plan<T, F: Future<Output = model::Result<T>> + Send>(
+    create_future: impl FnOnce(Reader) -> F,
+) -> Result<T> {
+    Ok(Plan::new(Arc::new(EmptyCache), create_future).run(|_, _| unreachable!("inline data")).0?)
+}
+
+fn build_segment(
+    corpus: &Corpus,
+    schema: &Arc<Schema>,
+    element_type: ElementType,
+    row_count: usize,
+) -> Result<Segment> {
+    let mut file = tempfile::tempfile()?;
+    let start = Instant::now();
+    let mut builder = SegmentBuilder::new(schema.clone(), Some(std::env::temp_dir()));
+    (0..row_count).try_for_each(|id| builder.add(&corpus.create_document(id, element_type)))?;
+    let add_time = start.elapsed();
+    let built = builder.finish(&mut BufWriter::with_capacity(1 << 20, &file))?;
+    let total_time = start.elapsed();
+    let rate = row_count as f64 / total_time.as_secs_f64();
+    println!("build: {total_time:?} (add {add_time:?}), {rate:.0} rows/s");
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+
+    let mut data = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut data)?;
+    let location = DataLocation::Inline(data.into());
+    let open_segment = || Segment::open(built.root.clone(), location.clone());
+    println!("open: {:.0} ns", measure_nanoseconds(1, || Ok(open_segment().map(drop)?))?);
+    Ok(open_segment()?)
+}
+
+fn print_sections(segment: &Segment, schema: &Schema) -> Result<()> {
+    let divide = |size: u64| size as f64 / f64::from(segment.row_count());
+    let rows_size = segment.get_prefetch_ranges()[1].end;
+    println!("rows: {:.1} B per row", divide(rows_size));
+    run_plan(|reader| async move {
+        let mut fields = vec![("id", segment.open_id_field(&reader))];
+        for name in ["path", "language", "start_line"] {
+            fields.push((name, segment.open_value_field(&reader, name, &schema.attributes[name])?));
+        }
+        fields
+            .push(("text", segment.open_text_field(&reader, "text", &schema.attributes["text"])?));
+        let mut remaining_size = segment.data_length() - rows_size;
+        for (name, field) in fields {
+            let column_size = field.column().get_size();
+            let (terms, column) = (divide(field.get_size() - column_size), divide(column_size));
+            println!(
+                "{name}: {} terms; blocks {terms:.1}, column {column:.1} B per row",
+                field.term_count()
+            );
+            remaining_size -= field.get_size();
+        }
+        println!("vector index and row index: {:.1} B per row", divide(remaining_size));
+        Ok(())
+    })
+}
+
+/// Times `read` on batches of 10 random ordinals.
+fn measure_read<F: Future<Output = model::Result<()>> + Send>(
+    name: &str,
+    segment: &Segment,
+    read: impl Fn(Reader, [u32; 10]) -> F,
+) -> Result<()> {
+    let time = measure_nanoseconds(READ_COUNT, || {
+        (0..READ_COUNT / 10).try_for_each(|_| {
+            let ordinals = std::array::from_fn(|_| rand::random_range(0..segment.row_count()));
+            run_plan(|reader| read(reader, ordinals))
+        })
+    })?;
+    println!("{name}: {time:.0} ns");
+    Ok(())
+}
+
+fn measure_row_reads(segment: &Segment, schema: &Schema) -> Result<()> {
+    let [vector, path, text] = ["vector", "path", "text"].map(|name| schema.attributes[name].id);
+    measure_read("locate a vector", segment, |reader, ordinals| async move {
+        segment.read_vectors(&reader, vector, &ordinals).await.map(drop)
+    })?;
+    measure_read("read id, path and text", segment, |reader, ordinals| async move {
+        for row in segment.read_rows(&reader, &ordinals).await? {
+            black_box(row.decode_document(|id| id == path || id == text)?);
+        }
+        Ok(())
+    })?;
+    measure_read("read an id", segment, |reader, ordinals| async move {
+        segment.read_ids(&reader, &ordinals).await.map(drop)
+    })?;
+    measure_read("find an id", segment, |reader, ordinals| async move {
+        segment.find_ids(&reader, &ordinals.map(|id| Id::Uint(id.into()))).await.map(drop)
+    })
+}
+
+fn measure_term_reads(segment: &Segment, schema: &Schema, corpus: &Corpus) -> Result<()> {
+    let attribute = &schema.attributes["text"];
+    let tokenizer = Tokenizer::new(attribute.full_text.as_ref().expect("text is full-text"));
+    let mut queries = vec![Vec::new(); corpus.queries.len()];
+    for (query, tokens) in corpus.queries.iter().zip(&mut queries) {
+        tokenizer.for_each_token(&query.text, |token| tokens.push(token.to_owned()));
+        tokens.sort();
+        tokens.dedup();
+    }
+    let find_terms = |tokens| {
+        run_plan(|reader| async move {
+            segment.open_text_field(&reader, "text", attribute)?.find_terms::<String>(tokens).await
+        })
+    };
+    let mut terms = Vec::new();
+    let time = measure_nanoseconds(queries.iter().map(Vec::len).sum(), || {
+        terms = queries.iter().map(|tokens| find_terms(tokens)).collect::<Result<_>>()?;
+        Ok(())
+    })?;
+    println!("find a term: {time:.0} ns");
+    let terms: Vec<_> = terms.into_iter().flatten().flatten().collect();
+    let posting_count = terms.iter().map(|term| term.postings.document_count() as usize).sum();
+    let time = measure_nanoseconds(posting_count, || {
+        Ok(terms.iter().try_for_each(|term| term.postings.for_each_block(|b| _ = black_box(b)))?)
+    })?;
+    println!("decode a posting: {time:.2} ns; {} per query", posting_count / queries.len());
+    Ok(())
+}
