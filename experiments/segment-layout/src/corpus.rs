@@ -42,8 +42,13 @@ impl Corpus {
         Ok(Self { chunks, queries: read_json_lines(&directory.join("queries.jsonl"))?, vectors })
     }
 
-    pub fn create_document(&self, id: usize, element_type: ElementType) -> Document {
-        let index = id % self.chunks.len();
+    /// Returns the indexes of `row_count` chunks: evenly spaced, or repeating if there are too few.
+    pub fn select_chunks(&self, row_count: usize) -> impl Iterator<Item = usize> {
+        let stride = (self.chunks.len() / row_count).max(1);
+        (0..row_count).map(move |id| id * stride % self.chunks.len())
+    }
+
+    pub fn create_document(&self, id: usize, index: usize, element_type: ElementType) -> Document {
         let chunk = &self.chunks[index];
         let vector = &self.vectors[index * DIMENSION_COUNT..][..DIMENSION_COUNT];
         let vector = match element_type {

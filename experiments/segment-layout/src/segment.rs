@@ -5,9 +5,9 @@ use std::io::{BufWriter, Read, Seek};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use coldtier_index::model::{self, ElementType, Id, Schema};
-use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader};
+use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, SegmentName};
 use coldtier_index::segment::{Segment, SegmentBuilder};
 use coldtier_index::text::Tokenizer;
 
@@ -19,7 +19,8 @@ const READ_COUNT: usize = 100_000;
 pub fn measure_segment(corpus: &Corpus, element_type: ElementType, row_count: usize) -> Result<()> {
     let schema = Arc::new(create_schema(element_type));
     let segment = build_segment(corpus, &schema, element_type, row_count)?;
-    let text_size: usize = corpus.chunks.iter().cycle().take(row_count).map(|c| c.text.len()).sum();
+    let text_size: usize =
+        corpus.select_chunks(row_count).map(|i| corpus.chunks[i].text.len()).sum();
     let raw_size =
         text_size + row_count * if element_type == ElementType::F16 { 1536 } else { 3072 };
     let stored_size = segment.data_length() as usize + segment.root().len();
@@ -43,16 +44,20 @@ fn build_segment(
     row_count: usize,
 ) -> Result<Segment> {
     let mut file = tempfile::tempfile()?;
+    // Writing 5 resets the peak resident size to the current one.
+    std::fs::write("/proc/self/clear_refs", "5")?;
+    let baseline_kib = read_peak_memory_kib()?;
     let start = Instant::now();
     let mut builder = SegmentBuilder::new(schema.clone(), Some(std::env::temp_dir()));
-    (0..row_count).try_for_each(|id| builder.add(&corpus.create_document(id, element_type)))?;
+    for (id, index) in corpus.select_chunks(row_count).enumerate() {
+        builder.add(&corpus.create_document(id, index, element_type))?;
+    }
     let add_time = start.elapsed();
     let built = builder.finish(&mut BufWriter::with_capacity(1 << 20, &file))?;
     let total_time = start.elapsed();
     let rate = row_count as f64 / total_time.as_secs_f64();
     println!("build: {total_time:?} (add {add_time:?}), {rate:.0} rows/s");
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+    println!("peak memory of the build: {} MiB", (read_peak_memory_kib()? - baseline_kib) >> 10);
 
     let mut data = Vec::new();
     file.rewind()?;
@@ -61,6 +66,27 @@ fn build_segment(
     let open_segment = || Segment::open(built.root.clone(), location.clone());
     println!("open: {:.0} ns", measure_nanoseconds(1, || Ok(open_segment().map(drop)?))?);
     Ok(open_segment()?)
+}
+
+fn read_peak_memory_kib() -> Result<u64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
+    Ok(words.nth(1).context("no VmHWM in the process status")?.parse()?)
+}
+
+/// Returns the bytes that a plan requests when nothing is cached.
+fn count_uncached_bytes<F: Future<Output = model::Result<()>> + Send>(
+    segment: &Segment,
+    create_future: impl FnOnce(Reader, Segment) -> F,
+) -> Result<u64> {
+    let DataLocation::Inline(data) = segment.location() else { bail!("data is not inline") };
+    let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+    let uncached = Segment::open(segment.root().clone(), location)?;
+    let (result, rounds) =
+        Plan::new(Arc::new(EmptyCache), |reader| create_future(reader, uncached))
+            .run(|_, range| data.slice(range.start as usize..range.end as usize));
+    result?;
+    Ok(rounds.iter().flat_map(|round| round.values()).flatten().map(|r| r.end - r.start).sum())
 }
 
 fn print_sections(segment: &Segment, schema: &Schema) -> Result<()> {
@@ -107,6 +133,11 @@ fn measure_read<F: Future<Output = model::Result<()>> + Send>(
 
 fn measure_row_reads(segment: &Segment, schema: &Schema) -> Result<()> {
     let [vector, path, text] = ["vector", "path", "text"].map(|name| schema.attributes[name].id);
+    let byte_count = count_uncached_bytes(segment, |reader, segment| async move {
+        let ordinals: Vec<_> = (0..10).map(|index| segment.row_count() / 10 * index).collect();
+        segment.read_rows(&reader, &ordinals).await.map(drop)
+    })?;
+    println!("row blocks of 10 rows: {byte_count} B");
     measure_read("locate a vector", segment, |reader, ordinals| async move {
         segment.read_vectors(&reader, vector, &ordinals).await.map(drop)
     })?;
@@ -138,6 +169,13 @@ fn measure_term_reads(segment: &Segment, schema: &Schema, corpus: &Corpus) -> Re
             segment.open_text_field(&reader, "text", attribute)?.find_terms::<String>(tokens).await
         })
     };
+    let mut byte_count = 0;
+    for tokens in &queries {
+        byte_count += count_uncached_bytes(segment, |reader, segment| async move {
+            segment.open_text_field(&reader, "text", attribute)?.find_terms(tokens).await.map(drop)
+        })?;
+    }
+    println!("term blocks per query: {} B", byte_count / queries.len() as u64);
     let mut terms = Vec::new();
     let time = measure_nanoseconds(queries.iter().map(Vec::len).sum(), || {
         terms = queries.iter().map(|tokens| find_terms(tokens)).collect::<Result<_>>()?;

@@ -1,0 +1,180 @@
+//! Decodes a posting list one block at a time.
+
+use bitpacking::{BitPacker, BitPacker4x};
+
+use super::{
+    BLOCK_LENGTH, Block, BlockBounds, END_ORDINAL, Postings, SkipEntry, read_varint_posting,
+};
+use crate::model::Result;
+use crate::segment::encoding::{Decoder, corruption_error};
+
+/// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
+#[derive(Clone)]
+pub struct PostingCursor {
+    postings: Postings,
+    /// The decoded block.
+    block: Block,
+    /// The block of the last [`Self::seek_block`].
+    lookahead_block: Block,
+    position: usize,
+    length: usize,
+    ordinals: [u32; BLOCK_LENGTH],
+    frequencies: [u32; BLOCK_LENGTH],
+}
+
+impl PostingCursor {
+    pub(super) fn open(postings: Postings) -> Result<Self> {
+        let block = postings.get_first_block()?;
+        let mut cursor = Self {
+            postings,
+            block,
+            lookahead_block: block,
+            position: 0,
+            length: 0,
+            ordinals: [0; BLOCK_LENGTH],
+            frequencies: [0; BLOCK_LENGTH],
+        };
+        cursor.decode_block()?;
+        Ok(cursor)
+    }
+
+    /// Returns the current ordinal, or [`END_ORDINAL`].
+    #[inline]
+    pub fn ordinal(&self) -> u32 {
+        self.ordinals[self.position % BLOCK_LENGTH]
+    }
+
+    /// Returns the term frequency of the current posting.
+    #[inline]
+    pub fn frequency(&self) -> u32 {
+        self.frequencies[self.position % BLOCK_LENGTH]
+    }
+
+    /// Returns the ordinals and frequencies from the current posting to the end of its block.
+    #[inline]
+    pub fn get_block(&self) -> (&[u32], &[u32]) {
+        let range = self.position..self.length;
+        (&self.ordinals[range.clone()], &self.frequencies[range])
+    }
+
+    /// Moves to the next posting and returns its ordinal.
+    #[inline]
+    pub fn advance(&mut self) -> Result<u32> {
+        self.advance_by(1)
+    }
+
+    /// Moves over `count` of the postings of [`Self::get_block`] and returns the new ordinal.
+    #[inline]
+    pub fn advance_by(&mut self, count: usize) -> Result<u32> {
+        self.position += count;
+        if self.position >= self.length { self.advance_block() } else { Ok(self.ordinal()) }
+    }
+
+    /// Moves to the first posting of the next block and returns its ordinal.
+    pub fn advance_block(&mut self) -> Result<u32> {
+        self.block = self.postings.get_next_block(&self.block)?;
+        self.decode_block()?;
+        Ok(self.ordinal())
+    }
+
+    /// Moves to the first posting at or after `target`, never backwards, and returns its ordinal.
+    #[inline]
+    pub fn seek(&mut self, target: u32) -> Result<u32> {
+        if self.ordinal() >= target {
+            return Ok(self.ordinal());
+        }
+        if self.ordinals[self.length - 1] < target {
+            self.seek_block(target)?;
+            if self.lookahead_block.index != self.block.index {
+                self.block = self.lookahead_block;
+                self.decode_block()?;
+            }
+        }
+        self.advance_by(self.get_block().0.partition_point(|&ordinal| ordinal < target))
+    }
+
+    /// Returns the bounds of the block in which [`Self::seek`] would search for `target`, using
+    /// only the skip table: the cursor does not move. Beyond the last block, `last_ordinal` is
+    /// [`END_ORDINAL`] and `max_frequency` is 0.
+    #[inline]
+    pub fn seek_block(&mut self, target: u32) -> Result<BlockBounds> {
+        let lookahead = &mut self.lookahead_block;
+        if lookahead.index < self.block.index || lookahead.previous_ordinal >= Some(target) {
+            *lookahead = self.block;
+        }
+        while lookahead.bounds.last_ordinal < target {
+            *lookahead = self.postings.get_next_block(lookahead)?;
+        }
+        Ok(lookahead.bounds)
+    }
+
+    fn decode_block(&mut self) -> Result<()> {
+        let Block { index, start, end, previous_ordinal, .. } = self.block;
+        let remaining =
+            (self.postings.document_count as usize).saturating_sub(index * BLOCK_LENGTH);
+        (self.position, self.length) = (0, remaining.min(BLOCK_LENGTH));
+        if self.length == 0 {
+            (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
+            return Ok(());
+        }
+        let bytes = Decoder::at(&self.postings.bytes, start)?.read_bytes(end - start)?;
+        if let Some(entry) = self.postings.get_skip_entry(index) {
+            unpack_block(
+                bytes,
+                &entry,
+                previous_ordinal,
+                &mut self.ordinals,
+                &mut self.frequencies,
+            )?;
+        } else {
+            let (mut decoder, mut ordinal) = (Decoder::new(bytes), previous_ordinal.unwrap_or(0));
+            for position in 0..self.length {
+                let posting = read_varint_posting(&mut decoder, ordinal)?;
+                ordinal = posting.ordinal;
+                (self.ordinals[position], self.frequencies[position]) =
+                    (ordinal, posting.frequency);
+            }
+        }
+        self.validate_ordinals()
+    }
+
+    fn validate_ordinals(&self) -> Result<()> {
+        let Block { index, previous_ordinal, bounds, .. } = self.block;
+        let ordinals = &self.ordinals[..self.length];
+        // `fold` has no early exit, so it vectorizes.
+        let pairs = ordinals.iter().zip(&ordinals[1..]);
+        let is_ascending = pairs.fold(true, |is_ascending, (a, b)| is_ascending & (a < b));
+        let last_ordinal = ordinals[self.length - 1];
+        if !is_ascending
+            || previous_ordinal >= Some(ordinals[0])
+            || last_ordinal >= self.postings.row_count
+            || (self.length == BLOCK_LENGTH && last_ordinal != bounds.last_ordinal)
+        {
+            return Err(corruption_error(format!("posting block {index} has invalid ordinals")));
+        }
+        Ok(())
+    }
+}
+
+fn unpack_block(
+    bytes: &[u8],
+    entry: &SkipEntry,
+    previous_ordinal: Option<u32>,
+    ordinals: &mut [u32; BLOCK_LENGTH],
+    frequencies: &mut [u32; BLOCK_LENGTH],
+) -> Result<()> {
+    let bit_width = entry.ordinal_bit_width.max(entry.frequency_bit_width);
+    if u32::from(bit_width) > u32::BITS {
+        return Err(corruption_error(format!("posting bit width {bit_width} exceeds 32")));
+    }
+    let packer = BitPacker4x::new();
+    let size = packer.decompress_strictly_sorted(
+        previous_ordinal,
+        bytes,
+        ordinals,
+        entry.ordinal_bit_width,
+    );
+    packer.decompress(&bytes[size..], frequencies, entry.frequency_bit_width);
+    frequencies.iter_mut().for_each(|frequency| *frequency = frequency.wrapping_add(1));
+    Ok(())
+}

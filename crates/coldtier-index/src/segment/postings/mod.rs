@@ -1,0 +1,203 @@
+//! Posting lists: a skip table, bit-packed blocks of [`BLOCK_LENGTH`] postings, and a final
+//! partial block of varints.
+
+mod cursor;
+mod writer;
+
+use bitpacking::{BitPacker, BitPacker4x};
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+
+pub use self::cursor::PostingCursor;
+pub(super) use self::writer::{write_postings, write_varint_postings};
+use super::encoding::{Decoder, corruption_error};
+use crate::model::Result;
+
+/// The number of postings in a full block.
+pub const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+
+/// The ordinal of an exhausted cursor. It exceeds every row's ordinal.
+pub const END_ORDINAL: u32 = u32::MAX;
+
+/// The occurrences of a term in one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Posting {
+    pub(super) ordinal: u32,
+    pub(super) frequency: u32,
+}
+
+/// Bounds on a run of postings, from which a scorer bounds their BM25 scores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockBounds {
+    /// No posting has a larger ordinal. The bound is exact for a full block.
+    pub last_ordinal: u32,
+    /// No posting has a larger term frequency.
+    pub max_frequency: u32,
+    /// No posting belongs to a row with fewer tokens.
+    pub min_length: u32,
+}
+
+impl BlockBounds {
+    /// The bounds beyond the last block.
+    const EXHAUSTED: Self =
+        Self { last_ordinal: END_ORDINAL, max_frequency: 0, min_length: u32::MAX };
+}
+
+/// The description of a full block.
+struct SkipEntry {
+    bounds: BlockBounds,
+    ordinal_bit_width: u8,
+    frequency_bit_width: u8,
+}
+
+impl SkipEntry {
+    const SIZE: usize = 10;
+
+    fn write(&self, output: &mut Vec<u8>) {
+        let saturate = |value: u32| u16::try_from(value).unwrap_or(u16::MAX).to_le_bytes();
+        output.extend_from_slice(&self.bounds.last_ordinal.to_le_bytes());
+        output.extend_from_slice(&saturate(self.bounds.max_frequency));
+        output.extend_from_slice(&saturate(self.bounds.min_length));
+        output.extend_from_slice(&[self.ordinal_bit_width, self.frequency_bit_width]);
+    }
+
+    #[inline]
+    fn parse(bytes: &[u8; Self::SIZE]) -> Self {
+        let max_frequency = match u16::from_le_bytes([bytes[4], bytes[5]]) {
+            u16::MAX => u32::MAX,
+            frequency => frequency.into(),
+        };
+        let bounds = BlockBounds {
+            last_ordinal: u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]),
+            max_frequency,
+            min_length: u16::from_le_bytes([bytes[6], bytes[7]]).into(),
+        };
+        Self { bounds, ordinal_bit_width: bytes[8], frequency_bit_width: bytes[9] }
+    }
+
+    fn get_block_size(&self) -> usize {
+        (usize::from(self.ordinal_bit_width) + usize::from(self.frequency_bit_width))
+            * (BLOCK_LENGTH / 8)
+    }
+}
+
+/// Reads the posting after the one with `previous_ordinal`, which is 0 for the first.
+#[inline]
+pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) -> Result<Posting> {
+    let code = decoder.read_varint()?;
+    let frequency = if code & 1 == 1 { decoder.read_varint_u32()? } else { 1 };
+    Ok(Posting { ordinal: previous_ordinal.wrapping_add((code >> 1) as u32), frequency })
+}
+
+/// The rows that have a term, deleted rows included.
+#[derive(Clone, Debug)]
+pub struct Postings {
+    bytes: Bytes,
+    document_count: u32,
+    row_count: u32,
+}
+
+impl Postings {
+    pub(super) fn new(bytes: Bytes, document_count: u32, row_count: u32) -> Result<Self> {
+        let postings = Self { bytes, document_count, row_count };
+        if !(1..=row_count).contains(&document_count)
+            || postings.bytes.len() < postings.get_skip_table_size()
+        {
+            return Err(corruption_error(format!(
+                "{} bytes do not hold {document_count} postings of {row_count} rows",
+                postings.bytes.len()
+            )));
+        }
+        Ok(postings)
+    }
+
+    /// Returns the number of postings, which is at least 1.
+    pub fn document_count(&self) -> u32 {
+        self.document_count
+    }
+
+    /// Returns the bounds of the whole list.
+    pub fn compute_bounds(&self) -> Result<BlockBounds> {
+        let mut block = self.get_first_block()?;
+        let mut total = block.bounds;
+        while block.bounds != BlockBounds::EXHAUSTED {
+            total.last_ordinal = block.bounds.last_ordinal;
+            total.max_frequency = total.max_frequency.max(block.bounds.max_frequency);
+            total.min_length = total.min_length.min(block.bounds.min_length);
+            block = self.get_next_block(&block)?;
+        }
+        Ok(total)
+    }
+
+    /// Returns a cursor at the first posting.
+    pub fn open_cursor(&self) -> Result<PostingCursor> {
+        PostingCursor::open(self.clone())
+    }
+
+    /// Calls `visit` with each block's ordinals, in ascending order.
+    pub fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
+        let mut cursor = self.open_cursor()?;
+        while cursor.ordinal() != END_ORDINAL {
+            visit(cursor.get_block().0);
+            cursor.advance_block()?;
+        }
+        Ok(())
+    }
+
+    /// Inserts every ordinal into `bitmap`.
+    pub fn insert_into(&self, bitmap: &mut RoaringBitmap) -> Result<()> {
+        self.for_each_block(|ordinals| bitmap.extend(ordinals))
+    }
+
+    fn get_skip_table_size(&self) -> usize {
+        self.document_count as usize / BLOCK_LENGTH * SkipEntry::SIZE
+    }
+
+    #[inline]
+    fn get_skip_entry(&self, block_index: usize) -> Option<SkipEntry> {
+        let (entries, _) = self.bytes[..self.get_skip_table_size()].as_chunks();
+        entries.get(block_index).map(SkipEntry::parse)
+    }
+
+    fn get_first_block(&self) -> Result<Block> {
+        self.locate_block(0, self.get_skip_table_size(), None)
+    }
+
+    #[inline]
+    fn get_next_block(&self, block: &Block) -> Result<Block> {
+        self.locate_block(block.index + 1, block.end, Some(block.bounds.last_ordinal))
+    }
+
+    #[inline]
+    fn locate_block(
+        &self,
+        index: usize,
+        start: usize,
+        previous_ordinal: Option<u32>,
+    ) -> Result<Block> {
+        let (start, end, bounds) = if let Some(entry) = self.get_skip_entry(index) {
+            (start, start + entry.get_block_size(), entry.bounds)
+        } else if index * BLOCK_LENGTH < self.document_count as usize {
+            let mut decoder = Decoder::at(&self.bytes, start)?;
+            let bounds = BlockBounds {
+                last_ordinal: self.row_count - 1,
+                max_frequency: decoder.read_varint_u32()?,
+                min_length: decoder.read_varint_u32()?,
+            };
+            (self.bytes.len() - decoder.remaining.len(), self.bytes.len(), bounds)
+        } else {
+            (start, start, BlockBounds::EXHAUSTED)
+        };
+        Ok(Block { index, start, end, previous_ordinal, bounds })
+    }
+}
+
+/// The location of a block in its list.
+#[derive(Clone, Copy)]
+struct Block {
+    index: usize,
+    start: usize,
+    end: usize,
+    previous_ordinal: Option<u32>,
+    bounds: BlockBounds,
+}
