@@ -90,19 +90,14 @@ impl Scorer {
     }
 
     fn create_sum(operands: Vec<Self>) -> Self {
-        let (mut weighted_sums, mut others) = (Vec::new(), Vec::new());
-        for operand in operands {
-            match operand {
-                Self::Weighted(sum) => weighted_sums.push(sum),
-                other => others.push(other),
-            }
+        if !operands.iter().all(|operand| matches!(operand, Self::Weighted(_))) {
+            return Self::Sum(operands);
         }
-        let weighted = Self::Weighted(WeightedSum::from_sums(weighted_sums));
-        if others.is_empty() {
-            return weighted;
-        }
-        others.push(weighted);
-        Self::Sum(others)
+        let clauses = operands.into_iter().flat_map(|operand| match operand {
+            Self::Weighted(sum) => sum.clauses,
+            _ => Vec::new(),
+        });
+        Self::Weighted(WeightedSum::new(clauses.collect()))
     }
 
     /// Returns the `count` rows of `matches` with the largest positive scores, and those tied with

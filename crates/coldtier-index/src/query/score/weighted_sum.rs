@@ -56,10 +56,6 @@ impl WeightedSum {
         Self::new(vec![Clause::from_matches(matches)])
     }
 
-    pub(super) fn from_sums(sums: Vec<Self>) -> Self {
-        Self::new(sums.into_iter().flat_map(|sum| sum.clauses).collect())
-    }
-
     pub(super) fn multiply_weights(mut self, factor: f64) -> Self {
         self.clauses.iter_mut().for_each(|clause| clause.weight *= factor);
         Self::new(self.clauses)

@@ -1,0 +1,8 @@
+//! Query evaluation, compared with a linear scan and checked for its storage rounds.
+
+mod fixture;
+mod generator;
+mod properties;
+mod reference;
+mod rounds;
+mod semantics;

@@ -1,0 +1,152 @@
+//! Storage rounds of cold queries on 50,000 rows, after the head.
+
+use std::sync::LazyLock;
+
+use coldtier_index::model::*;
+use coldtier_index::plan::Round;
+
+use super::fixture::*;
+use super::generator::Generator;
+use super::reference::{Reference, normalize_results};
+
+fn create_generator(seed: u64) -> Generator {
+    Generator::new(seed, create_schema(ScalarType::String), 20_000, 80)
+}
+
+/// The same rows in one segment, and in three segments that are too large to be read whole, a
+/// small one and two in the tail. Rows `0..500` are in the second layout twice, once deleted.
+static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
+    let mut generator = create_generator(0);
+    let documents: Vec<_> = (0..50_000).map(|n| generator.generate_document(n)).collect();
+    let [mut settled, mut edited] = [(); 2].map(|()| Namespace::new(generator.schema.clone()));
+    settled.add_segment(&documents, &[], false);
+    edited.add_segment(&documents[35_000..], &documents[..500], false);
+    for range in [18_000..35_000, 1000..18_000, 50..1000, 10..50, 0..10] {
+        edited.add_segment(&documents[range.clone()], &[], range.end <= 50);
+    }
+    [settled, edited]
+});
+
+fn add_attributes(query: RowQuery) -> RowQuery {
+    RowQuery { projection: Projection::Include(vec!["path".into(), "text".into()]), ..query }
+}
+
+fn list_filters() -> Vec<Option<Filter>> {
+    let conjunction = Filter::And(vec![
+        create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(2))),
+        Filter::Not(create_filter("tags", Predicate::In(vec![Value::String("a".into())])).into()),
+        create_filter("text", Predicate::ContainsAnyToken(create_text_query("w2 w30 w400"))),
+        create_filter("path", Predicate::Regex("rs$".into())),
+    ]);
+    vec![None, Some(create_glob("src/**")), Some(conjunction)]
+}
+
+fn list_non_vector_rankings(generator: &mut Generator) -> Vec<Ranking> {
+    let texts = [1, 9, 200].map(|count| generator.generate_text(count..=count));
+    let mut scores = texts.map(|text| create_bm25(&text)).to_vec();
+    scores.push(Score::Max(scores.clone()));
+    scores.push(Score::Sum(vec![create_bm25("w9"), Score::Attribute("weight".into())]));
+    scores.push(Score::Filter(create_glob("*.rs")));
+    let orderings = ["id", "path"].map(create_ordering);
+    scores.into_iter().map(Ranking::Score).chain(orderings).collect()
+}
+
+#[track_caller]
+fn assert_round_count(request: &QueryRequest, expected: usize) {
+    for namespace in NAMESPACES.iter() {
+        let (results, rounds) = namespace.run_request(request);
+        assert_ne!(results.unwrap()[0], QueryResult::Rows(Vec::new()), "{request:?}");
+        let segment_count = namespace.snapshot.segments.len();
+        assert!(
+            rounds.len() <= expected,
+            "{} rounds, {segment_count} segments: {request:?}",
+            rounds.len()
+        );
+    }
+}
+
+#[test]
+fn keyword_and_filter_queries_take_one_round_for_ids_and_two_for_attributes() {
+    for ranking in list_non_vector_rankings(&mut create_generator(1)) {
+        for filter in list_filters() {
+            let query = create_query(ranking.clone(), filter);
+            let limit_per_key = Some(LimitPerKey { attributes: vec!["path".into()], limit: 1 });
+            for query in [RowQuery { limit_per_key, ..query.clone() }, query] {
+                assert_round_count(&create_request(vec![query.clone()]), 1);
+                assert_round_count(&create_request(vec![add_attributes(query)]), 2);
+            }
+        }
+    }
+}
+
+#[test]
+fn vector_and_hybrid_queries_take_two_rounds() {
+    let mut generator = create_generator(2);
+    for filter in list_filters() {
+        let nearest = Ranking::ApproximateNearest(generator.generate_vector_query());
+        let mut vector_query = create_query(nearest, filter.clone());
+        assert_round_count(&create_request(vec![vector_query.clone()]), 2);
+        vector_query.computed_attributes =
+            vec![("bm25".into(), ComputedAttribute::Score(create_bm25("w5 w77")))];
+        assert_round_count(&create_request(vec![add_attributes(vector_query.clone())]), 2);
+
+        let mut queries = vec![add_attributes(vector_query)];
+        for ranking in list_non_vector_rankings(&mut generator) {
+            queries.push(RowQuery { limit: 100, ..create_query(ranking, filter.clone()) });
+            let weights = vec![1.0; queries.len()];
+            let fusion = RankFusion { rank_constant: 60.0, weights, limit: Some(10), offset: 0 };
+            let request = create_request(queries.clone());
+            assert_round_count(&request, 2);
+            assert_round_count(&QueryRequest { fusion: Some(fusion), ..request }, 2);
+        }
+    }
+}
+
+#[test]
+fn token_sequence_adds_one_round() {
+    let predicate = Predicate::ContainsTokenSequence(create_text_query("w100 w1"));
+    let query =
+        create_query(Ranking::Score(create_bm25("w5")), Some(create_filter("text", predicate)));
+    assert_round_count(&create_request(vec![query.clone()]), 2);
+    // The matches were verified, so their rows need no further round.
+    assert_round_count(&create_request(vec![add_attributes(query)]), 2);
+}
+
+#[test]
+fn aggregates_take_one_round() {
+    let query = AggregateQuery {
+        aggregates: vec![("total".into(), Aggregate::Sum("size".into()))],
+        filter: list_filters().pop().flatten(),
+        group_by: vec![GroupKey {
+            label: "tag".into(),
+            attribute: "tags".into(),
+            for_each_unique: true,
+        }],
+        limit: 10,
+    };
+    assert_round_count(&QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None }, 1);
+}
+
+#[test]
+fn only_the_returned_rows_are_read() {
+    let count_ranges = |round: &Round| round.values().map(Vec::len).sum::<usize>();
+    for ranking in list_non_vector_rankings(&mut create_generator(3)) {
+        let query = RowQuery { offset: 40, ..add_attributes(create_query(ranking, None)) };
+        let (results, rounds) = NAMESPACES[0].run_request(&create_request(vec![query.clone()]));
+        let QueryResult::Rows(rows) = &results.unwrap()[0] else { panic!("expected rows") };
+        assert!(rounds[1..].iter().map(count_ranges).sum::<usize>() <= rows.len(), "{query:?}");
+    }
+}
+
+#[test]
+fn large_segments_equal_a_linear_scan() {
+    let mut generator = create_generator(4);
+    let [settled, edited] = &*NAMESPACES;
+    let reference = Reference { schema: &settled.snapshot.schema, documents: &settled.documents };
+    for _ in 0..8 {
+        let request = generator.generate_request();
+        let actual = edited.run_request(&request).0.unwrap();
+        assert_eq!(actual, settled.run_request(&request).0.unwrap(), "{request:?}");
+        assert_eq!(normalize_results(actual), reference.execute_request(&request), "{request:?}");
+    }
+}

@@ -1,0 +1,151 @@
+//! Documented results of specific queries, including cases that users of other engines reported.
+
+use std::sync::Arc;
+
+use coldtier_index::model::*;
+use coldtier_index::query::evaluate_condition;
+
+use super::fixture::*;
+use super::generator::Generator;
+
+/// Returns a document with ids from 0 for each value of `attribute`.
+fn create_documents(attribute: &str, values: impl IntoIterator<Item = Value>) -> Vec<Document> {
+    let schema = create_schema(ScalarType::Uint);
+    let create = |(value, id)| create_document(&schema, Id::Uint(id), vec![(attribute, value)]);
+    values.into_iter().zip(0..).map(create).collect()
+}
+
+fn create_texts(texts: &[&str]) -> Vec<Document> {
+    create_documents("text", texts.iter().map(|&text| Value::String(text.into())))
+}
+
+fn create_namespace(live: &[Document], deleted: &[Document]) -> Namespace {
+    let mut namespace = Namespace::new(create_schema(ScalarType::Uint));
+    namespace.add_segment(live, deleted, false);
+    namespace
+}
+
+#[track_caller]
+fn assert_ids(namespace: &Namespace, query: RowQuery, expected: &[u64]) {
+    let rows = namespace.query_rows(query.clone()).unwrap();
+    let actual: Vec<_> = rows.into_iter().map(|row| row.id).collect();
+    assert_eq!(actual, expected.iter().copied().map(Id::Uint).collect::<Vec<_>>(), "{query:?}");
+}
+
+#[test]
+fn deleted_rows_do_not_count_in_bm25_statistics() {
+    let documents = create_texts(&["foo", "foo", "foo bar baz"]);
+    let namespace = create_namespace(&documents[..1], &documents[1..]);
+    let query = create_query(Ranking::Score(create_bm25("foo bar")), None);
+    let rows = namespace.query_rows(query).unwrap();
+    assert_eq!(rows.len(), 1);
+    assert!((rows[0].score.unwrap() - 0.287682).abs() < 1e-6, "{rows:?}");
+}
+
+#[test]
+fn code_tokenizer_finds_identifier_parts_keywords_and_hashes() {
+    let hash = "9f86d081884c7d65".repeat(4);
+    let texts = ["getUserName", "get_user_name", "parseHTTPResponse", "for x in y", &hash];
+    let namespace = create_namespace(&create_texts(&texts), &[]);
+    for (text, expected) in [("user", &[0, 1][..]), ("http", &[2]), ("for", &[3]), (&hash, &[4])] {
+        assert_ids(&namespace, create_query(Ranking::Score(create_bm25(text)), None), expected);
+    }
+}
+
+#[test]
+fn missing_value_equals_null_and_sorts_lowest() {
+    use Comparison::*;
+    let documents = create_documents("size", [Value::Int(1), Value::Int(2), Value::Null]);
+    let namespace = create_namespace(&documents, &[]);
+    for (predicate, expected) in [
+        (Predicate::Compare(Eq, Value::Int(1)), &[0][..]),
+        (Predicate::Compare(Eq, Value::Null), &[2]),
+        (Predicate::Compare(Lt, Value::Int(2)), &[0, 2]),
+        (Predicate::Compare(Lte, Value::Int(0)), &[2]),
+        (Predicate::Compare(Gte, Value::Int(i64::MIN)), &[0, 1]),
+        (Predicate::Compare(Lt, Value::Null), &[]),
+        (Predicate::Compare(Lte, Value::Null), &[2]),
+        (Predicate::Compare(Gt, Value::Null), &[0, 1]),
+        (Predicate::In(vec![Value::Int(1)]), &[0]),
+        (Predicate::In(vec![Value::Int(1), Value::Null]), &[0, 2]),
+    ] {
+        let filter = create_filter("size", predicate);
+        assert_ids(&namespace, create_query(create_ordering("id"), Some(filter.clone())), expected);
+        let complement: Vec<_> = (0..3).filter(|id| !expected.contains(id)).collect();
+        let negation = Some(Filter::Not(filter.into()));
+        assert_ids(&namespace, create_query(create_ordering("id"), negation), &complement);
+    }
+    assert_ids(&namespace, create_query(create_ordering("size"), None), &[2, 0, 1]);
+}
+
+#[test]
+fn token_sequence_stays_within_one_array_element() {
+    let create_array = |texts: &[&str]| {
+        Value::Array(texts.iter().map(|&text| Value::String(text.into())).collect())
+    };
+    let values = [&["a b"][..], &["a", "b"], &["b a"]].map(create_array);
+    let namespace = create_namespace(&create_documents("titles", values), &[]);
+    for (predicate, expected) in [
+        (Predicate::ContainsTokenSequence(create_text_query("a b")), &[0][..]),
+        (Predicate::ContainsAllTokens(create_text_query("a b")), &[0, 1, 2]),
+    ] {
+        let filter = Some(create_filter("titles", predicate));
+        assert_ids(&namespace, create_query(create_ordering("id"), filter), expected);
+    }
+}
+
+#[test]
+fn filter_far_from_the_query_vector_keeps_its_recall() {
+    let mut generator = Generator::new(0, create_schema(ScalarType::Uint), 1, 1);
+    let documents: Vec<_> = (0..20_000)
+        .map(|number| {
+            let shift = if number < 300 { 10.0 } else { 0.0 };
+            let vector = generator.generate_vector().iter().map(|x| x + shift).collect();
+            let values = vec![("vector", Value::Vector(Vector::F32(vector)))];
+            create_document(&generator.schema, Id::Uint(number), values)
+        })
+        .collect();
+    let (namespace, vector) =
+        (create_namespace(&documents, &[]), generator.generate_vector_query());
+    for (match_count, min_recalled_count) in [(300, 9), (3, 3)] {
+        let predicate = Predicate::Compare(Comparison::Lt, Value::Uint(match_count));
+        let filter = Some(create_filter("id", predicate));
+        let [actual, expected] = [Ranking::ApproximateNearest, Ranking::ExactNearest]
+            .map(|rank| create_query(rank(vector.clone()), filter.clone()))
+            .map(|query| namespace.query_rows(query).unwrap());
+        assert_eq!(actual.len(), match_count.min(10) as usize);
+        assert!(actual.iter().filter(|row| expected.contains(row)).count() >= min_recalled_count);
+    }
+}
+
+#[test]
+fn condition_compares_with_the_new_document() {
+    let schema = create_schema(ScalarType::Uint);
+    let [old, new] = &create_documents("size", [Value::Int(1), Value::Int(2)])[..] else {
+        panic!()
+    };
+    let condition = create_filter("size", Predicate::CompareWithNew(Comparison::Lt, "size".into()));
+    assert_eq!(evaluate_condition(&schema, &condition, old, Some(new)), Ok(true));
+    assert_eq!(evaluate_condition(&schema, &condition, new, Some(old)), Ok(false));
+    assert_eq!(evaluate_condition(&schema, &condition, old, None), Ok(false));
+}
+
+#[test]
+fn invalid_pattern_is_rejected_by_name_even_without_rows() {
+    let namespace = Namespace::new(create_schema(ScalarType::Uint));
+    for filter in [create_glob("src/[a"), create_filter("path", Predicate::Regex("src/[a".into()))]
+    {
+        let result = namespace.query_rows(create_query(create_ordering("id"), Some(filter)));
+        let Err(IndexError::InvalidRequest(message)) = result else { panic!("{result:?}") };
+        assert!(message.contains("\"path\"") && message.contains("\"src/[a\""), "{message}");
+    }
+}
+
+#[test]
+fn index_that_a_segment_lacks_is_not_ready() {
+    let mut namespace = create_namespace(&create_texts(&["running"]), &[]);
+    let schema = Arc::make_mut(&mut namespace.snapshot.schema);
+    schema.attributes.get_mut("text").unwrap().full_text.as_mut().unwrap().stemming = true;
+    let result = namespace.query_rows(create_query(Ranking::Score(create_bm25("run")), None));
+    assert_eq!(result, Err(IndexError::IndexNotReady { attribute: "text".into() }));
+}
