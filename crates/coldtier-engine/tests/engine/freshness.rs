@@ -48,17 +48,13 @@ async fn peer_does_not_share_a_read_that_preceded_the_query() {
     owner.write_rows(create_upsert(0..1)).await.unwrap();
     let peer = owner.start_peer(create_config());
     // The early read is evaluated before the write, and answered after its acknowledgement.
-    let early_query = async {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        peer.query_ids(Consistency::default()).await.unwrap()
-    };
+    *peer.store.next_response_delay.lock() = Duration::from_millis(200);
     let write_then_query = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
         owner.write_rows(create_upsert(1..2)).await.unwrap();
-        peer.store.take_requests();
         peer.assert_ids(0..2).await;
     };
-    join(early_query, write_then_query).await;
-    assert_eq!(peer.store.take_requests().len(), 1);
+    join(peer.query_ids(Consistency::default()), write_then_query).await.0.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,8 @@ pub(crate) enum SwapFault {
 pub(crate) struct TestStore {
     pub(crate) objects: Arc<MemoryBackend>,
     pub(crate) swap_faults: Mutex<VecDeque<SwapFault>>,
+    /// Added to the response time of the next request, after it has been evaluated.
+    pub(crate) next_response_delay: Mutex<Duration>,
     pub(crate) is_unreachable: Mutex<bool>,
     requests: Mutex<Vec<Request>>,
 }
@@ -59,6 +61,7 @@ impl Backend for TestStore {
         let is_swap =
             request.key.ends_with("/head") && matches!(request.operation, Operation::Put { .. });
         let fault = is_swap.then(|| self.swap_faults.lock().pop_front()).flatten();
+        let response_delay = std::mem::take(&mut *self.next_response_delay.lock());
         let broken_connection = Err(BackendError::Unknown("connection reset".into()));
         sleep(ONE_WAY_LATENCY).await;
         match fault {
@@ -79,7 +82,7 @@ impl Backend for TestStore {
             None => {}
         }
         let response = self.objects.apply_request(request);
-        sleep(ONE_WAY_LATENCY).await;
+        sleep(ONE_WAY_LATENCY + response_delay).await;
         response
     }
 }
