@@ -49,6 +49,7 @@ impl Engine {
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: loaded.stored.head.log.snapshot_version,
+                        schema: contents.schema.clone(),
                         row_count,
                         updated_at_ms: contents.updated_at_ms,
                         statistics: ReadStatistics::new(storage_round_trips, &context.counters),

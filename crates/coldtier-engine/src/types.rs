@@ -119,6 +119,8 @@ pub struct QueryOutcome {
     pub response: QueryResponse,
     /// The snapshot that was read.
     pub snapshot_version: u64,
+    /// The schema of the snapshot.
+    pub schema: Arc<Schema>,
     /// The live rows of the snapshot.
     pub row_count: u64,
     /// The time of the snapshot's last write, in milliseconds since the Unix epoch.

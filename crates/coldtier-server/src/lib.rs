@@ -1,1 +1,3 @@
 //! HTTP API, forwarding, authentication and metrics.
+
+pub mod api;

@@ -1,4 +1,7 @@
+use std::borrow::Cow;
+
 use half::f16;
+use half::slice::HalfFloatSliceExt;
 
 use super::AttributeId;
 
@@ -22,6 +25,17 @@ pub enum Vector {
     F16(Vec<f16>),
     /// Signed bytes.
     I8(Vec<i8>),
+}
+
+impl Vector {
+    /// Returns the elements in single precision, which holds each of them exactly.
+    pub fn to_f32(&self) -> Cow<'_, [f32]> {
+        match self {
+            Self::F32(elements) => Cow::Borrowed(elements),
+            Self::F16(elements) => Cow::Owned(elements.to_f32_vec()),
+            Self::I8(elements) => elements.iter().copied().map(f32::from).collect(),
+        }
+    }
 }
 
 /// An attribute value or operand. Before binding, only the variants that JSON can express occur.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::add_context;
-use super::vector::read_elements;
+use super::vector::read_vector_elements;
 use crate::model::{
     DeclaredType, ElementType, Result, ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest,
     quote_text,
@@ -45,7 +45,7 @@ fn infer_value_type(name: &str, value: &Value) -> Result<Option<DeclaredType>> {
     Ok(match value {
         Value::Null => None,
         _ if name == VECTOR_ATTRIBUTE || matches!(value, Value::Vector(_)) => {
-            let dimension_count = read_elements(value)?.len().try_into().unwrap_or(u32::MAX);
+            let dimension_count = read_vector_elements(value)?.len().try_into().unwrap_or(u32::MAX);
             Some(DeclaredType::Vector(dimension_count, ElementType::F32))
         }
         Value::Bytes(_) => Some(DeclaredType::Bytes),

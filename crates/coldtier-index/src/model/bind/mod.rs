@@ -20,7 +20,7 @@ mod write;
 use std::fmt::Display;
 
 pub use query::bind_query;
-pub use vector::decode_base64_vector;
+pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::bind_write;
 
 use super::limits::MAX_NAME_BYTES;

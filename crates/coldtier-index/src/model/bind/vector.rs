@@ -22,11 +22,9 @@ pub fn decode_base64_vector(text: &str) -> Result<Vec<f32>> {
 }
 
 /// Reads the elements of a vector in any of its forms.
-pub(super) fn read_elements(value: &Value) -> Result<Cow<'_, [f32]>> {
+pub fn read_vector_elements(value: &Value) -> Result<Cow<'_, [f32]>> {
     Ok(match value {
-        Value::Vector(Vector::F32(elements)) => Cow::Borrowed(elements),
-        Value::Vector(Vector::F16(elements)) => elements.iter().map(|x| x.to_f32()).collect(),
-        Value::Vector(Vector::I8(elements)) => elements.iter().map(|x| f32::from(*x)).collect(),
+        Value::Vector(vector) => vector.to_f32(),
         Value::String(text) => Cow::Owned(decode_base64_vector(text)?),
         Value::Array(values) => {
             values.iter().enumerate().map(read_element).collect::<Result<_>>()?
@@ -72,7 +70,7 @@ fn find_invalid_element(elements: &[f32], is_valid: impl Fn(f32) -> bool) -> Opt
 
 /// Converts `value` to the stored element type of `vector_type`.
 pub(super) fn coerce_vector(value: &Value, vector_type: VectorType) -> Result<Vector> {
-    let elements = read_elements(value)?;
+    let elements = read_vector_elements(value)?;
     check_elements(&elements, vector_type)?;
     match vector_type.element_type {
         ElementType::F32 => Ok(Vector::F32(elements.into_owned())),

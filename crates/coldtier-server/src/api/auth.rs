@@ -1,0 +1,234 @@
+//! API keys: the key file, its reloading, and authorization.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::{BlockingClass, Runtime};
+use http::{HeaderMap, header};
+use parking_lot::RwLock;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+
+use super::error::{ApiError, ErrorKind, Result};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The command-line arguments for API keys.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ApiKeyArgs {
+    /// JSON file of hashed API keys, reloaded every 2 s. Required unless listening on loopback.
+    #[arg(long, env = "COLDTIER_API_KEYS_FILE", value_name = "FILE")]
+    pub api_keys_file: Option<PathBuf>,
+}
+
+/// The reason why a node has no usable API keys.
+#[derive(Debug, thiserror::Error)]
+pub enum ApiKeyError {
+    /// The node would be reachable from other hosts without authentication.
+    #[error("listening on {0}, which is not a loopback address, requires --api-keys-file")]
+    FileRequired(IpAddr),
+    /// The key file is unreadable or invalid.
+    #[error("cannot load API keys from {path}: {reason}")]
+    InvalidFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+}
+
+impl ApiKeyArgs {
+    /// Returns the keys of a node that listens on `listen_address`.
+    pub fn load_keys(
+        &self,
+        listen_address: IpAddr,
+        runtime: &Runtime,
+    ) -> Result<ApiKeys, ApiKeyError> {
+        let Some(path) = &self.api_keys_file else {
+            return match listen_address.is_loopback() {
+                true => Ok(ApiKeys::allow_all()),
+                false => Err(ApiKeyError::FileRequired(listen_address)),
+            };
+        };
+        let keys = Arc::new(RwLock::new(read_key_file(path)?));
+        runtime.spawn(reload_keys(Arc::downgrade(&keys), path.clone(), runtime.clone()));
+        Ok(ApiKeys(KeySource::File(keys)))
+    }
+}
+
+/// The API keys that a node accepts. The default is [`ApiKeys::allow_all`].
+#[derive(Clone)]
+pub struct ApiKeys(KeySource);
+
+#[derive(Clone)]
+enum KeySource {
+    AllowAll(Arc<Grant>),
+    File(Arc<RwLock<Vec<StoredKey>>>),
+}
+
+impl Default for ApiKeys {
+    fn default() -> Self {
+        Self::allow_all()
+    }
+}
+
+impl ApiKeys {
+    /// Permits every request, with or without a key.
+    pub fn allow_all() -> Self {
+        let permissions = vec![Permission::Read, Permission::Write, Permission::Admin];
+        let grant = Grant::new("anonymous".to_owned(), vec![String::new()], permissions);
+        Self(KeySource::AllowAll(Arc::new(grant)))
+    }
+
+    /// Returns what the bearer token in `headers` may do.
+    pub(super) fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Grant>> {
+        let keys = match &self.0 {
+            KeySource::AllowAll(grant) => return Ok(grant.clone()),
+            KeySource::File(keys) => keys,
+        };
+        let reject = |message| ApiError::new(ErrorKind::Unauthenticated, message);
+        let token = find_bearer_token(headers)
+            .ok_or_else(|| reject("expected the header \"Authorization: Bearer <API key>\""))?;
+        let digest = Sha256::digest(token);
+        // The search compares digest prefixes, which reveal nothing about a key, and the
+        // comparison that accepts the key takes constant time.
+        let keys = keys.read();
+        let start = keys.partition_point(|key| key.digest[..4] < digest[..4]);
+        let mut candidates = keys[start..].iter().take_while(|key| key.digest[..4] == digest[..4]);
+        let key = candidates.find(|key| key.digest.ct_eq(&digest[..]).into());
+        key.map(|key| key.grant.clone()).ok_or_else(|| reject("the API key is not valid"))
+    }
+}
+
+fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let token = token.trim();
+    (scheme.eq_ignore_ascii_case("bearer") && !token.is_empty()).then_some(token)
+}
+
+/// A class of operations. None implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Permission {
+    Read,
+    Write,
+    Admin,
+}
+
+/// What one API key may do.
+#[derive(Debug, PartialEq)]
+pub(super) struct Grant {
+    pub(super) key_name: String,
+    /// Sorted; none starts with another.
+    namespace_prefixes: Vec<String>,
+    permissions: Vec<Permission>,
+}
+
+impl Grant {
+    fn new(key_name: String, mut prefixes: Vec<String>, permissions: Vec<Permission>) -> Self {
+        prefixes.sort();
+        prefixes.dedup_by(|longer, shorter| longer.starts_with(shorter.as_str()));
+        Self { key_name, namespace_prefixes: prefixes, permissions }
+    }
+
+    /// The result does not depend on whether `namespace` exists.
+    pub(super) fn check_permission(
+        &self,
+        permission: Permission,
+        namespace: Option<&NamespaceName>,
+    ) -> Result<()> {
+        let is_in_scope = namespace.is_none_or(|name| {
+            self.namespace_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+        });
+        if is_in_scope && self.permissions.contains(&permission) {
+            return Ok(());
+        }
+        let permission = format!("{permission:?}").to_lowercase();
+        let scope = namespace.map(|name| format!(" for namespace '{name}'")).unwrap_or_default();
+        let message = format!("the API key lacks the {permission} permission{scope}");
+        Err(ApiError::new(ErrorKind::Forbidden, message))
+    }
+
+    /// Returns sorted, disjoint prefixes of the permitted names that start with `requested`.
+    pub(super) fn intersect_prefix<'a>(&'a self, requested: &'a str) -> Vec<&'a str> {
+        let intersections = self.namespace_prefixes.iter().filter_map(|permitted| {
+            if requested.starts_with(permitted) {
+                return Some(requested);
+            }
+            permitted.starts_with(requested).then_some(permitted.as_str())
+        });
+        intersections.collect()
+    }
+}
+
+#[derive(PartialEq)]
+struct StoredKey {
+    digest: [u8; 32],
+    grant: Arc<Grant>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    keys: Vec<KeyEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyEntry {
+    name: String,
+    sha256: String,
+    namespace_prefixes: Vec<String>,
+    permissions: Vec<Permission>,
+}
+
+/// Returns the keys in ascending order of digest.
+fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
+    let reject = |reason| ApiKeyError::InvalidFile { path: path.to_owned(), reason };
+    let text = std::fs::read(path).map_err(|error| reject(error.to_string()))?;
+    // The parser's own message may quote a key that was pasted into the file by mistake.
+    let file: KeyFile = serde_json::from_slice(&text).map_err(|error| {
+        reject(format!(
+            "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
+             \"namespace_prefixes\", \"permissions\"}}]}}",
+            error.line(),
+            error.column()
+        ))
+    })?;
+    let mut keys = Vec::new();
+    for KeyEntry { name, sha256, namespace_prefixes, permissions } in file.keys {
+        let mut digest = [0; 32];
+        hex::decode_to_slice(sha256, &mut digest)
+            .map_err(|_| reject(format!("sha256 of key {name:?} is not 64 hexadecimal digits")))?;
+        let grant = Arc::new(Grant::new(name, namespace_prefixes, permissions));
+        keys.push(StoredKey { digest, grant });
+    }
+    keys.sort_by_key(|key| key.digest);
+    if let Some([first, second]) = keys.array_windows().find(|[a, b]| a.digest == b.digest) {
+        let (first, second) = (&first.grant.key_name, &second.grant.key_name);
+        return Err(reject(format!("keys {first:?} and {second:?} have the same sha256")));
+    }
+    Ok(keys)
+}
+
+/// Runs until the keys are dropped. An invalid file leaves the previous keys in use.
+async fn reload_keys(keys: Weak<RwLock<Vec<StoredKey>>>, path: PathBuf, runtime: Runtime) {
+    loop {
+        runtime.sleep(RELOAD_INTERVAL).await;
+        let path = path.clone();
+        let loaded = runtime.run_blocking(BlockingClass::Disk, move || read_key_file(&path)).await;
+        let Some(keys) = keys.upgrade() else { return };
+        match loaded {
+            Ok(loaded) if loaded == *keys.read() => {}
+            Ok(loaded) => {
+                tracing::info!(key_count = loaded.len(), "reloaded the API keys");
+                *keys.write() = loaded;
+            }
+            Err(error) => tracing::warn!(%error, "the previous API keys stay in use"),
+        }
+    }
+}

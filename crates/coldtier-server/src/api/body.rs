@@ -1,0 +1,178 @@
+//! Request and response bodies: size limits, memory budgets and gzip.
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use coldtier_runtime::{BlockingClass, Runtime};
+use flate2::Compression;
+use flate2::bufread::GzDecoder;
+use flate2::write::GzEncoder;
+use http::{HeaderMap, header};
+use http_body_util::BodyExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::error::{ApiError, ErrorKind, Result};
+
+/// The largest request body, before and after decompression. It is also the size of each budget.
+pub const MAX_BODY_BYTES: usize = 256 << 20;
+/// Bodies up to this size have a budget of their own, so that queries never queue behind bulk
+/// writes. It holds 16 subqueries with vectors of 768 dimensions.
+const SMALL_BODY_BYTES: usize = 512 << 10;
+/// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
+const INLINE_WORK_BYTES: usize = 128 << 10;
+/// Smaller responses are not compressed.
+pub(super) const MIN_COMPRESSED_BYTES: usize = 1 << 10;
+/// The longest wait for a budget, after which the request gets a 429.
+const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time to receive a body; the SDKs give up after the same time.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A stage at which a request holds a body in memory. Each has its own budgets and a request
+/// passes them in this order, so no cycle of waiting requests forms, even across nodes.
+#[derive(Clone, Copy)]
+pub(super) enum BodyStage {
+    FromClient,
+    FromPeer,
+    Decompressed,
+}
+
+/// A request body. It counts against a budget until `_reservation` is dropped.
+pub(super) struct BufferedBody {
+    pub(super) bytes: Bytes,
+    pub(super) _reservation: Option<OwnedSemaphorePermit>,
+}
+
+/// Buffers and decompresses request bodies within the node's memory budgets.
+pub(super) struct BodyReader {
+    runtime: Runtime,
+    /// By stage, then small or large. A permit is one byte.
+    budgets: [[Arc<Semaphore>; 2]; 3],
+}
+
+impl BodyReader {
+    pub(super) fn new(runtime: Runtime) -> Self {
+        let create_budgets = || [MAX_BODY_BYTES / 4, MAX_BODY_BYTES].map(Semaphore::new);
+        Self { runtime, budgets: std::array::from_fn(|_| create_budgets().map(Arc::new)) }
+    }
+
+    pub(super) async fn receive_body(&self, body: Body, stage: BodyStage) -> Result<BufferedBody> {
+        if body.is_end_stream() {
+            return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
+        }
+        let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
+        let received = self.runtime.run_until(deadline, self.collect_frames(body, stage)).await;
+        received.map_err(|_| {
+            let message = format!("the request body did not arrive within {RECEIVE_TIMEOUT:?}");
+            ApiError::new(ErrorKind::BodyTimeout, message)
+        })?
+    }
+
+    async fn collect_frames(&self, mut body: Body, stage: BodyStage) -> Result<BufferedBody> {
+        let declared_size = body.size_hint().exact().map(|size| size as usize);
+        let mut reservation =
+            self.reserve_bytes(stage, declared_size.unwrap_or(SMALL_BODY_BYTES)).await?;
+        let mut buffer = Vec::new();
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| {
+                ApiError::reject_value(format_args!("cannot read the request body: {error}"))
+            })?;
+            let Ok(bytes) = frame.into_data() else { continue };
+            if buffer.is_empty() && Some(bytes.len()) == declared_size {
+                return Ok(BufferedBody { bytes, _reservation: Some(reservation) });
+            }
+            let size = buffer.len() + bytes.len();
+            if size > reservation.num_permits() {
+                // A chunked body may have any size, and reserving it piecewise could deadlock.
+                reservation = self.reserve_bytes(stage, size.max(MAX_BODY_BYTES)).await?;
+            }
+            buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
+            buffer.extend_from_slice(&bytes);
+        }
+        Ok(BufferedBody { _reservation: reservation.split(buffer.len()), bytes: buffer.into() })
+    }
+
+    /// Undoes the `Content-Encoding` in `headers`.
+    pub(super) async fn decode_body(
+        &self,
+        headers: &HeaderMap,
+        bytes: Bytes,
+    ) -> Result<BufferedBody> {
+        match headers.get(header::CONTENT_ENCODING) {
+            Some(encoding) if encoding.as_bytes().eq_ignore_ascii_case(b"gzip") => {}
+            Some(encoding) if encoding != "identity" => {
+                let feature = format_args!("Content-Encoding {encoding:?}");
+                return Err(ApiError::reject_unsupported(feature));
+            }
+            _ => return Ok(BufferedBody { bytes, _reservation: None }),
+        }
+        // The last four bytes of a gzip stream declare its decompressed size.
+        let size = bytes.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize);
+        let reservation = self.reserve_bytes(BodyStage::Decompressed, size).await?;
+        let work_bytes = size.max(bytes.len());
+        let decompress = move || {
+            let bytes = decompress_gzip(&bytes, size)?;
+            Ok(BufferedBody { bytes, _reservation: Some(reservation) })
+        };
+        run_sized_work(&self.runtime, work_bytes, decompress).await
+    }
+
+    async fn reserve_bytes(&self, stage: BodyStage, size: usize) -> Result<OwnedSemaphorePermit> {
+        if size > MAX_BODY_BYTES {
+            let message = format!("the body has {size} bytes, expected at most {MAX_BODY_BYTES}");
+            return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
+        }
+        let budget = self.budgets[stage as usize][usize::from(size > SMALL_BODY_BYTES)].clone();
+        let deadline = self.runtime.now() + BUDGET_TIMEOUT;
+        match self.runtime.run_until(deadline, budget.acquire_many_owned(size as u32)).await {
+            Ok(Ok(reservation)) => Ok(reservation),
+            _ => Err(ApiError::new(
+                ErrorKind::Overloaded,
+                format!("the node has no memory for a request body of {size} bytes"),
+            )),
+        }
+    }
+}
+
+/// Runs `function`, whose cost is proportional to `input_bytes`, on a suitable thread.
+pub(super) async fn run_sized_work<T: Send + 'static>(
+    runtime: &Runtime,
+    input_bytes: usize,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if input_bytes <= INLINE_WORK_BYTES {
+        return function();
+    }
+    runtime.run_blocking(BlockingClass::Foreground, function).await
+}
+
+fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {
+    let mut decoder = GzDecoder::new(compressed).take(declared_size as u64 + 1);
+    let mut output = Vec::with_capacity(declared_size);
+    let reason = match decoder.read_to_end(&mut output) {
+        Ok(size) if size == declared_size && decoder.get_ref().get_ref().is_empty() => {
+            return Ok(output.into());
+        }
+        Ok(_) => format!("expected one gzip member of the declared {declared_size} bytes"),
+        Err(error) => error.to_string(),
+    };
+    Err(ApiError::reject_value(format_args!("invalid gzip body: {reason}")))
+}
+
+pub(super) fn compress_gzip(bytes: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes)?;
+    encoder.finish()
+}
+
+/// Reports whether `Accept-Encoding` lists gzip with a quality above zero.
+pub(super) fn accepts_gzip(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all(header::ACCEPT_ENCODING).iter().filter_map(|v| v.to_str().ok());
+    lists.flat_map(|list| list.split(',')).any(|item| {
+        let (coding, parameter) = item.split_once(';').unwrap_or((item, ""));
+        let quality = parameter.trim().strip_prefix("q=").and_then(|quality| quality.parse().ok());
+        coding.trim().eq_ignore_ascii_case("gzip") && quality != Some(0.0)
+    })
+}

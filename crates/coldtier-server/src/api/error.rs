@@ -1,0 +1,146 @@
+//! Error responses, and the mapping of internal errors to HTTP statuses.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use coldtier_engine::{EngineError, OwnershipError};
+use coldtier_index::model::IndexError;
+use coldtier_storage::StorageError;
+use http::{HeaderValue, StatusCode, header};
+use serde_json::json;
+
+pub(super) type Result<T, E = ApiError> = std::result::Result<T, E>;
+
+const RETRY_AFTER_SECONDS: u16 = 1;
+
+/// The class of an error, which tells the client what to do. An error response also carries it as
+/// an extension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// A value is invalid or a feature is unsupported.
+    InvalidRequest,
+    /// The API key is missing or unknown.
+    Unauthenticated,
+    /// The API key or the namespace does not permit the operation.
+    Forbidden,
+    /// The namespace or route does not exist.
+    NotFound,
+    /// The request's body did not arrive in time.
+    BodyTimeout,
+    /// An index that the query needs is still being built.
+    IndexNotReady,
+    /// The request's body exceeds a size limit.
+    BodyTooLarge,
+    /// The body is JSON of the wrong shape.
+    WrongShape,
+    /// The node or the namespace has too much work. A write was not applied.
+    Overloaded,
+    /// Stored data is corrupt, or an invariant is broken.
+    Internal,
+    /// Storage or the owner is unreachable. A write was not applied.
+    Unavailable,
+    /// The write was not applied, and may be sent to the namespace's owner.
+    NotOwner,
+    /// The write may have been applied.
+    UnknownOutcome,
+}
+
+impl ErrorKind {
+    /// Returns the HTTP status, and the `code` field of the response.
+    fn get_status_and_code(self) -> (StatusCode, &'static str) {
+        match self {
+            Self::InvalidRequest => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Self::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
+            Self::IndexNotReady => (StatusCode::CONFLICT, "index_not_ready"),
+            Self::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
+            Self::WrongShape => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_shape"),
+            Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Self::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+            Self::Unavailable | Self::NotOwner => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::UnknownOutcome => (StatusCode::SERVICE_UNAVAILABLE, "unknown_outcome"),
+        }
+    }
+}
+
+/// An error that a client receives.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    kind: ErrorKind,
+    message: String,
+}
+
+impl ApiError {
+    /// Creates an error. `message` must not name another tenant's namespace.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+
+    pub(super) fn reject_value(message: impl Display) -> Self {
+        Self::new(ErrorKind::InvalidRequest, message.to_string())
+    }
+
+    pub(super) fn reject_shape(message: impl Display) -> Self {
+        Self::new(ErrorKind::WrongShape, message.to_string())
+    }
+
+    pub(super) fn reject_unsupported(feature: impl Display) -> Self {
+        Self::reject_value(format_args!("{feature} is not supported"))
+    }
+
+    /// Prefixes the message with the field that caused the error.
+    pub(super) fn add_context(self, field: impl Display) -> Self {
+        Self::new(self.kind, format!("{field}: {}", self.message))
+    }
+}
+
+impl From<EngineError> for ApiError {
+    fn from(error: EngineError) -> Self {
+        let kind = match &error {
+            EngineError::InvalidRequest(_)
+            | EngineError::VersionNotReached { .. }
+            | EngineError::Index(IndexError::InvalidRequest(_)) => ErrorKind::InvalidRequest,
+            EngineError::ReadOnly(_) => ErrorKind::Forbidden,
+            EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
+            EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
+            EngineError::CompactionBehind(_)
+            | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
+            EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
+            EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,
+            EngineError::DeadlineExceeded
+            | EngineError::Ownership(OwnershipError::Unavailable(_))
+            | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,
+            EngineError::CorruptHead { .. }
+            | EngineError::Index(IndexError::Corrupt(_) | IndexError::Io(_))
+            | EngineError::Storage(_) => ErrorKind::Internal,
+        };
+        Self::new(kind, error.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, code) = self.kind.get_status_and_code();
+        let body = json!({"status": "error", "error": self.message, "code": code});
+        let mut response = (status, Json(body)).into_response();
+        let headers = response.headers_mut();
+        match status {
+            StatusCode::CONFLICT
+            | StatusCode::TOO_MANY_REQUESTS
+            | StatusCode::SERVICE_UNAVAILABLE => {
+                headers.insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
+            }
+            StatusCode::UNAUTHORIZED => {
+                headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            }
+            _ => {}
+        }
+        response.extensions_mut().insert(self.kind);
+        response.extensions_mut().insert(self);
+        response
+    }
+}

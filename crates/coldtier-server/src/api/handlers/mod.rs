@@ -1,0 +1,129 @@
+//! The handlers of the public routes.
+
+mod namespace;
+mod node;
+mod query;
+mod write;
+
+use std::sync::Arc;
+
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::Instant;
+use futures::future::{BoxFuture, FutureExt};
+use http::request::Parts;
+use http::{HeaderValue, header};
+use serde::Serialize;
+
+use super::auth::Grant;
+use super::body::{MIN_COMPRESSED_BYTES, accepts_gzip, compress_gzip, run_sized_work};
+use super::error::{ApiError, ErrorKind, Result};
+use super::{Api, ApiState, MAX_BODY_BYTES, NamespaceOperation, Route};
+
+pub(super) use query::SlowQueryLog;
+
+/// The largest body of a route other than write.
+const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
+/// Compressing a byte takes about this many times as long as parsing one.
+const COMPRESSION_COST: usize = 4;
+
+/// A request with its decompressed body.
+struct RequestScope<'a> {
+    api: &'a Api,
+    parts: Parts,
+    body: Bytes,
+    started_at: Instant,
+}
+
+pub(super) async fn handle_request(
+    State(ApiState(api)): State<ApiState>,
+    request: Request,
+) -> Result<Response> {
+    let started_at = api.runtime.now();
+    let (parts, body) = request.into_parts();
+    let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(report_internal_error)?;
+    let body = api.bodies.decode_body(&parts.headers, body).await?;
+    let scope = RequestScope { api: &api, parts, body: body.bytes, started_at };
+    let route: &Route = scope.get_extension()?;
+    if !route.is_write() && scope.body.len() > MAX_QUERY_BODY_BYTES {
+        let size = scope.body.len();
+        let message = format!("the body has {size} bytes, expected at most {MAX_QUERY_BODY_BYTES}");
+        return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
+    }
+    let json = match route {
+        Route::GetMetrics => return node::get_metrics(&api),
+        Route::GetHealth => node::get_health(),
+        Route::GetReadiness => node::get_readiness(&api),
+        Route::GetStatus => node::get_status(&api),
+        Route::DropCaches => node::drop_caches(&api).boxed().await,
+        Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
+        Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
+    };
+    scope.build_response(json?).await
+}
+
+/// Returns the JSON body of a successful response. Boxing keeps a request's future as small as
+/// that of its own handler.
+fn dispatch_operation<'a>(
+    scope: &'a RequestScope<'_>,
+    name: &'a NamespaceName,
+    operation: NamespaceOperation,
+) -> BoxFuture<'a, Result<Vec<u8>>> {
+    use NamespaceOperation::*;
+    match operation {
+        Query => query::execute_query(scope, name).boxed(),
+        ExplainQuery => query::explain_query(scope, name).boxed(),
+        MeasureRecall => query::measure_recall(scope, name).boxed(),
+        Write => write::write_namespace(scope, name).boxed(),
+        Delete => write::delete_namespace(scope, name).boxed(),
+        UpdateSchema => write::update_schema(scope, name).boxed(),
+        UpdateMetadata => write::update_metadata(scope, name).boxed(),
+        GetSchema => namespace::get_schema(scope.api, name).boxed(),
+        GetMetadata => namespace::get_metadata(scope.api, name).boxed(),
+        WarmCache => namespace::warm_cache(scope.api, name).boxed(),
+        Inspect => namespace::inspect_namespace(scope.api, name).boxed(),
+    }
+}
+
+impl RequestScope<'_> {
+    /// Returns an extension that an earlier layer must have inserted.
+    fn get_extension<T: Send + Sync + 'static>(&self) -> Result<&T> {
+        self.parts.extensions.get().ok_or_else(|| {
+            report_internal_error(format_args!("the request has no {}", std::any::type_name::<T>()))
+        })
+    }
+
+    fn get_grant(&self) -> Result<&Arc<Grant>> {
+        self.get_extension()
+    }
+
+    /// Runs `parse` on the body, off the async threads when the body is large.
+    async fn parse_body<T: Send + 'static>(&self, parse: fn(&[u8]) -> Result<T>) -> Result<T> {
+        let body = self.body.clone();
+        run_sized_work(&self.api.runtime, body.len(), move || parse(&body)).await
+    }
+
+    async fn build_response(&self, json: Vec<u8>) -> Result<Response> {
+        let content_type = (header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if json.len() < MIN_COMPRESSED_BYTES || !accepts_gzip(&self.parts.headers) {
+            return Ok(([content_type], json).into_response());
+        }
+        let work_bytes = json.len() * COMPRESSION_COST;
+        let compressed =
+            run_sized_work(&self.api.runtime, work_bytes, move || compress_gzip(&json));
+        let encoding = (header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        Ok(([content_type, encoding], compressed.await.map_err(report_internal_error)?)
+            .into_response())
+    }
+}
+
+fn encode_json(body: &impl Serialize) -> Result<Vec<u8>> {
+    serde_json::to_vec(body).map_err(report_internal_error)
+}
+
+fn report_internal_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorKind::Internal, error.to_string())
+}

@@ -1,0 +1,77 @@
+//! The routes that list and describe namespaces.
+
+use coldtier_engine::NamespaceName;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{RequestScope, encode_json};
+use crate::api::Api;
+use crate::api::error::{ApiError, Result};
+use crate::api::wire::{describe_metadata, describe_schema};
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+const MAX_PAGE_SIZE: usize = 1000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListParameters {
+    #[serde(default)]
+    prefix: String,
+    cursor: Option<String>,
+    page_size: Option<usize>,
+}
+
+/// Lists only under the key's prefixes, so that neither a name nor a cursor reveals another
+/// tenant's namespace.
+pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    let ListParameters { prefix, cursor, page_size } =
+        serde_urlencoded::from_str(scope.parts.uri.query().unwrap_or_default())
+            .map_err(|error| ApiError::reject_value(format_args!("query parameters: {error}")))?;
+    let page_size = page_size.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&page_size) {
+        let message = format_args!("page_size is {page_size}, expected 1 to {MAX_PAGE_SIZE}");
+        return Err(ApiError::reject_value(message));
+    }
+    let mut names = Vec::new();
+    let mut next_cursor = None;
+    for prefix in scope.get_grant()?.intersect_prefix(&prefix) {
+        if names.len() == page_size {
+            next_cursor = names.last().cloned();
+        }
+        if next_cursor.is_some() {
+            break;
+        }
+        let engine = &scope.api.engine;
+        let page =
+            engine.list_namespaces(prefix, cursor.as_deref(), page_size - names.len()).await?;
+        names.extend(page.names);
+        next_cursor = page.next_cursor;
+    }
+    let namespaces: Vec<_> = names.iter().map(|name| json!({"id": name})).collect();
+    let mut body = json!({"namespaces": namespaces});
+    if let Some(next_cursor) = next_cursor {
+        body["next_cursor"] = next_cursor.into();
+    }
+    encode_json(&body)
+}
+
+pub(super) async fn get_schema(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
+    encode_json(&describe_schema(&api.engine.get_metadata(name).await?.schema))
+}
+
+pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
+    encode_json(&describe_metadata(&api.engine.get_metadata(name).await?))
+}
+
+pub(super) async fn inspect_namespace(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
+    let metadata = api.engine.get_metadata(name).await?;
+    let mut body = json!(metadata);
+    body["schema"] = json!(describe_schema(&metadata.schema));
+    body["slot"] = name.compute_slot().into();
+    encode_json(&body)
+}
+
+pub(super) async fn warm_cache(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
+    api.engine.warm_cache(name).await?;
+    encode_json(&json!({"status": "ACCEPTED", "message": "cache warming has started"}))
+}

@@ -1,0 +1,163 @@
+//! The routes that run queries, and the slow-query log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use coldtier_engine::{NamespaceName, ReadStatistics, RecallSample};
+use coldtier_index::model::{DistanceMetric, Schema};
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{RequestScope, encode_json, report_internal_error};
+use crate::api::REQUEST_ID_HEADER;
+use crate::api::body::run_sized_work;
+use crate::api::error::{ApiError, Result};
+use crate::api::wire::{
+    ParsedQuery, VectorEncoding, WireRow, encode_query_response, get_cache_temperature,
+    get_result_size, parse_query, parse_recall,
+};
+
+/// A query is slow when it misses the latency objective of its cache temperature.
+const SLOW_CACHED_QUERY_DURATION: Duration = Duration::from_millis(50);
+const SLOW_COLD_QUERY_DURATION: Duration = Duration::from_millis(600);
+/// Keeps an overloaded node from also flooding its log.
+const SLOW_QUERY_LOG_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) async fn execute_query(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let api = scope.api;
+    let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
+        scope.parse_body(parse_query).await?;
+    let parsed_at = api.runtime.now();
+    let outcome = api.engine.execute_query(name, request, consistency).await?;
+    check_distance_metrics(&outcome.schema, &expected_metrics)?;
+
+    let finished_at = api.runtime.now();
+    let (execution_time, total_time) = (finished_at - parsed_at, finished_at - scope.started_at);
+    api.metrics.record_query(&outcome.statistics, total_time);
+    api.slow_query_log.record_query(scope, name, &outcome.statistics, finished_at);
+    let result_size = get_result_size(&outcome);
+    let encode = move || {
+        encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
+    };
+    run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
+}
+
+fn check_distance_metrics(schema: &Schema, expected: &[(String, DistanceMetric)]) -> Result<()> {
+    for (attribute, metric) in expected {
+        let mut columns = schema.iter_vector_columns();
+        let mismatch =
+            columns.find(|(name, _, column)| name == attribute && column.metric != *metric);
+        if let Some((_, _, column)) = mismatch {
+            return Err(ApiError::reject_value(format_args!(
+                "distance_metric is {metric}, but attribute {attribute:?} uses {}",
+                column.metric
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Logs slow queries, without their text, at a bounded rate.
+#[derive(Default)]
+pub(in crate::api) struct SlowQueryLog {
+    next_entry_at: Mutex<Instant>,
+}
+
+impl SlowQueryLog {
+    fn record_query(
+        &self,
+        scope: &RequestScope<'_>,
+        name: &NamespaceName,
+        statistics: &ReadStatistics,
+        now: Instant,
+    ) {
+        let duration = now - scope.started_at;
+        let threshold = match statistics.storage_round_trips {
+            0 => SLOW_CACHED_QUERY_DURATION,
+            _ => SLOW_COLD_QUERY_DURATION,
+        };
+        if duration <= threshold || !self.reserve_entry(now) {
+            return;
+        }
+        tracing::warn!(
+            target: "slow_query",
+            request_id = scope.parts.headers.get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok()),
+            namespace = %name,
+            key_name = scope.get_grant().ok().map(|grant| grant.key_name.as_str()),
+            duration_ms = duration.as_millis() as u64,
+            cache_temperature = get_cache_temperature(statistics),
+            storage_round_trips = statistics.storage_round_trips,
+            storage_requests = statistics.storage_requests,
+            storage_bytes = statistics.storage_bytes,
+            "slow query",
+        );
+    }
+
+    fn reserve_entry(&self, now: Instant) -> bool {
+        let mut next_entry_at = self.next_entry_at.lock();
+        let is_due = now >= *next_entry_at;
+        if is_due {
+            *next_entry_at = now + SLOW_QUERY_LOG_INTERVAL;
+        }
+        is_due
+    }
+}
+
+pub(super) async fn explain_query(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let request = scope.parse_body(parse_query).await?.request;
+    encode_json(&json!({"plan_text": scope.api.engine.explain_query(name, request).await?}))
+}
+
+#[derive(Serialize)]
+struct RecallBody<'a> {
+    avg_recall: f64,
+    avg_ann_count: f64,
+    avg_exhaustive_count: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ground_truth: Option<Vec<GroundTruth<'a>>>,
+}
+
+#[derive(Serialize)]
+struct GroundTruth<'a> {
+    query_vector: &'a [f32],
+    nearest_neighbors: Vec<WireRow<'a>>,
+}
+
+impl<'a> GroundTruth<'a> {
+    fn new(sample: &'a RecallSample) -> Self {
+        let rows = sample.exact_rows.iter().map(|row| WireRow(row, VectorEncoding::Float));
+        Self { query_vector: &sample.query_vector, nearest_neighbors: rows.collect() }
+    }
+}
+
+pub(super) async fn measure_recall(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let (request, includes_ground_truth) = scope.parse_body(parse_recall).await?;
+    let samples = scope.api.engine.measure_recall(name, request).await?;
+    let compute_mean = |measure: fn(&RecallSample) -> f64| {
+        samples.iter().map(measure).sum::<f64>() / samples.len().max(1) as f64
+    };
+    encode_json(&RecallBody {
+        avg_recall: 1.0 - compute_mean(compute_miss_ratio),
+        avg_ann_count: compute_mean(|sample| sample.approximate_rows.len() as f64),
+        avg_exhaustive_count: compute_mean(|sample| sample.exact_rows.len() as f64),
+        ground_truth: includes_ground_truth.then(|| samples.iter().map(GroundTruth::new).collect()),
+    })
+}
+
+/// Returns the fraction of the true neighbors that the index did not find.
+fn compute_miss_ratio(sample: &RecallSample) -> f64 {
+    let found_ids: BTreeSet<_> = sample.approximate_rows.iter().map(|row| &row.id).collect();
+    let miss_count = sample.exact_rows.iter().filter(|row| !found_ids.contains(&row.id)).count();
+    miss_count as f64 / sample.exact_rows.len().max(1) as f64
+}

@@ -1,0 +1,95 @@
+//! The routes that commit.
+
+use coldtier_engine::{Idempotency, NamespaceName, WriteOptions};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{RequestScope, encode_json, namespace, report_internal_error};
+use crate::api::IDEMPOTENCY_KEY_HEADER;
+use crate::api::auth::Permission;
+use crate::api::body::run_sized_work;
+use crate::api::error::{ApiError, ErrorKind, Result};
+use crate::api::wire::{
+    ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
+    parse_schema_update, parse_write,
+};
+
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+
+pub(super) async fn write_namespace(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let engine = &scope.api.engine;
+    let options = build_write_options(scope).await?;
+    let (outcome, summary) = match scope.parse_body(parse_write).await? {
+        ParsedWrite::Rows(request, summary) => {
+            (engine.write_rows(name, *request, options).await?, summary)
+        }
+        ParsedWrite::CopyFrom(source) => {
+            scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
+            (engine.copy_namespace(&source, name, options).await?, WriteSummary::default())
+        }
+    };
+    let total_time = scope.api.runtime.now() - scope.started_at;
+    encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
+}
+
+pub(super) async fn delete_namespace(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let options = build_write_options(scope).await?;
+    let outcome = scope.api.engine.delete_namespace(name, options).await?;
+    encode_json(&json!({"status": "OK", "snapshot_version": outcome.snapshot_version}))
+}
+
+pub(super) async fn update_schema(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let options = build_write_options(scope).await?;
+    let request = scope.parse_body(parse_schema_update).await?;
+    let outcome = scope.api.engine.write_rows(name, request, options).await?;
+    encode_json(&describe_schema(&outcome.schema))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MetadataUpdate {
+    read_only: Option<bool>,
+}
+
+pub(super) async fn update_metadata(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let update: MetadataUpdate = scope.parse_body(|body| parse_json(body)).await?;
+    let Some(read_only) = update.read_only else {
+        return namespace::get_metadata(scope.api, name).await;
+    };
+    scope.api.engine.set_read_only(name, read_only, build_write_options(scope).await?).await?;
+    // Any other error kind would claim that the update was not applied.
+    namespace::get_metadata(scope.api, name).await.map_err(|error| {
+        let message = format!("the update is committed, but reading the metadata failed: {error}");
+        ApiError::new(ErrorKind::UnknownOutcome, message)
+    })
+}
+
+/// Adds the client's `Idempotency-Key` to the options from the routing layer.
+async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
+    let options = scope.get_extension::<WriteOptions>()?.clone();
+    let Some(key) = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned() else {
+        return Ok(options);
+    };
+    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+        return Err(ApiError::reject_value(format_args!(
+            "Idempotency-Key has {} bytes, expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
+            key.len()
+        )));
+    }
+    let body = scope.body.clone();
+    let identify = move || Idempotency::new(key.as_bytes(), &body);
+    let idempotency = run_sized_work(&scope.api.runtime, scope.body.len(), identify).await;
+    Ok(WriteOptions { idempotency: Some(idempotency), ..options })
+}

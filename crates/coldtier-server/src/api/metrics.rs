@@ -1,0 +1,180 @@
+//! Prometheus metrics. No label identifies a namespace or an API key.
+
+use std::time::Duration;
+
+use coldtier_engine::ReadStatistics;
+use coldtier_storage::{OperationMetrics, StorageMetrics};
+use http::StatusCode;
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use super::Api;
+use super::wire::get_cache_temperature;
+
+const DURATION_BUCKETS_SECONDS: [f64; 15] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.6, 1.5, 5.0, 30.0];
+const ROUND_TRIP_BUCKETS: [f64; 8] = [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 8.0];
+
+/// The list prices of S3 Standard requests. A deletion is free.
+const READ_REQUEST_DOLLARS: f64 = 0.0000004;
+const WRITE_REQUEST_DOLLARS: f64 = 0.000005;
+
+/// The current value of a metric without labels.
+#[derive(Clone, Copy, Debug)]
+pub struct Metric {
+    name: &'static str,
+    help: &'static str,
+    value: f64,
+    is_counter: bool,
+}
+
+impl Metric {
+    /// Creates a sample of the gauge `coldtier_<name>`. `help` has no final period.
+    pub fn new_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
+        Self { name, help, value, is_counter: false }
+    }
+
+    /// Creates a sample of the counter `coldtier_<name>_total`. `help` has no final period.
+    pub fn new_counter(name: &'static str, help: &'static str, value: f64) -> Self {
+        Self { name, help, value, is_counter: true }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    route: &'static str,
+    source: &'static str,
+    status: u16,
+}
+
+type Label = [(&'static str, &'static str); 1];
+
+/// The metrics that requests update.
+pub(super) struct RequestMetrics {
+    request_duration: Family<RequestLabels, Histogram>,
+    query_duration: Family<Label, Histogram>,
+    query_round_trips: Histogram,
+}
+
+impl RequestMetrics {
+    pub(super) fn new() -> Self {
+        let create_histogram: fn() -> Histogram = || Histogram::new(DURATION_BUCKETS_SECONDS);
+        Self {
+            request_duration: Family::new_with_constructor(create_histogram),
+            query_duration: Family::new_with_constructor(create_histogram),
+            query_round_trips: Histogram::new(ROUND_TRIP_BUCKETS),
+        }
+    }
+
+    pub(super) fn record_request(
+        &self,
+        route: &'static str,
+        is_forwarded: bool,
+        status: StatusCode,
+        duration: Duration,
+    ) {
+        let source = if is_forwarded { "peer" } else { "client" };
+        let labels = RequestLabels { route, source, status: status.as_u16() };
+        self.request_duration.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
+    pub(super) fn record_query(&self, statistics: &ReadStatistics, duration: Duration) {
+        let label = [("cache_temperature", get_cache_temperature(statistics))];
+        self.query_duration.get_or_create(&label).observe(duration.as_secs_f64());
+        self.query_round_trips.observe(statistics.storage_round_trips as f64);
+    }
+}
+
+/// Returns every metric of the node in the OpenMetrics text format.
+pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
+    let mut registry = Registry::with_prefix("coldtier");
+    let RequestMetrics { request_duration, query_duration, query_round_trips } = &api.metrics;
+    let help = "Time to answer an HTTP request";
+    registry.register("http_request_duration_seconds", help, request_duration.clone());
+    registry.register("query_duration_seconds", "Time to execute a query", query_duration.clone());
+    let help = "Sequential storage round trips of a query";
+    registry.register("query_round_trips", help, query_round_trips.clone());
+
+    let storage = api.storage.get_metrics();
+    register_storage_operations(&mut registry, &storage);
+    let samples = list_storage_metrics(&storage).into_iter().chain(list_cache_metrics(api));
+    for Metric { name, help, value, is_counter } in samples.chain(api.node.list_metrics()) {
+        match is_counter {
+            true => registry.register(name, help, ConstCounter::new(value)),
+            false => registry.register(name, help, ConstGauge::new(value)),
+        }
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)?;
+    Ok(text)
+}
+
+fn register_storage_operations(registry: &mut Registry, storage: &StorageMetrics) {
+    let mut register = |name, help, get_total: fn(OperationMetrics) -> u64| {
+        let family = Family::<Label, Counter>::default();
+        for (operation, totals) in storage.list_operations() {
+            family.get_or_create(&[("operation", operation)]).inc_by(get_total(totals));
+        }
+        registry.register::<&str, &str>(name, help, family);
+    };
+    register("storage_requests", "Requests to object storage", |totals| totals.request_count);
+    register("storage_bytes", "Bytes to and from object storage", |totals| totals.byte_count);
+    register("storage_throttles", "Throttled storage requests", |totals| totals.throttle_count);
+    register("storage_failures", "Failed storage requests", |totals| totals.failure_count);
+}
+
+fn list_storage_metrics(storage: &StorageMetrics) -> Vec<Metric> {
+    let write_count =
+        storage.put.request_count + storage.copy.request_count + storage.list.request_count;
+    let dollars = storage.get.request_count as f64 * READ_REQUEST_DOLLARS
+        + write_count as f64 * WRITE_REQUEST_DOLLARS;
+    let counters = [
+        ("storage_retries", "Storage requests that followed a failure", storage.retry_count),
+        ("storage_hedges", "Storage requests that duplicated a slow read", storage.hedge_count),
+        ("storage_overloads", "Storage requests that the node refused", storage.overload_count),
+    ];
+    let gauges = [
+        (
+            "storage_in_flight_requests",
+            "Storage requests in flight",
+            storage.in_flight_request_count,
+        ),
+        ("storage_queued_requests", "Storage requests in the queue", storage.queued_request_count),
+    ];
+    let mut samples = create_samples(&counters, &gauges);
+    samples.push(Metric::new_counter("storage_dollars", "Cost of storage requests", dollars));
+    samples
+}
+
+fn list_cache_metrics(api: &Api) -> Vec<Metric> {
+    let (cache, engine) = (api.block_cache.get_metrics(), api.engine.get_metrics());
+    let counters = [
+        ("disk_cache_read_bytes", "Bytes read from the disk cache", cache.disk_read_bytes),
+        ("disk_cache_errors", "Failed or corrupt disk cache operations", cache.disk_error_count),
+        ("prefetch_bytes", "Bytes that prefetch read from storage", cache.prefetch_bytes),
+        ("compacted_bytes", "Bytes that compaction wrote", engine.compacted_bytes),
+    ];
+    let gauges = [
+        ("memory_cache_bytes", "Bytes in the memory cache", cache.memory_bytes),
+        ("disk_cache_bytes", "Bytes in the disk cache", cache.disk_bytes),
+        ("active_prefetches", "Objects that are being prefetched", cache.active_prefetch_count),
+        ("cached_heads", "Namespace heads in memory", engine.cached_head_count),
+        ("cached_head_bytes", "Bytes of namespace heads in memory", engine.cached_head_bytes),
+        ("compaction_backlog", "Compactions that run or wait", engine.compaction_backlog),
+    ];
+    create_samples(&counters, &gauges)
+}
+
+/// The name, help text and value of a metric.
+type Sample = (&'static str, &'static str, u64);
+
+fn create_samples(counters: &[Sample], gauges: &[Sample]) -> Vec<Metric> {
+    let counters =
+        counters.iter().map(|&(name, help, n)| Metric::new_counter(name, help, n as f64));
+    let gauges = gauges.iter().map(|&(name, help, n)| Metric::new_gauge(name, help, n as f64));
+    counters.chain(gauges).collect()
+}

@@ -1,0 +1,107 @@
+//! The HTTP API of one node.
+//!
+//! A request passes through [`add_request_layer`] (request id, API key, body buffering, metrics),
+//! then through the routing layer, and reaches the handlers of [`build_router`] on the node that
+//! answers it.
+
+mod auth;
+mod body;
+mod error;
+mod handlers;
+mod metrics;
+mod request_layer;
+mod route;
+mod wire;
+
+use std::sync::Arc;
+
+use axum::Router;
+use coldtier_engine::Engine;
+use coldtier_runtime::Runtime;
+use coldtier_storage::{BlockCache, Storage};
+use http::{HeaderName, header};
+
+pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
+pub use body::MAX_BODY_BYTES;
+pub use error::{ApiError, ErrorKind};
+pub use metrics::Metric;
+pub use request_layer::{Forwarded, add_request_layer};
+pub use route::{NamespaceOperation, Route};
+
+const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
+const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
+
+/// The client's headers that a forwarded request must keep.
+pub const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
+    header::AUTHORIZATION,
+    header::ACCEPT_ENCODING,
+    header::CONTENT_ENCODING,
+    IDEMPOTENCY_KEY_HEADER,
+    REQUEST_ID_HEADER,
+];
+
+/// What the API reports about the node's membership in the cluster.
+pub trait NodeMonitor: Send + Sync {
+    /// Reports whether the node can take reads and writes.
+    fn is_ready(&self) -> bool;
+    /// Returns the `node` field of `GET /admin/status`.
+    fn get_status(&self) -> serde_json::Value;
+    /// Returns further samples for `GET /metrics`.
+    fn list_metrics(&self) -> Vec<Metric>;
+}
+
+/// The components that the API serves.
+pub struct ApiConfig {
+    /// The clock, randomness and thread pools.
+    pub runtime: Runtime,
+    /// The namespaces.
+    pub engine: Arc<Engine>,
+    /// The source of storage metrics.
+    pub storage: Storage,
+    /// The source of cache metrics.
+    pub block_cache: BlockCache,
+    /// The accepted API keys.
+    pub api_keys: ApiKeys,
+    /// The source of readiness and cluster status.
+    pub node: Arc<dyn NodeMonitor>,
+}
+
+/// The state of the request layer and the handlers. Clones share it.
+#[derive(Clone)]
+pub struct ApiState(Arc<Api>);
+
+impl ApiState {
+    /// Creates the state of one node.
+    pub fn new(config: ApiConfig) -> Self {
+        let ApiConfig { runtime, engine, storage, block_cache, api_keys, node } = config;
+        Self(Arc::new(Api {
+            bodies: body::BodyReader::new(runtime.clone()),
+            metrics: metrics::RequestMetrics::new(),
+            slow_query_log: handlers::SlowQueryLog::default(),
+            runtime,
+            engine,
+            storage,
+            block_cache,
+            api_keys,
+            node,
+        }))
+    }
+}
+
+struct Api {
+    runtime: Runtime,
+    engine: Arc<Engine>,
+    storage: Storage,
+    block_cache: BlockCache,
+    api_keys: ApiKeys,
+    node: Arc<dyn NodeMonitor>,
+    bodies: body::BodyReader,
+    metrics: metrics::RequestMetrics,
+    slow_query_log: handlers::SlowQueryLog,
+}
+
+/// Returns the handlers of every public route. They answer on this node, and need the extensions
+/// of [`add_request_layer`] and, for a write, a [`coldtier_engine::WriteOptions`] extension.
+pub fn build_router(state: ApiState) -> Router {
+    Router::new().fallback(handlers::handle_request).with_state(state)
+}

@@ -1,0 +1,96 @@
+//! The layer that every API request passes first, whether it comes from a client or a peer.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use http::{HeaderMap, HeaderValue};
+
+use super::auth::Grant;
+use super::body::BodyStage;
+use super::error::{ApiError, Result};
+use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
+
+const MAX_REQUEST_ID_BYTES: usize = 64;
+
+/// The request extension that marks a request from an authenticated peer.
+#[derive(Clone, Copy, Debug)]
+pub struct Forwarded;
+
+/// Wraps `router` in the layer that assigns the request id, checks the API key, buffers the body
+/// and records metrics. Requests reach `router` with a [`Route`] extension.
+pub fn add_request_layer(router: Router, state: ApiState) -> Router {
+    router.layer(from_fn_with_state(state, process_request))
+}
+
+async fn process_request(
+    State(ApiState(api)): State<ApiState>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let started_at = api.runtime.now();
+    let request_id = assign_request_id(&api, request.headers_mut());
+    let is_forwarded = request.extensions().get::<Forwarded>().is_some();
+    let route = Route::parse(request.method(), request.uri().path());
+    let label = route.as_ref().map_or("unknown", Route::get_label);
+    let stage = if is_forwarded { BodyStage::FromPeer } else { BodyStage::FromClient };
+
+    let result = async { admit_request(&api, route?, stage, request, next).await }.await;
+    let mut response = result.into_response();
+    let status = response.status();
+    api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
+    if let Some(error) = response.extensions().get::<ApiError>() {
+        let (route, status) = (label, status.as_u16());
+        if status >= 500 && route != Route::GetReadiness.get_label() {
+            tracing::warn!(?request_id, route, status, %error, "request failed");
+        } else {
+            // The message of a rejection may quote a tenant's data.
+            tracing::debug!(?request_id, route, status, "request rejected");
+        }
+    }
+    response.headers_mut().insert(REQUEST_ID_HEADER, request_id);
+    response
+}
+
+/// Keeps the request's id if it is safe to log, and otherwise generates one.
+fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
+    let is_valid = |id: &&HeaderValue| {
+        (1..=MAX_REQUEST_ID_BYTES).contains(&id.len())
+            && id
+                .as_bytes()
+                .iter()
+                .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(byte))
+    };
+    if let Some(id) = headers.get(REQUEST_ID_HEADER).filter(is_valid) {
+        return id.clone();
+    }
+    let id = HeaderValue::from(api.runtime.generate_u64());
+    headers.insert(REQUEST_ID_HEADER, id.clone());
+    id
+}
+
+async fn admit_request(
+    api: &Api,
+    route: Route,
+    stage: BodyStage,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let (mut parts, body) = request.into_parts();
+    let body = match route.get_required_permission() {
+        // A request without a key must not take memory from the budgets.
+        None => Body::empty(),
+        Some(permission) => {
+            let grant: Arc<Grant> = api.api_keys.authenticate_request(&parts.headers)?;
+            grant.check_permission(permission, route.get_namespace())?;
+            parts.extensions.insert(grant);
+            body
+        }
+    };
+    parts.extensions.insert(route);
+    let buffered = api.bodies.receive_body(body, stage).await?;
+    Ok(next.run(Request::from_parts(parts, Body::from(buffered.bytes))).await)
+}

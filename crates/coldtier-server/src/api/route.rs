@@ -1,0 +1,144 @@
+//! The table of routes.
+
+use coldtier_engine::NamespaceName;
+use http::Method;
+
+use super::auth::Permission;
+use super::error::{ApiError, ErrorKind, Result};
+
+/// The operation that a request's method and path name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// `GET /healthz`.
+    GetHealth,
+    /// `GET /readyz`.
+    GetReadiness,
+    /// `GET /metrics`.
+    GetMetrics,
+    /// `GET /admin/status`.
+    GetStatus,
+    /// `POST /admin/drop-caches`.
+    DropCaches,
+    /// `GET /v1/namespaces`.
+    ListNamespaces,
+    /// An operation on one namespace.
+    Namespace(NamespaceName, NamespaceOperation),
+}
+
+/// An operation on one namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "`Route::parse` gives the method and path of each")]
+pub enum NamespaceOperation {
+    Write,
+    Delete,
+    Query,
+    ExplainQuery,
+    MeasureRecall,
+    GetMetadata,
+    UpdateMetadata,
+    GetSchema,
+    UpdateSchema,
+    WarmCache,
+    Inspect,
+}
+
+impl Route {
+    /// Finds the route. One segment before `/v1` or `/v2`, an SDK's region, is ignored.
+    pub(super) fn parse(method: &Method, path: &str) -> Result<Self> {
+        let segments: Vec<&str> = path.split('/').skip(1).take(8).collect();
+        let segments = match segments.as_slice() {
+            [_, "v1" | "v2", "namespaces", ..] => &segments[1..],
+            segments => segments,
+        };
+        let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
+        match (method.as_str(), segments) {
+            ("GET", ["healthz"]) => Ok(Self::GetHealth),
+            ("GET", ["readyz"]) => Ok(Self::GetReadiness),
+            ("GET", ["metrics"]) => Ok(Self::GetMetrics),
+            ("GET", ["admin", "status"]) => Ok(Self::GetStatus),
+            ("POST", ["admin", "drop-caches"]) => Ok(Self::DropCaches),
+            ("GET", ["v1", "namespaces"]) => Ok(Self::ListNamespaces),
+            (_, ["v1" | "v2", "namespaces", _, feature @ ("async" | "operations"), ..]) => {
+                Err(ApiError::reject_unsupported(format_args!("the {feature} route")))
+            }
+            (method, [version, "namespaces", name, suffix @ ..]) => {
+                let operation = find_operation(method, version, suffix).ok_or_else(not_found)?;
+                Ok(Self::Namespace(NamespaceName::parse(name)?, operation))
+            }
+            _ => Err(not_found()),
+        }
+    }
+
+    /// Returns the namespace whose owner should answer.
+    pub fn get_namespace(&self) -> Option<&NamespaceName> {
+        match self {
+            Self::Namespace(name, _) => Some(name),
+            _ => None,
+        }
+    }
+
+    /// Reports whether the operation commits, which only the namespace's owner may do.
+    pub fn is_write(&self) -> bool {
+        self.get_required_permission() == Some(Permission::Write)
+    }
+
+    /// Returns `None` for a route that needs no API key.
+    pub(super) fn get_required_permission(&self) -> Option<Permission> {
+        use NamespaceOperation::*;
+        match self {
+            Self::GetHealth | Self::GetReadiness => None,
+            Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
+                Some(Permission::Admin)
+            }
+            Self::Namespace(_, Write | Delete | UpdateMetadata | UpdateSchema) => {
+                Some(Permission::Write)
+            }
+            Self::ListNamespaces
+            | Self::Namespace(
+                _,
+                Query | ExplainQuery | MeasureRecall | GetMetadata | GetSchema | WarmCache,
+            ) => Some(Permission::Read),
+        }
+    }
+
+    /// Returns the route's label in metrics and logs.
+    pub(super) fn get_label(&self) -> &'static str {
+        use NamespaceOperation::*;
+        match self {
+            Self::GetHealth => "get_health",
+            Self::GetReadiness => "get_readiness",
+            Self::GetMetrics => "get_metrics",
+            Self::GetStatus => "get_status",
+            Self::DropCaches => "drop_caches",
+            Self::ListNamespaces => "list_namespaces",
+            Self::Namespace(_, Write) => "write",
+            Self::Namespace(_, Delete) => "delete_namespace",
+            Self::Namespace(_, Query) => "query",
+            Self::Namespace(_, ExplainQuery) => "explain_query",
+            Self::Namespace(_, MeasureRecall) => "measure_recall",
+            Self::Namespace(_, GetMetadata) => "get_metadata",
+            Self::Namespace(_, UpdateMetadata) => "update_metadata",
+            Self::Namespace(_, GetSchema) => "get_schema",
+            Self::Namespace(_, UpdateSchema) => "update_schema",
+            Self::Namespace(_, WarmCache) => "warm_cache",
+            Self::Namespace(_, Inspect) => "inspect_namespace",
+        }
+    }
+}
+
+fn find_operation(method: &str, version: &str, suffix: &[&str]) -> Option<NamespaceOperation> {
+    Some(match (method, version, suffix) {
+        ("POST", "v2", []) => NamespaceOperation::Write,
+        ("DELETE", "v2", []) => NamespaceOperation::Delete,
+        ("POST", "v2", ["query"]) => NamespaceOperation::Query,
+        ("POST", "v2", ["explain_query"]) => NamespaceOperation::ExplainQuery,
+        ("POST", "v1", ["_debug", "recall"]) => NamespaceOperation::MeasureRecall,
+        ("GET", "v1" | "v2", ["metadata"]) => NamespaceOperation::GetMetadata,
+        ("PATCH", "v1", ["metadata"]) => NamespaceOperation::UpdateMetadata,
+        ("GET", "v1", ["schema"]) => NamespaceOperation::GetSchema,
+        ("POST", "v1", ["schema"]) => NamespaceOperation::UpdateSchema,
+        ("GET", "v1", ["hint_cache_warm"]) => NamespaceOperation::WarmCache,
+        ("GET", "admin", ["inspect"]) => NamespaceOperation::Inspect,
+        _ => return None,
+    })
+}

@@ -1,0 +1,294 @@
+//! Generic JSON parsing with bounded memory, and the classification of its errors.
+//!
+//! `serde_json` bounds nesting at 128 levels.
+
+use std::cell::Cell;
+use std::fmt;
+use std::marker::PhantomData;
+
+use coldtier_index::model::{Value, quote_text};
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{self, Deserialize, Deserializer, IntoDeserializer, MapAccess, SeqAccess, Visitor};
+
+use crate::api::error::{ApiError, ErrorKind, Result};
+
+/// The most memory for the array elements and object members of one body, not counting the
+/// contents of strings and vectors. Without it, the two bytes `0,` would each take 32.
+const MAX_STRUCTURE_BYTES: usize = 256 << 20;
+const TOO_MANY_VALUES: &str = "the body has too many JSON values";
+/// The parser's messages quote their input; longer ones are truncated.
+const MAX_MESSAGE_LENGTH: usize = 1024;
+
+thread_local! {
+    /// The structure bytes of the current [`parse_json`] call. Derived deserializers take no state.
+    static STRUCTURE_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Parses a request body.
+pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    STRUCTURE_BYTES.set(0);
+    let error = match serde_json::from_slice(body) {
+        Ok(parsed) => return Ok(parsed),
+        Err(error) => error,
+    };
+    // Tracking the path slows parsing, so only a second pass over invalid input does it.
+    STRUCTURE_BYTES.set(0);
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let message = match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
+        Err(error_with_path) => error_with_path.to_string(),
+        Ok(_) => error.to_string(),
+    };
+    Err(classify_error(&error, message.chars().take(MAX_MESSAGE_LENGTH).collect()))
+}
+
+fn classify_error(error: &serde_json::Error, message: String) -> ApiError {
+    match error.to_string() {
+        _ if !error.is_data() => ApiError::reject_value(format_args!("invalid JSON: {message}")),
+        cause if cause.starts_with("unknown field") => {
+            ApiError::reject_value(format_args!("unsupported field: {message}"))
+        }
+        cause if cause.starts_with(TOO_MANY_VALUES) => {
+            ApiError::new(ErrorKind::BodyTooLarge, message)
+        }
+        _ => ApiError::reject_shape(message),
+    }
+}
+
+/// Appends `item` and counts it against [`MAX_STRUCTURE_BYTES`].
+pub(super) fn push_counted<T, E: de::Error>(items: &mut Vec<T>, item: T) -> Result<(), E> {
+    let previous_capacity = items.capacity();
+    items.push(item);
+    let total = STRUCTURE_BYTES.get() + (items.capacity() - previous_capacity) * size_of::<T>();
+    STRUCTURE_BYTES.set(total);
+    if total > MAX_STRUCTURE_BYTES {
+        return Err(E::custom(format_args!("{TOO_MANY_VALUES}; split the request")));
+    }
+    Ok(())
+}
+
+/// A JSON array in bounded memory.
+pub(super) struct List<T>(pub(super) Vec<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(ListVisitor(PhantomData)).map(Self)
+    }
+}
+
+struct ListVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+        let mut items = Vec::new();
+        while let Some(item) = sequence.next_element()? {
+            push_counted(&mut items, item)?;
+        }
+        Ok(items)
+    }
+}
+
+/// A JSON object in bounded memory, in the order of its members.
+pub(super) struct Members<T>(pub(super) Vec<(String, T)>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Members<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(MembersVisitor(PhantomData)).map(Self)
+    }
+}
+
+struct MembersVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for MembersVisitor<T> {
+    type Value = Vec<(String, T)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let mut members = Vec::new();
+        while let Some(member) = map.next_entry()? {
+            push_counted(&mut members, member)?;
+        }
+        Ok(members)
+    }
+}
+
+/// A field that is either a scalar or an object or array. Unlike an untagged enum, it keeps the
+/// error of the form that was used.
+pub(super) enum Shorthand<S, T> {
+    Scalar(S),
+    Full(T),
+}
+
+impl<'de, S: Deserialize<'de>, T: Deserialize<'de>> Deserialize<'de> for Shorthand<S, T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ShorthandVisitor(PhantomData))
+    }
+}
+
+struct ShorthandVisitor<S, T>(PhantomData<(S, T)>);
+
+impl<'de, S: Deserialize<'de>, T: Deserialize<'de>> Visitor<'de> for ShorthandVisitor<S, T> {
+    type Value = Shorthand<S, T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the short or the full form of the field")
+    }
+
+    fn visit_bool<E: de::Error>(self, value: bool) -> Result<Self::Value, E> {
+        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<Self::Value, E> {
+        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+    }
+
+    fn visit_str<E: de::Error>(self, value: &str) -> Result<Self::Value, E> {
+        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Self::Value, A::Error> {
+        T::deserialize(SeqAccessDeserializer::new(sequence)).map(Shorthand::Full)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(map)).map(Shorthand::Full)
+    }
+}
+
+/// Any JSON value, for the positional grammars of filters and scores.
+pub(super) enum Json {
+    Scalar(Value),
+    Array(Vec<Json>),
+    Object(Vec<(String, Json)>),
+}
+
+impl Json {
+    pub(super) fn as_str(&self) -> Option<&str> {
+        match self {
+            Self::Scalar(Value::String(text)) => Some(text),
+            _ => None,
+        }
+    }
+
+    /// Returns the error for a value in a position that requires `expected`.
+    pub(super) fn reject_type(&self, expected: &str) -> ApiError {
+        let actual = match self {
+            Self::Scalar(value) => value.to_string(),
+            Self::Array(_) => "sequence".to_owned(),
+            Self::Object(_) => "map".to_owned(),
+        };
+        ApiError::reject_shape(format_args!("invalid type: {actual}, expected {expected}"))
+    }
+
+    pub(super) fn read_string(&self) -> Result<String> {
+        self.as_str().map(str::to_owned).ok_or_else(|| self.reject_type("a string"))
+    }
+
+    pub(super) fn read_number(&self) -> Result<f64> {
+        match *self {
+            Self::Scalar(Value::Int(number)) => Ok(number as f64),
+            Self::Scalar(Value::Uint(number)) => Ok(number as f64),
+            Self::Scalar(Value::Float(number)) => Ok(number),
+            _ => Err(self.reject_type("a number")),
+        }
+    }
+
+    pub(super) fn read_array(&self) -> Result<&[Json]> {
+        match self {
+            Self::Array(items) => Ok(items),
+            _ => Err(self.reject_type("a sequence")),
+        }
+    }
+
+    /// Returns the members called `names` of an object that has no others. Null counts as absent.
+    pub(super) fn read_options<const N: usize>(
+        &self,
+        names: [&str; N],
+    ) -> Result<[Option<&Json>; N]> {
+        let Self::Object(members) = self else { return Err(self.reject_type("a map")) };
+        let mut options = [None; N];
+        for (name, value) in members {
+            let Some(index) = names.iter().position(|known| known == name) else {
+                let feature = format_args!("the field {}", quote_text(name));
+                return Err(ApiError::reject_unsupported(feature));
+            };
+            options[index] =
+                Some(value).filter(|value| !matches!(value, Self::Scalar(Value::Null)));
+        }
+        Ok(options)
+    }
+
+    pub(super) fn read_value(&self) -> Result<Value> {
+        match self {
+            Self::Scalar(value) => Ok(value.clone()),
+            Self::Array(items) => {
+                items.iter().map(Self::read_value).collect::<Result<_>>().map(Value::Array)
+            }
+            Self::Object(_) => Err(self.reject_type("a scalar or a sequence")),
+        }
+    }
+
+    /// Like [`Self::read_value`], without copying a string.
+    pub(super) fn into_value(self) -> Result<Value> {
+        match self {
+            Self::Scalar(value) => Ok(value),
+            other => other.read_value(),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Json {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(JsonVisitor)
+    }
+}
+
+struct JsonVisitor;
+
+impl<'de> Visitor<'de> for JsonVisitor {
+    type Value = Json;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    fn visit_unit<E>(self) -> Result<Json, E> {
+        Ok(Json::Scalar(Value::Null))
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Json, E> {
+        Ok(Json::Scalar(Value::Bool(value)))
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Json, E> {
+        Ok(Json::Scalar(Value::Int(value)))
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Json, E> {
+        Ok(Json::Scalar(value.try_into().map_or(Value::Uint(value), Value::Int)))
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Json, E> {
+        Ok(Json::Scalar(Value::Float(value)))
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Json, E> {
+        Ok(Json::Scalar(Value::String(value.to_owned())))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Json, A::Error> {
+        ListVisitor(PhantomData).visit_seq(sequence).map(Json::Array)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Json, A::Error> {
+        MembersVisitor(PhantomData).visit_map(map).map(Json::Object)
+    }
+}

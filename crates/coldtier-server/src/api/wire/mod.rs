@@ -1,0 +1,23 @@
+//! The JSON formats of requests and responses.
+//!
+//! Parsing checks what needs no schema. Malformed JSON, an invalid value and an unsupported field
+//! are a 400; JSON of the wrong shape is a 422.
+
+mod filter;
+mod json;
+mod query;
+mod ranking;
+mod response;
+mod rows;
+mod schema;
+mod vector;
+mod write;
+
+pub(super) use json::parse_json;
+pub(super) use query::{ParsedQuery, parse_query, parse_recall};
+pub(super) use response::{
+    VectorEncoding, WireRow, encode_query_response, encode_write_response, get_cache_temperature,
+    get_result_size,
+};
+pub(super) use schema::{describe_metadata, describe_schema};
+pub(super) use write::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};

@@ -1,0 +1,256 @@
+//! The responses to queries and writes, serialized straight from the model's types.
+
+use std::time::Duration;
+
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use coldtier_engine::{QueryOutcome, ReadStatistics, WriteOutcome};
+use coldtier_index::model::{
+    Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
+};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::write::WriteSummary;
+
+/// The form of vectors in a response. Base64 holds little-endian `f32` for every element type.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(in crate::api) enum VectorEncoding {
+    #[default]
+    Float,
+    Base64,
+}
+
+struct WireId<'a>(&'a Id);
+
+impl Serialize for WireId<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Id::Uint(id) => id.serialize(serializer),
+            Id::String(id) => id.serialize(serializer),
+            Id::Uuid(id) => format_uuid(*id).serialize(serializer),
+        }
+    }
+}
+
+struct WireValue<'a>(&'a Value, VectorEncoding);
+
+impl Serialize for WireValue<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Value::Null => serializer.serialize_unit(),
+            Value::Bool(value) => value.serialize(serializer),
+            Value::Int(value) => value.serialize(serializer),
+            Value::Uint(value) => value.serialize(serializer),
+            Value::Float(value) => value.serialize(serializer),
+            Value::String(value) => value.serialize(serializer),
+            Value::Uuid(value) => format_uuid(*value).serialize(serializer),
+            Value::Datetime(value) => format_datetime(*value).serialize(serializer),
+            Value::Bytes(value) => BASE64_STANDARD.encode(value).serialize(serializer),
+            Value::Array(values) => serializer.collect_seq(values.iter().map(|v| Self(v, self.1))),
+            Value::Vector(vector) => match (self.1, vector) {
+                (VectorEncoding::Float, Vector::I8(elements)) => elements.serialize(serializer),
+                (VectorEncoding::Float, _) => vector.to_f32().serialize(serializer),
+                (VectorEncoding::Base64, _) => {
+                    let elements = vector.to_f32();
+                    let bytes: Vec<u8> = elements.iter().flat_map(|x| x.to_le_bytes()).collect();
+                    BASE64_STANDARD.encode(bytes).serialize(serializer)
+                }
+            },
+        }
+    }
+}
+
+struct WireObject<'a>(&'a NamedValues);
+
+impl Serialize for WireObject<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let members = self.0.iter();
+        serializer.collect_map(members.map(|(name, v)| (name, WireValue(v, VectorEncoding::Float))))
+    }
+}
+
+/// A row as a JSON object.
+pub(in crate::api) struct WireRow<'a>(pub &'a ResultRow, pub VectorEncoding);
+
+impl Serialize for WireRow<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(row, encoding) = *self;
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("id", &WireId(&row.id))?;
+        if let Some(score) = row.score {
+            map.serialize_entry("$dist", &score)?;
+        }
+        for (name, value) in &row.attributes {
+            map.serialize_entry(name, &WireValue(value, encoding))?;
+        }
+        map.end()
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum WireResult<'a> {
+    Rows(Vec<WireRow<'a>>),
+    Aggregations(WireObject<'a>),
+    AggregationGroups(Vec<WireObject<'a>>),
+    /// The results of a multi-query.
+    Results(Vec<WireResult<'a>>),
+}
+
+impl<'a> WireResult<'a> {
+    fn new(result: &'a QueryResult, encoding: VectorEncoding) -> Self {
+        match result {
+            QueryResult::Rows(rows) => {
+                Self::Rows(rows.iter().map(|row| WireRow(row, encoding)).collect())
+            }
+            QueryResult::Aggregates(values) => Self::Aggregations(WireObject(values)),
+            QueryResult::Groups(groups) => {
+                Self::AggregationGroups(groups.iter().map(WireObject).collect())
+            }
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct QueryBody<'a> {
+    #[serde(flatten)]
+    result: WireResult<'a>,
+    snapshot_version: u64,
+    billing: QueryBilling,
+    performance: QueryPerformance,
+}
+
+#[derive(Serialize)]
+struct QueryBilling {
+    billable_logical_bytes_queried: u64,
+    billable_logical_bytes_returned: usize,
+}
+
+#[derive(Serialize)]
+struct QueryPerformance {
+    approx_namespace_size: u64,
+    cache_hit_ratio: f64,
+    cache_temperature: &'static str,
+    exhaustive_search_count: u64,
+    query_execution_ms: u128,
+    server_total_ms: u128,
+    last_included_write_at: String,
+    storage_round_trips: u64,
+    storage_requests: u64,
+    storage_bytes: u64,
+}
+
+/// Returns `cold` if a query read bytes from storage, `hot` if it used only memory, else `warm`.
+pub(in crate::api) fn get_cache_temperature(statistics: &ReadStatistics) -> &'static str {
+    match statistics {
+        ReadStatistics { storage_bytes: 1.., .. } => "cold",
+        ReadStatistics { storage_requests: 0, disk_bytes: 0, .. } => "hot",
+        _ => "warm",
+    }
+}
+
+/// Returns the logical size of the returned values, counting 8 bytes for an id.
+pub(in crate::api) fn get_result_size(outcome: &QueryOutcome) -> usize {
+    let get_size = |values: &NamedValues| -> usize {
+        values.iter().map(|(_, value)| value.get_logical_size()).sum()
+    };
+    let sizes = outcome.response.results.iter().map(|result| match result {
+        QueryResult::Rows(rows) => rows.iter().map(|row| 8 + get_size(&row.attributes)).sum(),
+        QueryResult::Aggregates(values) => get_size(values),
+        QueryResult::Groups(groups) => groups.iter().map(get_size).sum(),
+    });
+    sizes.sum()
+}
+
+pub(in crate::api) fn encode_query_response(
+    outcome: &QueryOutcome,
+    is_multi_query: bool,
+    encoding: VectorEncoding,
+    execution_time: Duration,
+    total_time: Duration,
+) -> serde_json::Result<Vec<u8>> {
+    let result = match outcome.response.results.as_slice() {
+        [result] if !is_multi_query => WireResult::new(result, encoding),
+        results => {
+            WireResult::Results(results.iter().map(|r| WireResult::new(r, encoding)).collect())
+        }
+    };
+    let result_size = get_result_size(outcome);
+    let statistics = &outcome.statistics;
+    let ReadStatistics { storage_round_trips, storage_requests, storage_bytes, disk_bytes } =
+        *statistics;
+    let miss_ratio = storage_bytes as f64 / (storage_bytes + disk_bytes).max(1) as f64;
+    let body = QueryBody {
+        result,
+        snapshot_version: outcome.snapshot_version,
+        billing: QueryBilling {
+            billable_logical_bytes_queried: 0,
+            billable_logical_bytes_returned: result_size,
+        },
+        performance: QueryPerformance {
+            approx_namespace_size: outcome.row_count,
+            cache_hit_ratio: 1.0 - miss_ratio,
+            cache_temperature: get_cache_temperature(statistics),
+            // Every row is indexed when it is committed.
+            exhaustive_search_count: 0,
+            query_execution_ms: execution_time.as_millis(),
+            server_total_ms: total_time.as_millis(),
+            last_included_write_at: format_datetime(outcome.updated_at_ms),
+            storage_round_trips,
+            storage_requests,
+            storage_bytes,
+        },
+    };
+    let mut output = Vec::with_capacity(result_size + result_size / 4 + 2048);
+    serde_json::to_writer(&mut output, &body)?;
+    Ok(output)
+}
+
+#[derive(Serialize)]
+struct WriteBody<'a> {
+    status: &'static str,
+    message: &'static str,
+    snapshot_version: u64,
+    rows_affected: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_upserted: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_patched: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_deleted: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_remaining: Option<bool>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    upserted_ids: Vec<WireId<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    patched_ids: Vec<WireId<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    deleted_ids: Vec<WireId<'a>>,
+    billing: serde_json::Value,
+    performance: serde_json::Value,
+}
+
+pub(in crate::api) fn encode_write_response(
+    outcome: &WriteOutcome,
+    summary: WriteSummary,
+    total_time: Duration,
+) -> serde_json::Result<Vec<u8>> {
+    let (counts, ids) = (outcome.row_counts, &outcome.affected_ids);
+    serde_json::to_vec(&WriteBody {
+        status: "OK",
+        message: "the write is committed",
+        snapshot_version: outcome.snapshot_version,
+        rows_affected: counts.upserted + counts.patched + counts.deleted,
+        rows_upserted: summary.has_upserts.then_some(counts.upserted),
+        rows_patched: summary.has_patches.then_some(counts.patched),
+        rows_deleted: summary.has_deletes.then_some(counts.deleted),
+        rows_remaining: summary.allows_partial.then_some(counts.has_remaining),
+        upserted_ids: ids.upserted.iter().map(WireId).collect(),
+        patched_ids: ids.patched.iter().map(WireId).collect(),
+        deleted_ids: ids.deleted.iter().map(WireId).collect(),
+        billing: serde_json::json!({"billable_logical_bytes_written": summary.logical_bytes}),
+        performance: serde_json::json!({"server_total_ms": total_time.as_millis() as u64}),
+    })
+}

@@ -1,0 +1,136 @@
+//! The bodies of the write and schema update routes.
+
+use coldtier_engine::NamespaceName;
+use coldtier_index::model::{
+    DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
+};
+use serde::Deserialize;
+
+use super::filter::{parse_filter, parse_filter_field};
+use super::json::{Json, List, Members, Shorthand, parse_json};
+use super::rows::{Columns, Row, parse_rows, parse_values};
+use super::schema::{SchemaBody, parse_schema};
+use crate::api::error::{ApiError, Result};
+
+/// The operation of a write body.
+pub(in crate::api) enum ParsedWrite {
+    Rows(Box<WriteRequest>, WriteSummary),
+    CopyFrom(NamespaceName),
+}
+
+/// What the response to a write needs from its request.
+#[derive(Clone, Copy, Default)]
+pub(in crate::api) struct WriteSummary {
+    pub(super) has_upserts: bool,
+    pub(super) has_patches: bool,
+    pub(super) has_deletes: bool,
+    pub(super) allows_partial: bool,
+    pub(super) logical_bytes: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a write object")]
+struct WriteBody {
+    upsert_rows: Option<List<Row>>,
+    upsert_columns: Option<Columns>,
+    patch_rows: Option<List<Row>>,
+    patch_columns: Option<Columns>,
+    deletes: Option<List<Json>>,
+    delete_by_filter: Option<List<Json>>,
+    delete_by_filter_allow_partial: Option<bool>,
+    patch_by_filter: Option<PatchByFilter>,
+    patch_by_filter_allow_partial: Option<bool>,
+    upsert_condition: Option<List<Json>>,
+    patch_condition: Option<List<Json>>,
+    delete_condition: Option<List<Json>>,
+    schema: Option<SchemaBody>,
+    distance_metric: Option<DistanceMetric>,
+    create_namespace: Option<bool>,
+    return_affected_ids: Option<bool>,
+    /// Backpressure is what bounds the cost of a cold query, so this hint changes nothing.
+    #[serde(rename = "disable_backpressure")]
+    _disable_backpressure: Option<bool>,
+    /// A branch is a server-side copy too.
+    #[serde(alias = "branch_from_namespace")]
+    copy_from_namespace: Option<Shorthand<String, CopySource>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PatchByFilter {
+    filters: List<Json>,
+    patch: Members<Json>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CopySource {
+    source_namespace: String,
+}
+
+pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
+    let mut body: WriteBody = parse_json(body)?;
+    let source = body.copy_from_namespace.take();
+    let (request, summary) = build_request(body)?;
+    let Some(Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =
+        source
+    else {
+        return Ok(ParsedWrite::Rows(Box::new(request), summary));
+    };
+    if request != WriteRequest::default() {
+        return Err(ApiError::reject_value(
+            "copy_from_namespace and branch_from_namespace cannot be combined with other fields",
+        ));
+    }
+    Ok(ParsedWrite::CopyFrom(NamespaceName::parse(&source)?))
+}
+
+pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {
+    let schema = parse_schema(parse_json(body)?)?;
+    Ok(WriteRequest { schema, create_namespace: Some(false), ..WriteRequest::default() })
+}
+
+fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
+    let has_upserts = body.upsert_rows.is_some() || body.upsert_columns.is_some();
+    let has_patches =
+        body.patch_rows.is_some() || body.patch_columns.is_some() || body.patch_by_filter.is_some();
+    let has_deletes = body.deletes.is_some() || body.delete_by_filter.is_some();
+    let deletes = body.deletes.into_iter().flat_map(|ids| ids.0).map(Json::into_value);
+    let patch_by_filter = body.patch_by_filter.map(parse_patch_by_filter).transpose();
+    let request = WriteRequest {
+        schema: body.schema.map(parse_schema).transpose()?.unwrap_or_default(),
+        distance_metric: body.distance_metric,
+        upserts: parse_rows("upsert", body.upsert_rows, body.upsert_columns)?,
+        patches: parse_rows("patch", body.patch_rows, body.patch_columns)?,
+        deletes: deletes.collect::<Result<_>>().map_err(|error| error.add_context("deletes"))?,
+        delete_by_filter: parse_filter_field("delete_by_filter", body.delete_by_filter)?,
+        delete_by_filter_allow_partial: body.delete_by_filter_allow_partial == Some(true),
+        patch_by_filter: patch_by_filter.map_err(|error| error.add_context("patch_by_filter"))?,
+        patch_by_filter_allow_partial: body.patch_by_filter_allow_partial == Some(true),
+        conditions: WriteConditions {
+            upsert: parse_filter_field("upsert_condition", body.upsert_condition)?,
+            patch: parse_filter_field("patch_condition", body.patch_condition)?,
+            delete: parse_filter_field("delete_condition", body.delete_condition)?,
+        },
+        create_namespace: body.create_namespace,
+        return_affected_ids: body.return_affected_ids == Some(true),
+    };
+    let summary = WriteSummary {
+        has_upserts,
+        has_patches,
+        has_deletes,
+        allows_partial: request.delete_by_filter_allow_partial
+            || request.patch_by_filter_allow_partial,
+        logical_bytes: request.upserts.iter().chain(&request.patches).map(get_row_size).sum(),
+    };
+    Ok((request, summary))
+}
+
+fn parse_patch_by_filter(body: PatchByFilter) -> Result<(Filter, NamedValues)> {
+    Ok((parse_filter(&body.filters.0)?, parse_values(body.patch.0)?))
+}
+
+fn get_row_size(row: &UntypedRow) -> usize {
+    let values = row.attributes.iter().map(|(_, value)| value).chain([&row.id]);
+    values.map(|value| value.get_logical_size()).sum()
+}
