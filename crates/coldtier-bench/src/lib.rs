@@ -1,17 +1,41 @@
-//! Corpus generator, load generator, oracle and history checker.
+//! Corpus generator, load generator and oracle. See `docs/benchmarks.md`.
+//!
+//! This crate is a client of the HTTP API and of the simulated store's admin API. It shares no
+//! code with the index, so that its oracle is an independent check.
+//!
+//! A workload loads a [`corpus`] into the [`target`] cluster and sends [`queries`] or mixed
+//! [`traffic`] through a [`driver`], which records a [`history`]. After the timed phase, the
+//! [`checker`] compares that history with the [`oracle`].
 
+pub mod checker;
+mod cli;
+pub mod client;
+pub mod corpus;
+pub mod driver;
+pub mod history;
+pub mod loader;
 mod local_cluster;
 pub mod model;
 pub mod oracle;
+pub mod progress;
+pub mod queries;
 pub mod random;
+pub mod stores;
+pub mod summary;
+pub mod table;
+pub mod target;
+pub mod traffic;
+mod workloads;
 
+pub use cli::{BenchArgs, run};
 pub use local_cluster::{Disk, LocalCluster, LocalClusterConfig};
 
-/// Arguments of `coldtier bench`.
-#[derive(Debug, clap::Args)]
-pub struct BenchArgs {}
-
-/// Runs `coldtier bench`.
-pub async fn run(_arguments: BenchArgs) -> anyhow::Result<()> {
-    anyhow::bail!("no workload is implemented yet")
+/// Runs `work` on a blocking thread, and propagates its panic.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this future.
+        Err(Err(_)) => std::future::pending().await,
+    }
 }

@@ -1,5 +1,7 @@
 //! The documents, writes and queries that the workloads use, independent of the wire format.
 
+use std::fmt;
+
 use half::f16;
 use serde::{Deserialize, Serialize};
 
@@ -113,4 +115,17 @@ pub struct ResultRow {
     pub path: Option<String>,
     /// The document's text, unless the query has `ids_only`.
     pub text: Option<String>,
+}
+
+impl fmt::Display for Query {
+    /// Omits the operands of the ranking, which are long.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ranking = match self.ranking {
+            Ranking::Id => "id",
+            Ranking::Vector(_) => "vector",
+            Ranking::Keyword(_) => "keyword",
+            Ranking::Hybrid { .. } => "hybrid",
+        };
+        write!(formatter, "ranking={ranking} top_k={} filter={:?}", self.top_k, self.filter)
+    }
 }

@@ -1,0 +1,178 @@
+//! Checks a history, after its timed phase, for stale and wrong answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::client::decode_rows;
+use crate::corpus::{Corpus, Source};
+use crate::history::{Answer, History, QueryRecord, Timing, WriteOutcome, WriteRecord};
+use crate::oracle::Oracle;
+use crate::progress::create_progress_bar;
+
+/// Namespaces are checked in parallel while their oracles have at most this many rows (3 GB).
+const RESIDENT_ROWS_MAX: u64 = 1_000_000;
+const VIOLATION_EXAMPLE_COUNT: usize = 20;
+
+/// The result of checking a history.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CheckReport {
+    /// Responses whose version was compared with the writes acknowledged before the request.
+    pub freshness_count: usize,
+    /// Responses whose rows were compared with the oracle.
+    pub oracle_count: usize,
+    /// Samples that were not compared, because an earlier write has an unknown outcome.
+    pub undecidable_count: usize,
+    /// Stale or wrong responses.
+    pub violation_count: usize,
+    /// Descriptions of the first few violations.
+    pub violation_examples: Vec<String>,
+}
+
+impl CheckReport {
+    fn add_violation(&mut self, description: String) {
+        self.violation_count += 1;
+        if self.violation_examples.len() < VIOLATION_EXAMPLE_COUNT {
+            self.violation_examples.push(description);
+        }
+    }
+
+    fn merge_report(mut self, other: Self) -> Self {
+        self.freshness_count += other.freshness_count;
+        self.oracle_count += other.oracle_count;
+        self.undecidable_count += other.undecidable_count;
+        self.violation_count += other.violation_count;
+        self.violation_examples.extend(other.violation_examples);
+        self.violation_examples.truncate(VIOLATION_EXAMPLE_COUNT);
+        self
+    }
+}
+
+#[derive(Default)]
+struct NamespaceHistory<'a> {
+    name: String,
+    answers: Vec<(Timing, &'a mut Answer)>,
+    writes: Vec<&'a WriteRecord>,
+}
+
+/// Checks the freshness of every response and the rows of every sample, and sets their recall.
+///
+/// The history must hold all writes to its namespaces since they were loaded, and concurrent
+/// writes must not share a file.
+pub fn check_history(corpus: &Corpus, history: &mut History) -> CheckReport {
+    let mut namespaces = BTreeMap::<usize, NamespaceHistory>::new();
+    let mut sample_count = 0;
+    for QueryRecord { namespace_index, timing, outcome, .. } in &mut history.queries {
+        if let Ok(answer) = outcome {
+            sample_count += u64::from(answer.sample.is_some());
+            namespaces.entry(*namespace_index).or_default().answers.push((*timing, answer));
+        }
+    }
+    for write in &history.writes {
+        namespaces.entry(write.namespace_index).or_default().writes.push(write);
+    }
+
+    let progress = create_progress_bar("checking answers", sample_count);
+    let mut namespaces: Vec<_> = namespaces.into_iter().collect();
+    let mut resident_rows = 0;
+    let batches = namespaces.chunk_by_mut(|_, (next_index, _)| {
+        resident_rows += u64::from(corpus.get_row_counts()[*next_index]);
+        let fits = resident_rows < RESIDENT_ROWS_MAX;
+        resident_rows *= u64::from(fits);
+        fits
+    });
+    let check_namespace = |(index, namespace): &mut (usize, NamespaceHistory)| {
+        namespace.name = corpus.get_name(*index);
+        let report = check_freshness(namespace);
+        report.merge_report(check_samples(namespace, &*corpus.get_source(*index), &progress))
+    };
+    let reports =
+        batches.flat_map(|batch| batch.par_iter_mut().map(check_namespace).collect::<Vec<_>>());
+    reports.fold(CheckReport::default(), CheckReport::merge_report)
+}
+
+/// A query must read, and a write must exceed, the version of every write acknowledged before it.
+fn check_freshness(namespace: &NamespaceHistory) -> CheckReport {
+    let acknowledged =
+        namespace.writes.iter().filter_map(|write| Some((write.timing, write.get_version()?)));
+    let mut floors: Vec<(Duration, u64)> =
+        acknowledged.clone().map(|(timing, version)| (timing.finished, version)).collect();
+    floors.sort_unstable();
+    for index in 1..floors.len() {
+        floors[index].1 = floors[index].1.max(floors[index - 1].1);
+    }
+
+    let queries = namespace.answers.iter();
+    let queries = queries.map(|(timing, answer)| ("query", *timing, answer.snapshot_version, 0));
+    let writes = acknowledged.map(|(timing, version)| ("write", timing, version, 1));
+    let mut report = CheckReport::default();
+    for (operation, timing, version, increment) in queries.chain(writes) {
+        report.freshness_count += 1;
+        let earlier = &floors[..floors.partition_point(|(finished, _)| *finished < timing.sent)];
+        let version_min = earlier.last().map_or(0, |(_, floor)| floor + increment);
+        if version < version_min {
+            report.add_violation(format!(
+                "{}: {operation} sent at {:?} has snapshot_version={version}, expected at least \
+                 {version_min}",
+                namespace.name, timing.sent
+            ));
+        }
+    }
+    report
+}
+
+/// Replays the writes in version order and compares each sample with the oracle at its version.
+fn check_samples(
+    namespace: &mut NamespaceHistory,
+    source: &dyn Source,
+    progress: &ProgressBar,
+) -> CheckReport {
+    let NamespaceHistory { name, answers, writes } = namespace;
+    let unknown_writes = writes.iter().filter(|w| matches!(w.outcome, WriteOutcome::Unknown(_)));
+    let undecidable_from = unknown_writes.map(|write| write.timing.sent).min();
+    answers.retain(|(_, answer)| answer.sample.is_some());
+    let sample_count = answers.len();
+    answers.retain(|(timing, _)| undecidable_from.is_none_or(|time| timing.finished < time));
+    let mut report = CheckReport {
+        oracle_count: answers.len(),
+        undecidable_count: sample_count - answers.len(),
+        ..CheckReport::default()
+    };
+    if answers.is_empty() {
+        return report;
+    }
+
+    answers.sort_by_key(|(_, answer)| answer.snapshot_version);
+    writes.retain(|write| write.get_version().is_some());
+    writes.sort_by_key(|write| write.get_version());
+    let mut pending_writes = writes.iter().peekable();
+    let mut oracle = Oracle::new(source.generate_documents(0..source.get_row_count()));
+    for group in answers.chunk_by_mut(|a, b| a.1.snapshot_version == b.1.snapshot_version) {
+        let version = group[0].1.snapshot_version;
+        while let Some(write) = pending_writes.next_if(|w| w.get_version() <= Some(version)) {
+            oracle.apply_write(source.generate_edit(write.rows.clone(), write.revision));
+        }
+        let check_answer = |(timing, answer): &mut (Timing, &mut Answer)| {
+            progress.inc(1);
+            let error = check_sample(&oracle, answer).err()?;
+            let sent = timing.sent;
+            Some(format!("{name}: query sent at {sent:?}, snapshot_version={version}: {error:#}"))
+        };
+        for violation in group.par_iter_mut().filter_map(check_answer).collect::<Vec<_>>() {
+            report.add_violation(violation);
+        }
+    }
+    report
+}
+
+fn check_sample(oracle: &Oracle, answer: &mut Answer) -> anyhow::Result<()> {
+    if let Some((query, body)) = answer.sample.as_deref() {
+        let recall = oracle.verify_response(query, &decode_rows(body)?);
+        answer.recall = Some(recall.with_context(|| query.to_string())?);
+    }
+    Ok(())
+}

@@ -1,0 +1,217 @@
+//! A client of a cluster's HTTP API.
+
+mod wire;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
+use serde::Deserialize;
+
+pub use self::wire::{Performance, QueryResponse, decode_rows, encode_write};
+use crate::model::Query;
+use crate::random::Random;
+
+/// The SDKs' default.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A failed request.
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    /// No complete response arrived.
+    #[error("no response")]
+    Transport(#[from] reqwest::Error),
+    /// The response had an error status.
+    #[error("status {status}: {message}")]
+    Status {
+        /// The HTTP status.
+        status: u16,
+        /// The response body.
+        message: String,
+    },
+    /// A body did not have the expected JSON shape.
+    #[error("malformed JSON body")]
+    Json(#[from] serde_json::Error),
+}
+
+impl RequestError {
+    /// Reports whether a write that failed this way may have been applied.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::Transport(error) => !error.is_connect(),
+            Self::Status { status, .. } => *status >= 500,
+            Self::Json(_) => true,
+        }
+    }
+
+    fn is_retryable(&self) -> bool {
+        matches!(self, Self::Transport(_) | Self::Status { status: 408 | 409 | 429 | 500.., .. })
+    }
+}
+
+/// Sends requests to the nodes of one cluster over pooled connections. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    node_urls: Arc<[String]>,
+    api_key: Option<Arc<str>>,
+    choice_count: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// Creates a client of the nodes at `node_urls`, of which there must be at least one.
+    pub fn new(node_urls: &[String], api_key: Option<&str>) -> Result<Self, RequestError> {
+        Ok(Self {
+            http: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
+            node_urls: node_urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            api_key: api_key.map(Arc::from),
+            choice_count: Arc::default(),
+        })
+    }
+
+    /// Returns the number of nodes.
+    pub fn get_node_count(&self) -> usize {
+        self.node_urls.len()
+    }
+
+    /// Returns a random node index.
+    pub fn choose_node(&self) -> usize {
+        let choice_index = self.choice_count.fetch_add(1, Ordering::Relaxed);
+        Random::new(0, choice_index).sample_index(self.node_urls.len())
+    }
+
+    /// Sends a query once.
+    pub async fn send_query(
+        &self,
+        node_index: usize,
+        namespace: &str,
+        query: &Query,
+    ) -> Result<QueryResponse, RequestError> {
+        let route = format!("/v2/namespaces/{namespace}/query");
+        let body = wire::encode_query(query)?;
+        let body = self.send_request(node_index, Method::POST, &route, body).await?;
+        Ok(QueryResponse { body: body.clone(), ..serde_json::from_slice(&body)? })
+    }
+
+    /// Sends a body from [`encode_write`] once, and returns the write's `snapshot_version`.
+    pub async fn send_write(
+        &self,
+        node_index: usize,
+        namespace: &str,
+        body: Bytes,
+    ) -> Result<u64, RequestError> {
+        #[derive(Deserialize)]
+        struct WriteResponse {
+            snapshot_version: u64,
+        }
+        let route = format!("/v2/namespaces/{namespace}");
+        let body = self.send_request(node_index, Method::POST, &route, body).await?;
+        Ok(serde_json::from_slice::<WriteResponse>(&body)?.snapshot_version)
+    }
+
+    /// Sends an idempotent write to random nodes until one acknowledges it.
+    pub async fn write_with_retries(
+        &self,
+        namespace: &str,
+        body: Bytes,
+    ) -> Result<(), RequestError> {
+        let route = format!("/v2/namespaces/{namespace}");
+        self.send_with_retries(Method::POST, &route, body).await.map(drop)
+    }
+
+    /// Deletes a namespace if it exists.
+    pub async fn delete_namespace(&self, namespace: &str) -> Result<(), RequestError> {
+        let route = format!("/v2/namespaces/{namespace}");
+        match self.send_with_retries(Method::DELETE, &route, Bytes::new()).await {
+            Ok(_) | Err(RequestError::Status { status: 404, .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reports whether a namespace has no compaction pending.
+    pub async fn is_settled(&self, namespace: &str) -> Result<bool, RequestError> {
+        let route = format!("/v2/namespaces/{namespace}/metadata");
+        let body = self.send_with_retries(Method::GET, &route, Bytes::new()).await?;
+        Ok(serde_json::from_slice::<serde_json::Value>(&body)?["index"]["status"] == "up-to-date")
+    }
+
+    /// Asks the namespace's owner to prefetch it.
+    pub async fn request_prefetch(&self, namespace: &str) -> Result<(), RequestError> {
+        let route = format!("/v1/namespaces/{namespace}/hint_cache_warm");
+        self.send_with_retries(Method::GET, &route, Bytes::new()).await.map(drop)
+    }
+
+    /// Drops every cached head and block, on all nodes at once.
+    pub async fn drop_caches(&self) -> Result<(), RequestError> {
+        self.send_to_all_nodes(Method::POST, "/admin/drop-caches").await.map(drop)
+    }
+
+    /// Reports whether a node takes reads and writes.
+    pub async fn is_ready(&self, node_index: usize) -> bool {
+        self.send_request(node_index, Method::GET, "/readyz", Bytes::new()).await.is_ok()
+    }
+
+    /// Returns the sum over nodes of `process_cpu_seconds_total`, if all of them export it.
+    pub async fn get_node_cpu_time(&self) -> Option<Duration> {
+        let parse_metric = |body: &Bytes| {
+            let mut lines = str::from_utf8(body).ok()?.lines();
+            let value = lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total "))?;
+            Duration::try_from_secs_f64(value.parse().ok()?).ok()
+        };
+        self.send_to_all_nodes(Method::GET, "/metrics").await.ok()?.iter().map(parse_metric).sum()
+    }
+
+    async fn send_to_all_nodes(
+        &self,
+        method: Method,
+        route: &str,
+    ) -> Result<Vec<Bytes>, RequestError> {
+        let send = |node_index| self.send_request(node_index, method.clone(), route, Bytes::new());
+        try_join_all((0..self.node_urls.len()).map(send)).await
+    }
+
+    async fn send_with_retries(
+        &self,
+        method: Method,
+        route: &str,
+        body: Bytes,
+    ) -> Result<Bytes, RequestError> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            match self.send_request(self.choose_node(), method.clone(), route, body.clone()).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_request(
+        &self,
+        node_index: usize,
+        method: Method,
+        route: &str,
+        body: Bytes,
+    ) -> Result<Bytes, RequestError> {
+        let mut request =
+            self.http.request(method, format!("{}{route}", self.node_urls[node_index]));
+        if let Some(api_key) = &self.api_key {
+            request = request.bearer_auth(api_key);
+        }
+        let response = request.header(CONTENT_TYPE, "application/json").body(body).send().await?;
+        let status = response.status();
+        let body = response.bytes().await?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = String::from_utf8_lossy(&body).into_owned();
+        Err(RequestError::Status { status: status.as_u16(), message })
+    }
+}

@@ -1,0 +1,169 @@
+//! Sets of namespaces: their names, sizes and contents.
+
+mod directory;
+mod npy;
+mod sizes;
+mod source;
+mod synthetic;
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use serde::Serialize;
+
+pub use self::directory::{DirectorySource, export_source};
+pub use self::source::{QueryInput, QueryKind, Source};
+pub use self::synthetic::SyntheticSource;
+use crate::random::{Random, derive_seed};
+
+/// The distribution of namespace sizes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// --namespaces namespaces of --rows rows.
+    Uniform,
+    /// 200M rows in 2M namespaces, times --scale.
+    Scaled,
+    /// 10M rows in 200 namespaces of log-normal size, times --scale.
+    Production,
+}
+
+/// Selects a corpus. The same values always give the same namespaces.
+#[derive(Clone, Debug, Serialize, clap::Args)]
+#[command(next_help_heading = "Corpus")]
+pub struct CorpusArgs {
+    /// Shape of the synthetic corpus.
+    #[arg(long, env = "COLDTIER_CORPUS", value_enum, default_value_t = Shape::Uniform)]
+    pub corpus: Shape,
+    /// Use copies of this corpus directory instead of synthetic data.
+    #[arg(long, env = "COLDTIER_CORPUS_DIR", conflicts_with_all = ["corpus", "rows", "scale"])]
+    pub corpus_dir: Option<PathBuf>,
+    /// Namespaces of the uniform corpus, or copies of --corpus-dir.
+    #[arg(long, env = "COLDTIER_NAMESPACES", default_value_t = 8, conflicts_with = "scale")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub namespaces: u32,
+    /// Rows in each namespace of the uniform corpus.
+    #[arg(long, env = "COLDTIER_ROWS", default_value_t = 50_000, conflicts_with = "scale")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub rows: u32,
+    /// Multiplies the namespace count of the scaled and production corpora.
+    #[arg(long, env = "COLDTIER_SCALE", default_value_t = 1.0, requires = "corpus")]
+    #[arg(value_parser = crate::cli::parse_positive)]
+    pub scale: f64,
+    /// Seed of the synthetic data.
+    #[arg(long, env = "COLDTIER_SEED", default_value_t = 0)]
+    pub seed: u64,
+    /// Use only the namespaces whose index modulo COUNT is INDEX; one shard per load generator.
+    #[arg(long, env = "COLDTIER_SHARD", value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub shard: Shard,
+}
+
+/// The part of a corpus that one load generator owns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shard {
+    /// From 0 to `count - 1`.
+    pub index: usize,
+    /// The number of load generators.
+    pub count: usize,
+}
+
+impl Shard {
+    /// Reports whether the shard owns the namespace at `namespace_index`.
+    pub fn contains_namespace(self, namespace_index: usize) -> bool {
+        namespace_index % self.count == self.index
+    }
+}
+
+impl FromStr for Shard {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_shard = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
+        };
+        let shard = text.split_once('/').and_then(parse_shard);
+        let shard = shard.filter(|shard| shard.index < shard.count);
+        shard.ok_or_else(|| format!("expected INDEX/COUNT with INDEX below COUNT, got `{text}`"))
+    }
+}
+
+/// A list of namespaces, identified by index.
+pub struct Corpus {
+    arguments: CorpusArgs,
+    name_prefix: String,
+    row_counts: Vec<u32>,
+    directory_source: Option<Arc<dyn Source>>,
+}
+
+impl Corpus {
+    /// Computes the namespace sizes, and reads the corpus directory if there is one.
+    pub fn open(arguments: &CorpusArgs) -> Result<Self> {
+        let CorpusArgs { namespaces, rows, scale, seed, shard, .. } = *arguments;
+        let mut random = Random::new(seed, u64::MAX);
+        let mut directory_source: Option<Arc<dyn Source>> = None;
+        let (label, row_counts) = match (&arguments.corpus_dir, arguments.corpus) {
+            (Some(directory), _) => {
+                let source = directory_source.insert(Arc::new(DirectorySource::open(directory)?));
+                let rows = u32::try_from(source.get_row_count())?;
+                (format!("directory{rows}"), vec![rows; namespaces as usize])
+            }
+            (None, Shape::Uniform) => (format!("uniform{rows}"), vec![rows; namespaces as usize]),
+            (None, Shape::Scaled) => {
+                (format!("scaled{scale}"), sizes::generate_scaled_sizes(scale, &mut random))
+            }
+            (None, Shape::Production) => {
+                (format!("production{scale}"), sizes::generate_production_sizes(scale, &mut random))
+            }
+        };
+        ensure!(
+            shard.count <= row_counts.len(),
+            "--shard has {} shards but the corpus has only {} namespaces",
+            shard.count,
+            row_counts.len()
+        );
+        let name_prefix = format!("bench-{label}-seed{seed}");
+        Ok(Self { arguments: arguments.clone(), name_prefix, row_counts, directory_source })
+    }
+
+    /// Returns the options that selected this corpus.
+    pub fn get_arguments(&self) -> &CorpusArgs {
+        &self.arguments
+    }
+
+    /// Returns the row count of every namespace, in all shards.
+    pub fn get_row_counts(&self) -> &[u32] {
+        &self.row_counts
+    }
+
+    /// Returns the indexes of the namespaces in this load generator's shard.
+    pub fn get_shard_namespaces(&self) -> impl Iterator<Item = usize> + use<> {
+        let shard = self.arguments.shard;
+        (0..self.row_counts.len()).filter(move |&index| shard.contains_namespace(index))
+    }
+
+    /// Returns the number of rows in this load generator's shard.
+    pub fn count_shard_rows(&self) -> u64 {
+        self.get_shard_namespaces().map(|index| u64::from(self.row_counts[index])).sum()
+    }
+
+    /// Returns the prefix of all namespace names.
+    pub fn get_name_prefix(&self) -> &str {
+        &self.name_prefix
+    }
+
+    /// Returns the name of a namespace. Different corpora have different names.
+    pub fn get_name(&self, namespace_index: usize) -> String {
+        format!("{}-{namespace_index}", self.name_prefix)
+    }
+
+    /// Returns the contents of a namespace.
+    pub fn get_source(&self, namespace_index: usize) -> Arc<dyn Source> {
+        self.directory_source.clone().unwrap_or_else(|| {
+            let seed = derive_seed(self.arguments.seed, namespace_index as u64);
+            Arc::new(SyntheticSource::new(seed, self.row_counts[namespace_index] as usize))
+        })
+    }
+}

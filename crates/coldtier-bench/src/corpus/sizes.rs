@@ -1,0 +1,40 @@
+//! The row counts of the namespaces of each corpus shape, largest groups first.
+
+use crate::random::Random;
+
+/// The standard deviation of the logarithm of namespace sizes.
+const SIZE_SIGMA: f64 = 1.0;
+
+fn scale_count(count: f64, scale: f64) -> usize {
+    (count * scale).round() as usize
+}
+
+/// At scale 1: 200M rows in 2M namespaces, of which 10 have 1M rows and 800 about 50,000.
+pub(super) fn generate_scaled_sizes(scale: f64, random: &mut Random) -> Vec<u32> {
+    let mut sizes = vec![1_000_000; scale_count(10.0, scale)];
+    let medium_count = scale_count(800.0, scale);
+    sizes.extend(generate_log_normal_sizes(medium_count, 50_000.0, 0.1, random));
+    // The other 150M rows. Rounding the counts above changes the total, not this distribution.
+    let small_count = scale_count(2e6, scale).saturating_sub(sizes.len()).max(1);
+    sizes.extend(generate_log_normal_sizes(small_count, 150e6 / (2e6 - 810.0), SIZE_SIGMA, random));
+    sizes
+}
+
+/// At scale 1: 10M rows in 200 namespaces.
+pub(super) fn generate_production_sizes(scale: f64, random: &mut Random) -> Vec<u32> {
+    generate_log_normal_sizes(scale_count(200.0, scale).max(1), 50_000.0, SIZE_SIGMA, random)
+}
+
+/// Returns `count` positive sizes whose sum is `count * mean`, rounded.
+fn generate_log_normal_sizes(count: usize, mean: f64, sigma: f64, random: &mut Random) -> Vec<u32> {
+    let weights: Vec<_> = (0..count).map(|_| (sigma * random.sample_normal()).exp()).collect();
+    let factor = count as f64 * (mean - 1.0) / weights.iter().sum::<f64>();
+    let mut rounding_error = 0.0;
+    let round_size = |weight: &f64| {
+        let exact_size = 1.0 + weight * factor + rounding_error;
+        let size = exact_size.round().max(1.0);
+        rounding_error = exact_size - size;
+        size as u32
+    };
+    weights.iter().map(round_size).collect()
+}

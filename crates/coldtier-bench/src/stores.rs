@@ -1,0 +1,156 @@
+//! The counters and request logs of all shards of the simulated store.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use coldtier_simstore::{AdminClient, Counters, LogEntry, LogQuery, Profile, Settings};
+use futures::future::try_join_all;
+use serde::Serialize;
+
+/// Longer than a prefetch read takes, so that a silent log means that none is running.
+const IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// Stands in for the idle check when there is no log.
+const UNOBSERVED_IDLE_DELAY: Duration = Duration::from_secs(2);
+
+/// Request totals over all shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct StoreUsage {
+    /// GET, HEAD and LIST requests.
+    pub read_count: u64,
+    /// All other requests.
+    pub write_count: u64,
+    /// Requests answered with 503 SlowDown.
+    pub throttled_count: u64,
+    /// Body bytes that the store sent.
+    pub read_bytes: u64,
+    /// Body bytes that the store received.
+    pub written_bytes: u64,
+    /// The price of the requests.
+    pub cost_dollars: f64,
+    /// The size of the store at the end of the interval.
+    pub stored_bytes: u64,
+}
+
+impl StoreUsage {
+    /// Returns the usage between an `earlier` reading and this one.
+    pub fn subtract_usage(self, earlier: Self) -> Self {
+        Self {
+            read_count: self.read_count.saturating_sub(earlier.read_count),
+            write_count: self.write_count.saturating_sub(earlier.write_count),
+            throttled_count: self.throttled_count.saturating_sub(earlier.throttled_count),
+            read_bytes: self.read_bytes.saturating_sub(earlier.read_bytes),
+            written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
+            cost_dollars: self.cost_dollars - earlier.cost_dollars,
+            stored_bytes: self.stored_bytes,
+        }
+    }
+
+    fn add_counters(mut self, counters: &Counters) -> Self {
+        for (operation, usage) in &counters.operations {
+            let count =
+                if operation.is_read() { &mut self.read_count } else { &mut self.write_count };
+            *count += usage.request_count;
+        }
+        self.throttled_count += counters.total.throttled_count;
+        self.read_bytes += counters.total.response_bytes;
+        self.written_bytes += counters.total.request_bytes;
+        self.cost_dollars += counters.total.cost_dollars;
+        self.stored_bytes += counters.stored_bytes;
+        self
+    }
+}
+
+/// Admin clients of the shards. With none, every reading is `None` or empty.
+#[derive(Clone, Debug)]
+pub struct Stores {
+    /// One client per shard.
+    pub shards: Vec<AdminClient>,
+}
+
+impl Stores {
+    /// Creates clients of the shards at `endpoints`.
+    pub fn new(endpoints: &[String]) -> Result<Self> {
+        let shards = endpoints.iter().map(|endpoint| AdminClient::new(endpoint));
+        Ok(Self { shards: shards.collect::<Result<_, _>>()? })
+    }
+
+    /// Returns the profile of the first shard.
+    pub async fn get_profile(&self) -> Result<Option<Profile>> {
+        let Some(shard) = self.shards.first() else { return Ok(None) };
+        Ok(Some(shard.get_settings().await?.profile))
+    }
+
+    /// Sets the profile, and divides its limits for `node_count` nodes among the shards.
+    pub async fn set_profile(&self, profile: Profile, node_count: NonZeroU32) -> Result<()> {
+        for shard in &self.shards {
+            let shard_count = u32::try_from(self.shards.len())?.try_into()?;
+            let settings = shard.get_settings().await?;
+            shard.set_settings(&Settings { profile, node_count, shard_count, ..settings }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the totals since the shards started.
+    pub async fn get_usage(&self) -> Result<Option<StoreUsage>> {
+        let counters = self.get_counters().await?;
+        let usage = counters.iter().fold(StoreUsage::default(), StoreUsage::add_counters);
+        Ok((!counters.is_empty()).then_some(usage))
+    }
+
+    /// Returns the totals since an `earlier` reading.
+    pub async fn get_usage_since(&self, earlier: Option<StoreUsage>) -> Result<Option<StoreUsage>> {
+        Ok(self.get_usage().await?.zip(earlier).map(|(now, earlier)| now.subtract_usage(earlier)))
+    }
+
+    /// Returns a cursor at the end of the logs, for the keys that contain `key_part`.
+    pub async fn open_log(&self, key_part: &str) -> Result<LogCursor> {
+        let build_query = |counters: Counters| LogQuery {
+            from_sequence: counters.next_log_sequence,
+            key_contains: Some(key_part.to_owned()),
+            limit: None,
+        };
+        let queries = self.get_counters().await?.into_iter().map(build_query);
+        Ok(LogCursor { shards: self.shards.iter().cloned().zip(queries).collect() })
+    }
+
+    async fn get_counters(&self) -> Result<Vec<Counters>> {
+        Ok(try_join_all(self.shards.iter().map(AdminClient::get_counters)).await?)
+    }
+}
+
+/// A position in each shard's request log.
+pub struct LogCursor {
+    shards: Vec<(AdminClient, LogQuery)>,
+}
+
+impl LogCursor {
+    /// Returns the new entries, once no more arrive or `timeout` has passed.
+    pub async fn read_until_idle(&mut self, timeout: Duration) -> Result<Vec<LogEntry>> {
+        if self.shards.is_empty() {
+            tokio::time::sleep(UNOBSERVED_IDLE_DELAY).await;
+        }
+        let deadline = Instant::now() + timeout;
+        let mut entries = self.read_entries().await?;
+        loop {
+            tokio::time::sleep(IDLE_INTERVAL).await;
+            let new_entries = self.read_entries().await?;
+            let is_idle = new_entries.is_empty();
+            entries.extend(new_entries);
+            if is_idle || Instant::now() > deadline {
+                return Ok(entries);
+            }
+        }
+    }
+
+    async fn read_entries(&mut self) -> Result<Vec<LogEntry>> {
+        let mut entries = Vec::new();
+        for (shard, query) in &mut self.shards {
+            let page = shard.get_log(query).await?;
+            ensure!(page.evicted_count == 0, "the store's log lost {} entries", page.evicted_count);
+            query.from_sequence = page.next_sequence;
+            entries.extend(page.entries);
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,180 @@
+//! Statistics over recorded requests.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::client::Performance;
+use crate::driver::FILE_SAVE_ROWS_MAX;
+use crate::history::{History, QueryRecord, WriteOutcome, WriteRecord};
+
+/// Each histogram bucket's upper bound is this factor above the previous one's.
+const BUCKET_FACTOR: f64 = 1.02;
+const ERROR_EXAMPLE_COUNT: usize = 10;
+
+/// Nearest-rank percentiles in milliseconds. A failed request is infinitely slow, and a
+/// percentile of no requests is NaN; JSON has `null` for both.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "the field names describe the statistics")]
+pub struct Latency {
+    pub count: usize,
+    pub failure_count: usize,
+    pub p50_ms: f64,
+    pub p90_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+impl Latency {
+    /// Summarizes `latencies_ms`.
+    pub fn new(latencies_ms: impl IntoIterator<Item = f64>) -> Self {
+        let mut sorted: Vec<_> = latencies_ms.into_iter().collect();
+        sorted.sort_unstable_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            let rank = (sorted.len() * percent).div_ceil(100);
+            rank.checked_sub(1).map_or(f64::NAN, |index| sorted[index])
+        };
+        Self {
+            count: sorted.len(),
+            failure_count: sorted.len() - sorted.partition_point(|latency| latency.is_finite()),
+            p50_ms: get_percentile(50),
+            p90_ms: get_percentile(90),
+            p99_ms: get_percentile(99),
+            max_ms: get_percentile(100),
+        }
+    }
+}
+
+/// Returns the mean, or NaN if there are no values.
+pub fn compute_mean(values: impl IntoIterator<Item = f64>) -> f64 {
+    let (sum, count) =
+        values.into_iter().fold((0.0, 0.0), |(sum, count), x| (sum + x, count + 1.0));
+    sum / count
+}
+
+/// Returns `(upper bound in ms, count)` for the successful queries. The bounds are the same in
+/// every run, so the histograms of several shards add up.
+pub fn build_histogram(queries: &[&QueryRecord]) -> Vec<(f32, usize)> {
+    let mut counts = BTreeMap::<i32, usize>::new();
+    for query in queries.iter().filter(|query| query.outcome.is_ok()) {
+        *counts.entry(query.get_latency_ms().log(BUCKET_FACTOR).ceil() as i32).or_default() += 1;
+    }
+    counts.into_iter().map(|(bucket, count)| (BUCKET_FACTOR.powi(bucket) as f32, count)).collect()
+}
+
+/// The storage work of a set of queries.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "the field names describe the statistics")]
+pub struct ReadCost {
+    pub mean_round_trips: f64,
+    pub max_round_trips: u64,
+    pub mean_requests: f64,
+    pub mean_megabytes: f64,
+}
+
+impl ReadCost {
+    /// Summarizes the counts of each query.
+    pub fn new(counts: &[Performance]) -> Self {
+        Self {
+            mean_round_trips: compute_mean(counts.iter().map(|c| c.storage_round_trips as f64)),
+            max_round_trips: counts.iter().map(|c| c.storage_round_trips).max().unwrap_or(0),
+            mean_requests: compute_mean(counts.iter().map(|c| c.storage_requests as f64)),
+            mean_megabytes: compute_mean(counts.iter().map(|c| c.storage_bytes as f64 / 1e6)),
+        }
+    }
+}
+
+/// Statistics of a set of queries.
+#[derive(Clone, Debug, Serialize)]
+pub struct QuerySummary {
+    /// From the scheduled time to the end of the response.
+    #[serde(flatten)]
+    pub latency: Latency,
+    /// The mean recall of the samples.
+    pub recall: f64,
+    /// The queries whose rows the oracle confirmed.
+    pub sample_count: usize,
+    /// The queries answered without a storage request.
+    pub cache_hit_count: usize,
+    /// As the responses state it.
+    pub reported_cost: ReadCost,
+}
+
+impl QuerySummary {
+    /// Summarizes `queries`, after the history has been checked.
+    pub fn new(queries: &[&QueryRecord]) -> Self {
+        let answers = queries.iter().filter_map(|query| query.outcome.as_ref().ok());
+        let recalls = answers.clone().filter_map(|answer| answer.recall);
+        Self {
+            latency: Latency::new(queries.iter().map(|query| query.get_latency_ms())),
+            sample_count: recalls.clone().count(),
+            recall: compute_mean(recalls),
+            cache_hit_count: queries.iter().filter(|query| query.is_cache_hit()).count(),
+            reported_cost: ReadCost::new(&Vec::from_iter(answers.map(|answer| answer.performance))),
+        }
+    }
+}
+
+/// Summarizes the queries of each class.
+pub fn summarize_by_class(queries: &[&QueryRecord]) -> BTreeMap<String, QuerySummary> {
+    summarize_groups(queries, |query| query.class.to_string())
+}
+
+/// Summarizes the queries by the power of ten, from 100, that bounds their namespace's rows.
+pub fn summarize_by_size(
+    queries: &[&QueryRecord],
+    row_counts: &[u32],
+) -> BTreeMap<u64, QuerySummary> {
+    summarize_groups(queries, |query| {
+        10u64.pow((row_counts[query.namespace_index].max(100) - 1).ilog10() + 1)
+    })
+}
+
+fn summarize_groups<K: Ord>(
+    queries: &[&QueryRecord],
+    get_key: impl Fn(&QueryRecord) -> K,
+) -> BTreeMap<K, QuerySummary> {
+    let mut groups = BTreeMap::<K, Vec<_>>::new();
+    for &query in queries {
+        groups.entry(get_key(query)).or_default().push(query);
+    }
+    groups.into_iter().map(|(key, group)| (key, QuerySummary::new(&group))).collect()
+}
+
+/// The latency of writes.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct WriteSummary {
+    /// Edits of up to 20 rows.
+    pub file_saves: Latency,
+    /// Larger edits.
+    pub branch_switches: Latency,
+}
+
+impl WriteSummary {
+    /// Summarizes `writes`.
+    pub fn new(writes: &[&WriteRecord]) -> Self {
+        let summarize = |is_file_save| {
+            let writes =
+                writes.iter().filter(|w| (w.rows.len() <= FILE_SAVE_ROWS_MAX) == is_file_save);
+            Latency::new(writes.map(|write| write.get_latency_ms()))
+        };
+        Self { file_saves: summarize(true), branch_switches: summarize(false) }
+    }
+}
+
+/// Returns the most frequent error texts and their counts.
+pub fn count_errors(history: &History) -> Vec<(String, usize)> {
+    let query_errors = history.queries.iter().filter_map(|query| query.outcome.as_ref().err());
+    let write_errors = history.writes.iter().filter_map(|write| match &write.outcome {
+        WriteOutcome::Acknowledged(_) => None,
+        WriteOutcome::Refused(error) | WriteOutcome::Unknown(error) => Some(error),
+    });
+    let mut counts = BTreeMap::<String, usize>::new();
+    for error in query_errors.chain(write_errors) {
+        *counts.entry(error.clone()).or_default() += 1;
+    }
+    let mut counts: Vec<_> = counts.into_iter().collect();
+    counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    counts.truncate(ERROR_EXAMPLE_COUNT);
+    counts
+}

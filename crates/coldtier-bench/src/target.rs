@@ -1,0 +1,132 @@
+//! The cluster under test: given by URLs, or started on this machine.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use coldtier_simstore::Profile;
+use futures::future::try_join_all;
+use serde::Serialize;
+
+use crate::client::Client;
+use crate::local_cluster::{Disk, LocalCluster, LocalClusterConfig};
+use crate::stores::Stores;
+
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Selects the cluster under test.
+#[derive(Clone, Debug, Serialize, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct TargetArgs {
+    /// Base URLs of the nodes, comma-separated. Without them, a local cluster is started.
+    #[arg(long, env = "COLDTIER_URL", value_delimiter = ',')]
+    pub url: Vec<String>,
+    /// Endpoints of the simulated store's shards, for request counts and --profile.
+    #[arg(long, env = "COLDTIER_STORE_URL", value_delimiter = ',', requires = "url")]
+    pub store_url: Vec<String>,
+    /// API key with write and admin access.
+    #[arg(long, env = "COLDTIER_API_KEY", hide_env_values = true)]
+    #[serde(skip)]
+    pub api_key: Option<String>,
+    /// Store profile to set before measuring. A local store starts with `brief`.
+    #[arg(long, env = "COLDTIER_PROFILE", value_enum)]
+    pub profile: Option<Profile>,
+    /// Nodes of the local cluster.
+    #[arg(long, env = "COLDTIER_NODES", default_value_t = 3, conflicts_with = "url")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub nodes: u16,
+    /// Argument for each local node, such as --node-arg=--threads=2; may repeat.
+    #[arg(long, env = "COLDTIER_NODE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
+    pub node_arg: Vec<String>,
+    /// Keeps the local cluster's store, caches and logs here instead of a temporary directory.
+    #[arg(long, env = "COLDTIER_DATA_DIR", conflicts_with = "url")]
+    pub data_dir: Option<PathBuf>,
+    /// Runs the local cluster from this `coldtier` binary instead of the current one.
+    #[arg(long, env = "COLDTIER_EXECUTABLE", conflicts_with = "url")]
+    pub executable: Option<PathBuf>,
+}
+
+/// Clients of the cluster under test, and its processes if they are local.
+pub struct Target {
+    /// The nodes.
+    pub client: Client,
+    /// The store's shards; empty if their endpoints are not known.
+    pub stores: Stores,
+    /// The processes, unless `--url` was given.
+    pub local_cluster: Option<LocalCluster>,
+    arguments: TargetArgs,
+}
+
+impl Target {
+    /// Starts a local cluster, or checks that the given nodes are ready.
+    pub async fn open(arguments: &TargetArgs) -> Result<Self> {
+        let (mut node_urls, mut store_urls) = (arguments.url.clone(), arguments.store_url.clone());
+        let mut local_cluster = None;
+        if node_urls.is_empty() {
+            let executable = arguments.executable.clone().map_or_else(std::env::current_exe, Ok)?;
+            let config = LocalClusterConfig {
+                data_directory: arguments.data_dir.clone(),
+                node_arguments: arguments.node_arg.clone(),
+                ..LocalClusterConfig::new(executable, arguments.nodes.into())
+            };
+            let cluster = local_cluster.insert(LocalCluster::start(config).await?);
+            (node_urls, store_urls) = (cluster.get_node_urls(), vec![cluster.get_store_url()]);
+        }
+        ensure!(
+            arguments.profile.is_none() || !store_urls.is_empty(),
+            "--profile needs --store-url"
+        );
+        let client = Client::new(&node_urls, arguments.api_key.as_deref())?;
+        for (node_index, url) in node_urls.iter().enumerate() {
+            ensure!(client.is_ready(node_index).await, "the node at {url} is not ready");
+        }
+        let stores = Stores::new(&store_urls)?;
+        Ok(Self { client, stores, local_cluster, arguments: arguments.clone() })
+    }
+
+    /// Reports whether the cluster's data is deleted when this process ends.
+    pub fn is_temporary(&self) -> bool {
+        self.local_cluster.is_some() && self.arguments.data_dir.is_none()
+    }
+
+    /// Sets `--profile` on the store, scaled to the cluster's node count.
+    pub async fn apply_profile(&self) -> Result<()> {
+        let Some(profile) = self.arguments.profile else { return Ok(()) };
+        let node_count = NonZeroU32::try_from(u32::try_from(self.client.get_node_count())?)?;
+        self.stores.set_profile(profile, node_count).await
+    }
+
+    /// Returns the CPU time that the nodes have used, if it can be measured.
+    pub async fn measure_node_cpu_time(&self) -> Option<Duration> {
+        match &self.local_cluster {
+            Some(cluster) => cluster.measure_node_cpu_time(),
+            None => self.client.get_node_cpu_time().await,
+        }
+    }
+
+    /// Kills all nodes and restarts them with empty disks. For remote nodes, waits until the
+    /// operator has done so.
+    pub async fn restart_with_empty_disks(&mut self) -> Result<()> {
+        if let Some(cluster) = &mut self.local_cluster {
+            return cluster.restart_all_nodes(Disk::Empty).await;
+        }
+        eprintln!("Kill all nodes now, and restart them with empty cache directories.");
+        let restarts = (0..self.client.get_node_count()).map(|index| self.wait_for_restart(index));
+        try_join_all(restarts).await.map(drop)
+    }
+
+    async fn wait_for_restart(&self, node_index: usize) -> Result<()> {
+        let deadline = Instant::now() + OPERATOR_TIMEOUT;
+        for expected_readiness in [false, true] {
+            while self.client.is_ready(node_index).await != expected_readiness {
+                deadline.checked_duration_since(Instant::now()).with_context(|| {
+                    format!("node {node_index} was not restarted within {OPERATOR_TIMEOUT:?}")
+                })?;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        Ok(())
+    }
+}

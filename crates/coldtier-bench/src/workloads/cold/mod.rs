@@ -1,0 +1,137 @@
+//! The `cold` workload: first queries to uncached namespaces.
+//!
+//! Each round drops all caches and sends one query to each namespace. When prefetch has ended, it
+//! repeats the queries, which gives the warm figures of the same classes.
+
+mod attribution;
+mod report;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{ValueEnum, value_parser};
+use coldtier_simstore::LogEntry;
+use futures::future::join_all;
+use serde::Serialize;
+
+use super::{CommonArgs, Measurement, Run};
+use crate::cli::parse_positive;
+use crate::driver::PlannedQuery;
+use crate::progress::create_progress_bar;
+use crate::queries::{PathCatalog, QueryArgs, QueryClass, Search};
+use crate::random::Random;
+use crate::summary::compute_mean;
+
+/// The default rate makes the nodes prefetch this many rows a second, about 500 MB.
+const PREFETCHED_ROW_RATE: f64 = 250_000.0;
+/// The longest wait for prefetch in each round.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct ColdArgs {
+    /// Searches to measure, comma-separated, each with prose and with code [default: all].
+    #[arg(long, env = "COLDTIER_CLASSES", value_enum, value_delimiter = ',')]
+    classes: Vec<Search>,
+    /// Cold queries of each class.
+    #[arg(long, env = "COLDTIER_SAMPLES", default_value_t = 20)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    samples: u32,
+    /// Cold queries per second [default: 250,000 / rows, from 0.5 to 50].
+    #[arg(long, env = "COLDTIER_RATE", value_parser = parse_positive)]
+    rate: Option<f64>,
+    /// First edit each namespace this many times, then kill the nodes and empty their disks.
+    #[arg(long, env = "COLDTIER_EDITS", default_value_t = 0)]
+    edits: u32,
+    #[command(flatten)]
+    pub common: CommonArgs,
+    #[command(flatten)]
+    queries: QueryArgs,
+}
+
+/// One query, sent cold and then warm.
+struct Sample {
+    /// Indexes into the history's queries.
+    cold_index: usize,
+    warm_index: usize,
+    /// The store's requests for the namespace, from the cold query until prefetch ended.
+    log_entries: Vec<LogEntry>,
+}
+
+pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<Measurement> {
+    run.prepare_corpus(&arguments.common).await?;
+    let mut random = Random::new(arguments.queries.traffic_seed, 0);
+    let searches = match &arguments.classes[..] {
+        [] => Search::value_variants(),
+        searches => searches,
+    };
+    // Shuffled, so that no class is tied to a namespace or a position in the round.
+    let mut classes = QueryClass::list_classes(searches).repeat(arguments.samples as usize);
+    classes.sort_by_cached_key(|_| random.sample_u64());
+    let namespaces: Vec<_> = run.corpus.get_shard_namespaces().take(classes.len()).collect();
+    if arguments.edits > 0 {
+        send_edits(run, &namespaces, arguments.edits, &mut random).await;
+        run.target.restart_with_empty_disks().await?;
+    }
+
+    let row_counts = namespaces.iter().map(|&index| f64::from(run.corpus.get_row_counts()[index]));
+    let default_rate = (PREFETCHED_ROW_RATE / compute_mean(row_counts)).clamp(0.5, 50.0);
+    let interval = Duration::try_from_secs_f64(1.0 / arguments.rate.unwrap_or(default_rate))?;
+    let catalogs: Vec<_> = namespaces
+        .iter()
+        .map(|&index| (index, PathCatalog::new(run.corpus.get_source(index))))
+        .collect();
+    let progress = create_progress_bar("cold queries", classes.len() as u64);
+    let start_usage = run.target.stores.get_usage().await?;
+    let mut samples = Vec::new();
+    for round in classes.chunks(catalogs.len()) {
+        let plan_query = |(&class, (namespace_index, catalog)): (_, &(usize, _))| PlannedQuery {
+            namespace_index: *namespace_index,
+            class,
+            query: arguments.queries.generate_query(class, catalog, &mut random),
+        };
+        let queries: Vec<_> = round.iter().zip(&catalogs).map(plan_query).collect();
+        samples.extend(run_round(run, &queries, interval).await?);
+        progress.inc(round.len() as u64);
+    }
+    drop(progress);
+    let usage = run.target.stores.get_usage_since(start_usage).await?;
+    run.check_answers().await;
+    Ok(report::report_cold(run, &samples, run.target.stores.get_profile().await?, usage))
+}
+
+/// The namespaces advance in step, so that none has time to settle before the nodes are killed.
+async fn send_edits(run: &Run, namespaces: &[usize], edit_count: u32, random: &mut Random) {
+    let progress = create_progress_bar("edits per namespace", edit_count.into());
+    for _ in 0..edit_count {
+        let seed = random.sample_u64();
+        let send_edit = async |&index: &usize| {
+            let mut random = Random::new(seed, index as u64);
+            run.driver.execute_edit(index, run.driver.get_time(), &mut random).await;
+        };
+        join_all(namespaces.iter().map(&send_edit)).await;
+        progress.inc(1);
+    }
+}
+
+async fn run_round(run: &Run, queries: &[PlannedQuery], interval: Duration) -> Result<Vec<Sample>> {
+    let driver = &run.driver;
+    run.target.client.drop_caches().await.context("dropping caches")?;
+    let mut log = run.target.stores.open_log(run.corpus.get_name_prefix()).await?;
+    let start = driver.get_time();
+    let send_cold = async |(query, position): (&PlannedQuery, u32)| {
+        let scheduled = start + interval * position;
+        driver.sleep_until(scheduled).await;
+        driver.execute_query(query.clone(), scheduled, |_| true).await
+    };
+    let cold_indexes = join_all(queries.iter().zip(0..).map(&send_cold)).await;
+    let mut entries = log.read_until_idle(PREFETCH_TIMEOUT).await?;
+
+    let mut samples = Vec::new();
+    for (query, cold_index) in queries.iter().zip(cold_indexes) {
+        let warm_index = driver.execute_query(query.clone(), driver.get_time(), |_| true).await;
+        let key_part = format!("/{}/", run.corpus.get_name(query.namespace_index));
+        let log_entries = entries.extract_if(.., |entry| entry.key.contains(&key_part)).collect();
+        samples.push(Sample { cold_index, warm_index, log_entries });
+    }
+    Ok(samples)
+}

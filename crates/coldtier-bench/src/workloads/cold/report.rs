@@ -1,0 +1,110 @@
+//! The table and JSON of the `cold` workload.
+
+use std::collections::BTreeMap;
+
+use coldtier_simstore::Profile;
+use serde::Serialize;
+use serde_json::json;
+
+use super::Sample;
+use super::attribution::attribute_reads;
+use crate::history::History;
+use crate::stores::StoreUsage;
+use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
+use crate::table;
+use crate::workloads::{Headline, Measurement, Run};
+
+#[derive(Serialize)]
+struct ClassReport {
+    cold: QuerySummary,
+    warm: QuerySummary,
+    /// Absent if there is no log, or if the profile has no latency to tell reads apart by.
+    store_log: Option<LogReport>,
+}
+
+#[derive(Serialize)]
+struct LogReport {
+    query: ReadCost,
+    prefetch: ReadCost,
+    time_to_warm: Latency,
+}
+
+impl ClassReport {
+    fn new(history: &History, samples: &[&Sample], has_log: bool) -> Self {
+        let summarize = |get_index: fn(&Sample) -> usize| {
+            let queries = samples.iter().map(|sample| &history.queries[get_index(sample)]);
+            QuerySummary::new(&Vec::from_iter(queries))
+        };
+        Self {
+            cold: summarize(|sample| sample.cold_index),
+            warm: summarize(|sample| sample.warm_index),
+            store_log: has_log.then(|| LogReport::new(history, samples)),
+        }
+    }
+
+    fn print_cold_row(&self, label: &str) {
+        let cost = self.store_log.as_ref().map_or(&self.cold.reported_cost, |log| &log.query);
+        table::print_queries_with_cost(label, &self.cold, cost);
+    }
+}
+
+impl LogReport {
+    fn new(history: &History, samples: &[&Sample]) -> Self {
+        let attribute_sample = |sample: &&Sample| {
+            let timing = history.queries[sample.cold_index].timing;
+            attribute_reads(&sample.log_entries, timing.finished - timing.sent)
+        };
+        let reads: Vec<_> = samples.iter().map(attribute_sample).collect();
+        Self {
+            query: ReadCost::new(&Vec::from_iter(reads.iter().map(|reads| reads.query))),
+            prefetch: ReadCost::new(&Vec::from_iter(reads.iter().map(|reads| reads.prefetch))),
+            time_to_warm: Latency::new(reads.iter().map(|r| r.time_to_warm.as_secs_f64() * 1e3)),
+        }
+    }
+}
+
+pub(super) fn report_cold(
+    run: &Run,
+    samples: &[Sample],
+    profile: Option<Profile>,
+    usage: Option<StoreUsage>,
+) -> Measurement {
+    let history = &run.history;
+    let has_log = profile.is_some_and(|profile| profile != Profile::Instant);
+    let mut samples_by_class = BTreeMap::<_, Vec<_>>::new();
+    for sample in samples {
+        samples_by_class.entry(history.queries[sample.cold_index].class).or_default().push(sample);
+    }
+    table::print_header();
+    let mut classes = BTreeMap::new();
+    for (class, samples) in samples_by_class {
+        let report = ClassReport::new(history, &samples, has_log);
+        report.print_cold_row(&class.to_string());
+        classes.insert(class.to_string(), report);
+    }
+    let all = ClassReport::new(history, &Vec::from_iter(samples), has_log);
+    let edits = WriteSummary::new(&Vec::from_iter(&history.writes));
+    all.print_cold_row("all cold");
+    table::print_queries("all repeated warm", &all.warm);
+    table::print_writes("", &edits);
+    match &all.store_log {
+        Some(LogReport { prefetch, time_to_warm, .. }) => println!(
+            "counted from the store's log; prefetch: {:.1} GETs, {:.1} MB, done after {:.0} ms (p50)",
+            prefetch.mean_requests, prefetch.mean_megabytes, time_to_warm.p50_ms
+        ),
+        None => println!("counted from the responses"),
+    }
+    if all.cold.cache_hit_count > 0 {
+        println!("warning: {} cold queries were answered from a cache", all.cold.cache_hit_count);
+    }
+    if let Some(usage) = usage.filter(|usage| usage.write_count > 0) {
+        println!(
+            "warning: the nodes made {} store writes during the measurement",
+            usage.write_count
+        );
+    }
+
+    let headline = Headline { name: "cold query p99", value: all.cold.latency.p99_ms, unit: "ms" };
+    let results = json!({"all": all, "classes": classes, "edits": edits, "store_usage": usage});
+    Measurement { results, headline }
+}

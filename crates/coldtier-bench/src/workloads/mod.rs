@@ -1,0 +1,174 @@
+//! The named workloads of `coldtier bench run`, and the steps that they share.
+
+mod cache_loss;
+mod cold;
+mod ingest;
+mod steady;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::checker::{CheckReport, check_history};
+use crate::corpus::{Corpus, CorpusArgs};
+use crate::driver::Driver;
+use crate::history::History;
+use crate::loader::{LoaderArgs, load_corpus};
+use crate::summary::count_errors;
+use crate::target::{Target, TargetArgs};
+use crate::traffic::{Traffic, TrafficArgs};
+
+/// The longest wait for the prefetch of the active namespaces.
+const WARMING_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A workload and its options.
+#[derive(Debug, Serialize, clap::Subcommand)]
+#[serde(tag = "workload", rename_all = "kebab-case")]
+pub(crate) enum Workload {
+    /// First queries to uncached namespaces, by query class.
+    Cold(cold::ColdArgs),
+    /// The mix of queries and writes on cached namespaces; with --saturate, peak throughput.
+    Steady(steady::SteadyArgs),
+    /// The mix while every cache is emptied.
+    CacheLoss(cache_loss::CacheLossArgs),
+    /// Bulk loading, including compaction.
+    Ingest(ingest::IngestArgs),
+}
+
+/// Options of every workload.
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct CommonArgs {
+    /// File for the JSON report [default: bench-<WORKLOAD>.json].
+    #[arg(long, env = "COLDTIER_OUTPUT")]
+    output: Option<PathBuf>,
+    /// Use the corpus that is already in the cluster.
+    #[arg(long, env = "COLDTIER_SKIP_LOAD")]
+    skip_load: bool,
+    #[command(flatten)]
+    target: TargetArgs,
+    #[command(flatten)]
+    corpus: CorpusArgs,
+    #[command(flatten)]
+    loader: LoaderArgs,
+}
+
+/// The one figure of a run.
+#[derive(Debug, Serialize)]
+struct Headline {
+    name: &'static str,
+    value: f64,
+    unit: &'static str,
+}
+
+/// What a workload measured.
+struct Measurement {
+    results: serde_json::Value,
+    headline: Headline,
+}
+
+/// The cluster, corpus and records of one run.
+struct Run {
+    target: Target,
+    corpus: Arc<Corpus>,
+    driver: Arc<Driver>,
+    history: History,
+    check: CheckReport,
+}
+
+impl Run {
+    /// Loads the corpus unless `--skip-load` is given, and then applies `--profile`.
+    async fn prepare_corpus(&self, arguments: &CommonArgs) -> Result<()> {
+        ensure!(
+            !(arguments.skip_load && self.target.is_temporary()),
+            "--skip-load needs --url or --data-dir"
+        );
+        if !arguments.skip_load {
+            load_corpus(&self.target.client, &self.corpus, &arguments.loader).await?;
+        }
+        self.target.apply_profile().await
+    }
+
+    /// Returns a traffic generator whose active namespaces are cached. With several shards, the
+    /// others are uncached only if the operator dropped the caches beforehand.
+    async fn prepare_traffic(&self, arguments: &TrafficArgs) -> Result<Arc<Traffic>> {
+        if self.corpus.get_arguments().shard.count == 1 {
+            self.target.client.drop_caches().await.context("dropping caches")?;
+        }
+        let traffic = Traffic::new(Arc::clone(&self.driver), arguments);
+        let mut log = self.target.stores.open_log(self.corpus.get_name_prefix()).await?;
+        traffic.prefetch_active_namespaces().await?;
+        if arguments.start_at.is_none() {
+            log.read_until_idle(WARMING_TIMEOUT).await?;
+        }
+        Ok(traffic)
+    }
+
+    /// Moves the driver's records to `self.history`, and checks them.
+    async fn check_answers(&mut self) {
+        let (corpus, mut history) = (Arc::clone(&self.corpus), self.driver.take_history());
+        let check = move || (check_history(&corpus, &mut history), history);
+        (self.check, self.history) = crate::run_blocking(check).await;
+    }
+}
+
+impl Workload {
+    fn get_name_and_arguments(&self) -> (&'static str, &CommonArgs) {
+        match self {
+            Self::Cold(arguments) => ("cold", &arguments.common),
+            Self::Steady(arguments) => ("steady", &arguments.common),
+            Self::CacheLoss(arguments) => ("cache-loss", &arguments.common),
+            Self::Ingest(arguments) => ("ingest", &arguments.common),
+        }
+    }
+}
+
+/// Runs a workload, writes its report and prints its headline. Fails if an answer was wrong.
+pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
+    let (name, arguments) = workload.get_name_and_arguments();
+    let corpus = Arc::new(Corpus::open(&arguments.corpus)?);
+    let target = Target::open(&arguments.target).await?;
+    let driver = Arc::new(Driver::new(target.client.clone(), Arc::clone(&corpus)));
+    let mut run =
+        Run { target, corpus, driver, history: History::default(), check: CheckReport::default() };
+    let Measurement { results, headline } = match workload {
+        Workload::Cold(arguments) => cold::measure_cold(&mut run, arguments).await?,
+        Workload::Steady(arguments) => steady::measure_steady(&mut run, arguments).await?,
+        Workload::CacheLoss(arguments) => {
+            cache_loss::measure_cache_loss(&mut run, arguments).await?
+        }
+        Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
+    };
+
+    let errors = count_errors(&run.history);
+    let report = json!({
+        "arguments": workload,
+        "node_count": run.target.client.get_node_count(),
+        "profile": run.target.stores.get_profile().await?,
+        "headline": headline,
+        "check": run.check,
+        "errors": errors,
+        "results": results,
+    });
+    let path = arguments.output.clone().unwrap_or_else(|| format!("bench-{name}.json").into());
+    std::fs::write(&path, format!("{report:#}\n"))
+        .with_context(|| format!("writing {}", path.display()))?;
+    if !run.target.is_temporary() {
+        run.driver.restore_corpus(&run.history.writes).await?;
+    }
+
+    errors.iter().for_each(|(error, count)| println!("error ({count} times): {error}"));
+    run.check.violation_examples.iter().for_each(|violation| println!("violation: {violation}"));
+    let CheckReport { freshness_count, oracle_count, violation_count, .. } = run.check;
+    println!(
+        "checked: {freshness_count} versions, {oracle_count} answers against the oracle, \
+         {violation_count} violations; report: {}",
+        path.display()
+    );
+    ensure!(violation_count == 0, "{violation_count} responses were stale or wrong");
+    println!("{}: {:.1} {}", headline.name, headline.value, headline.unit);
+    Ok(())
+}

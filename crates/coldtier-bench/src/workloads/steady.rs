@@ -1,0 +1,141 @@
+//! The `steady` workload: the mix on cached namespaces.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::value_parser;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{CommonArgs, Headline, Measurement, Run};
+use crate::history::select_first_queries;
+use crate::stores::StoreUsage;
+use crate::summary::{
+    Latency, QuerySummary, WriteSummary, build_histogram, summarize_by_class, summarize_by_size,
+};
+use crate::table;
+use crate::traffic::{Traffic, TrafficArgs};
+
+/// Only spaces the oracle's samples in a saturation run.
+const EXPECTED_QUERY_RATE_PER_CONNECTION: f64 = 200.0;
+
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct SteadyArgs {
+    /// Send queries closed loop, and report queries per second per node core.
+    #[arg(long, env = "COLDTIER_SATURATE", conflicts_with = "rate")]
+    saturate: bool,
+    /// Queries in flight with --saturate.
+    #[arg(long, env = "COLDTIER_CONNECTIONS", default_value_t = 64, requires = "saturate")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    connections: u16,
+    #[command(flatten)]
+    pub common: CommonArgs,
+    #[command(flatten)]
+    traffic: TrafficArgs,
+}
+
+/// What the cluster used during the measurement.
+struct Resources {
+    store_usage: Option<StoreUsage>,
+    node_cpu_seconds: Option<f64>,
+}
+
+pub(super) async fn measure_steady(run: &mut Run, arguments: &SteadyArgs) -> Result<Measurement> {
+    run.prepare_corpus(&arguments.common).await?;
+    let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let start = traffic.wait_for_start().await?;
+    let TrafficArgs { warmup, duration, .. } = arguments.traffic;
+    let window = start + warmup..start + warmup + duration;
+    let send_traffic = async {
+        if arguments.saturate {
+            let query_rate = f64::from(arguments.connections) * EXPECTED_QUERY_RATE_PER_CONNECTION;
+            traffic.run_closed_loop(arguments.connections.into(), query_rate, window.end).await;
+        } else {
+            traffic.run_open_loop(start..window.end).await;
+        }
+    };
+    let ((), resources) = tokio::join!(send_traffic, measure_resources(run, &window));
+    run.check_answers().await;
+    report_steady(run, &traffic, &window, resources?, arguments.saturate)
+}
+
+async fn measure_resources(run: &Run, window: &Range<Duration>) -> Result<Resources> {
+    let target = &run.target;
+    run.driver.sleep_until(window.start).await;
+    let (start_cpu_time, start_usage) =
+        (target.measure_node_cpu_time().await, target.stores.get_usage().await?);
+    run.driver.sleep_until(window.end).await;
+    let cpu_times = target.measure_node_cpu_time().await.zip(start_cpu_time);
+    Ok(Resources {
+        store_usage: target.stores.get_usage_since(start_usage).await?,
+        node_cpu_seconds: cpu_times.map(|(end, start)| end.saturating_sub(start).as_secs_f64()),
+    })
+}
+
+fn report_steady(
+    run: &Run,
+    traffic: &Traffic,
+    window: &Range<Duration>,
+    resources: Resources,
+    is_saturated: bool,
+) -> Result<Measurement> {
+    let (queries, writes) = (run.history.get_queries(window), run.history.get_writes(window));
+    let (warm_queries, untouched_queries): (Vec<_>, Vec<_>) =
+        queries.iter().partition(|query| traffic.is_active(query.namespace_index));
+    let (warm_writes, cold_writes): (Vec<_>, Vec<_>) =
+        writes.iter().partition(|write| traffic.is_active(write.namespace_index));
+    let first_queries =
+        select_first_queries(untouched_queries, &Vec::from_iter(&run.history.writes));
+
+    let (all, warm) = (QuerySummary::new(&queries), QuerySummary::new(&warm_queries));
+    let warm_by_class = summarize_by_class(&warm_queries);
+    let untouched_by_size = summarize_by_size(&first_queries, run.corpus.get_row_counts());
+    let (warm_writes, cold_writes) =
+        (WriteSummary::new(&warm_writes), WriteSummary::new(&cold_writes));
+    table::print_header();
+    warm_by_class.iter().for_each(|(class, summary)| table::print_queries(class, summary));
+    table::print_queries("all warm", &warm);
+    for (rows, summary) in &untouched_by_size {
+        table::print_queries(format_args!("untouched, to {rows} rows"), summary);
+    }
+    table::print_writes("", &warm_writes);
+    table::print_writes("cold ", &cold_writes);
+
+    let answer_count = (all.latency.count - all.latency.failure_count) as f64;
+    let query_rate = answer_count / (window.end - window.start).as_secs_f64();
+    let query_rate_per_core = resources.node_cpu_seconds.map(|seconds| answer_count / seconds);
+    let reads_per_query = resources.store_usage.map(|usage| usage.read_count as f64 / answer_count);
+    let send_delays =
+        queries.iter().map(|query| query.timing.sent.saturating_sub(query.timing.scheduled));
+    let send_delay = Latency::new(send_delays.map(|delay| delay.as_secs_f64() * 1e3));
+    println!(
+        "{query_rate:.0} queries/s; {:.3} storage reads per query; send delay p99 {:.2} ms",
+        reads_per_query.unwrap_or(f64::NAN),
+        send_delay.p99_ms
+    );
+
+    let headline = if is_saturated {
+        let value = query_rate_per_core.context("the nodes do not report their CPU time")?;
+        Headline { name: "saturated throughput", value, unit: "queries/s per core" }
+    } else {
+        Headline { name: "warm query p99", value: warm.latency.p99_ms, unit: "ms" }
+    };
+    let results = json!({
+        "query_rate": query_rate,
+        "query_rate_per_core": query_rate_per_core,
+        "node_cpu_seconds": resources.node_cpu_seconds,
+        "store_usage": resources.store_usage,
+        "storage_reads_per_query": reads_per_query,
+        "send_delay": send_delay,
+        "all_queries": all,
+        "warm_queries": warm,
+        "warm_histogram": build_histogram(&warm_queries),
+        "warm_by_class": warm_by_class,
+        "untouched_by_size": untouched_by_size,
+        "untouched_histogram": build_histogram(&first_queries),
+        "warm_writes": warm_writes,
+        "cold_writes": cold_writes,
+    });
+    Ok(Measurement { results, headline })
+}
