@@ -51,7 +51,7 @@ Without the vector index, the one-thread build took 0.9 s, so clustering and qua
 
 Over-reading 30 KB takes 0.3 ms beside an 80 ms round trip, and any row becomes reachable one round earlier than
 required. It is worse for the disk cache, which reads 15 rows to return one. Above 250,000 rows the block offsets
-move to the data (0.3 bytes per row); a query either requests them early or reads only the entries that it needs.
+move to the data (0.25 bytes per row); a query either requests them early or reads only the entries that it needs.
 
 ## Finding a term
 
@@ -119,7 +119,7 @@ in memory is about 40 bytes per row (*calculated*), plus eight batches and the s
 
 ## Smaller findings
 
-- Locating vectors in two passes, first the offsets and then the reference-counted slices, lets cache misses overlap.
+- Locating rows in two passes, first the offsets and then the reference-counted slices, lets cache misses overlap.
   Alternating runs gave 634, 514 and 473 ns before and 406, 387 and 460 ns after. An earlier comparison on the same
   loaded machine showed no clear difference (711, 639, 710 against 459, 646, 710), so the gain is not certain.
 - Sparse column reads first switched to the whole column at one value per 16 KiB. A test showed that three rows of a

@@ -139,7 +139,9 @@ fn measure_row_reads(segment: &Segment, schema: &Schema) -> Result<()> {
     })?;
     println!("row blocks of 10 rows: {byte_count} B");
     measure_read("locate a vector", segment, |reader, ordinals| async move {
-        segment.read_vectors(&reader, vector, &ordinals).await.map(drop)
+        let rows = segment.read_rows(&reader, &ordinals).await?;
+        rows.iter()
+            .try_for_each(|row| row.get_vector_bytes(vector).map(|bytes| _ = black_box(bytes)))
     })?;
     measure_read("read id, path and text", segment, |reader, ordinals| async move {
         for row in segment.read_rows(&reader, &ordinals).await? {

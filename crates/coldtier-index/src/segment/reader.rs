@@ -192,20 +192,6 @@ impl Segment {
         self.root.rows.read_rows(self.open_data(reader), ordinals).await
     }
 
-    /// Like [`Self::read_rows`], but returns only [`Row::get_vector_bytes`] of each row.
-    pub async fn read_vectors(
-        &self,
-        reader: &Reader,
-        attribute_id: AttributeId,
-        ordinals: &[u32],
-    ) -> Result<Vec<Bytes>> {
-        let rows = self.read_rows(reader, ordinals).await?;
-        // Two passes let the cache misses of the first overlap.
-        let vectors = rows.iter().map(|row| row.get_vector_bytes(attribute_id));
-        let vectors: Vec<_> = vectors.collect::<Result<_>>()?;
-        Ok(rows.iter().zip(vectors).map(|(row, vector)| row.bytes.slice_ref(vector)).collect())
-    }
-
     /// Returns the document of each ordinal, without the attributes that `schema` lacks.
     pub async fn read_documents(
         &self,

@@ -43,18 +43,6 @@ impl LiveSegment {
         Self { segment, deleted, cached_totals: Arc::default() }
     }
 
-    /// Returns the number of live rows.
-    pub fn live_row_count(&self) -> u32 {
-        self.segment.row_count().saturating_sub(self.deleted.len() as u32)
-    }
-
-    /// Returns the live ordinals.
-    pub fn compute_live_ordinals(&self) -> RoaringBitmap {
-        let mut ordinals = RoaringBitmap::new();
-        ordinals.insert_range(0..self.segment.row_count());
-        ordinals - &*self.deleted
-    }
-
     /// Returns the totals of a full-text attribute over the live rows. The first call reads the
     /// lengths of the deleted rows, in at most one round.
     pub async fn read_text_totals(

@@ -6,7 +6,6 @@ mod writer;
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
-use roaring::RoaringBitmap;
 
 pub use self::cursor::PostingCursor;
 pub(super) use self::writer::{write_postings, write_varint_postings};
@@ -142,11 +141,6 @@ impl Postings {
             cursor.advance_block()?;
         }
         Ok(())
-    }
-
-    /// Inserts every ordinal into `bitmap`.
-    pub fn insert_into(&self, bitmap: &mut RoaringBitmap) -> Result<()> {
-        self.for_each_block(|ordinals| bitmap.extend(ordinals))
     }
 
     fn get_skip_table_size(&self) -> usize {

@@ -41,12 +41,15 @@ fn reads_rows_in_the_requested_order() {
 fn reads_stored_vector_bytes() {
     let fixture = &Fixture::generate(2, 100);
     let id = fixture.get_attribute("vector").id;
-    let (vectors, _) = fixture
-        .run_plan(|reader| async move { fixture.segment.read_vectors(&reader, id, &[42]).await });
+    let (rows, _) =
+        fixture.run_plan(|reader| async move { fixture.segment.read_rows(&reader, &[42]).await });
     let Some(Value::Vector(Vector::F32(expected))) = fixture.documents[42].get_value(id) else {
         panic!("the document has no f32 vector");
     };
-    assert_eq!(vectors[0], expected.iter().flat_map(|x| x.to_le_bytes()).collect::<Vec<_>>());
+    assert_eq!(
+        rows[0].get_vector_bytes(id).unwrap(),
+        expected.iter().flat_map(|x| x.to_le_bytes()).collect::<Vec<_>>()
+    );
 }
 
 #[test]
@@ -127,7 +130,7 @@ fn text_totals_exclude_deleted_rows() {
     let deleted: RoaringBitmap = (0..300).step_by(3).collect();
     let live = &LiveSegment::new(fixture.segment.clone(), Arc::new(deleted));
     let mut expected = FieldTotals::default();
-    for ordinal in live.compute_live_ordinals() {
+    for ordinal in (0..300).filter(|&ordinal| !live.deleted.contains(ordinal)) {
         if let Some(Value::String(text)) = fixture.documents[ordinal as usize].get_value(text.id) {
             expected.document_count += 1;
             expected.token_count += text.split_whitespace().count() as u64;
