@@ -8,12 +8,12 @@ use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::Storage;
 use futures::future::RemoteHandle;
-use http::{HeaderMap, HeaderValue, Request, Response, StatusCode};
+use http::{HeaderMap, HeaderValue};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::context::Context;
-use crate::lease::{Lease, Tenure};
+use crate::lease::Tenure;
 use crate::map::{Incarnation, Member, RoutingMap};
 use crate::peer::{Peers, SECRET_HEADER, encode_message, encode_secret};
 use crate::state::{AdmissionError, Phase, State};
@@ -108,10 +108,13 @@ impl Cluster {
         self.context.refresh_map(epoch, deadline).await
     }
 
-    /// Returns the lease on the slot if this node holds it now under an active tenure.
-    pub fn get_lease(&self, key_slot: u16) -> Option<Lease> {
+    /// Returns when the slot's tenure was activated, if this node holds its lease now. No other
+    /// node has acknowledged a write to the slot since then.
+    pub fn get_activation_time(&self, key_slot: u16) -> Option<Instant> {
         let state = self.context.state.read();
-        state.leases.get_lease(state.get_tenure(key_slot), self.context.runtime.now())
+        let tenure = state.get_tenure(key_slot);
+        let is_leased = state.leases.is_leased(tenure, self.context.runtime.now());
+        state.leases.get_activation(tenure).filter(|_| is_leased)
     }
 
     /// Waits for the activation and the lease of this node's tenure on the slot.
@@ -126,8 +129,8 @@ impl Cluster {
             let wake_at = {
                 let mut state = state.write();
                 let (tenure, now) = (state.get_tenure(key_slot), runtime.now());
-                if let Some(lease) = state.leases.acquire_permit(tenure, now) {
-                    return Ok(CommitPermit { context: self.context.clone(), tenure, lease });
+                if state.leases.acquire_permit(tenure, now) {
+                    return Ok(CommitPermit { context: self.context.clone(), tenure });
                 }
                 let activates_at =
                     state.leases.get_activation(tenure).ok_or(PermitError::NotOwner)?;
@@ -146,10 +149,11 @@ impl Cluster {
         self.context.state.read().admit_write(self.context.runtime.now())
     }
 
-    /// Returns whether `member` answers a probe within half a second. Results are shared between
-    /// concurrent callers and reused for a tenth of a second.
-    pub async fn is_reachable(&self, member: &Member) -> bool {
-        self.context.peers.probe(&self.get_map(), member).await.is_some()
+    /// Returns whether `member` answers a probe within half a second, and reaches storage if this
+    /// node does. Concurrent callers share a probe, and its result is reused for 100 ms.
+    pub async fn is_available(&self, member: &Member) -> bool {
+        let status = self.context.peers.probe(&self.get_map(), member).await;
+        status.is_some_and(|status| status.is_healthy() || !self.context.get_status().is_healthy())
     }
 
     /// Returns the value of [`SECRET_HEADER`] for requests to peers.
@@ -164,18 +168,11 @@ impl Cluster {
         headers.get(SECRET_HEADER).and_then(parse) == Some(self.context.state.read().map.secret)
     }
 
-    /// Serves a request for [`CONTROL_PATH`](crate::CONTROL_PATH).
-    pub async fn handle_message(&self, request: Request<Bytes>) -> Response<Bytes> {
-        let mut response = Response::default();
-        if !self.is_peer_request(request.headers()) {
-            *response.status_mut() = StatusCode::FORBIDDEN;
-        } else if let Ok(message) = postcard::from_bytes(request.body()) {
-            self.context.process_message(message).await;
-            *response.body_mut() = encode_message(&self.context.get_status());
-        } else {
-            *response.status_mut() = StatusCode::BAD_REQUEST;
-        }
-        response
+    /// Processes the `body` of a request for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
+    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if `body` is malformed.
+    pub async fn handle_message(&self, body: &[u8]) -> Option<Bytes> {
+        self.context.process_message(postcard::from_bytes(body).ok()?).await;
+        Some(encode_message(&self.context.get_status()))
     }
 
     /// Hands this node's slots to the other members, and waits until those no longer forward to it.
@@ -211,15 +208,9 @@ impl Cluster {
 pub struct CommitPermit {
     context: Arc<Context>,
     tenure: Tenure,
-    lease: Lease,
 }
 
 impl CommitPermit {
-    /// Returns the lease that was held when the permit was acquired.
-    pub fn get_lease(&self) -> Lease {
-        self.lease
-    }
-
     /// Returns whether the lease on the permit's tenure is held at some time between now and
     /// `deadline`. Only then may a commit whose swap has returned be acknowledged.
     pub async fn confirm_lease(&self, deadline: Instant) -> bool {

@@ -8,15 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::map::{Incarnation, RoutingMap};
 use crate::timing::ACTIVATION_DELAY;
 
-/// Proof that, at the time of the call, no other node could acknowledge a write to a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lease {
-    /// The epoch at which the tenure began.
-    pub tenure_epoch: u64,
-    /// A head is current only if it was read or written by a request sent after this instant.
-    pub activated_at: Instant,
-}
-
 /// One owner's period on one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tenure {
@@ -113,17 +104,16 @@ impl LeaseTable {
         self.current.get(&tenure).map(|state| state.activates_at)
     }
 
-    pub(crate) fn get_lease(&self, tenure: Tenure, now: Instant) -> Option<Lease> {
-        let activated_at = self.get_activation(tenure)?;
-        (activated_at <= now && self.is_valid(now))
-            .then_some(Lease { tenure_epoch: tenure.epoch, activated_at })
+    /// Returns whether `tenure` is current, active and leased.
+    pub(crate) fn is_leased(&self, tenure: Tenure, now: Instant) -> bool {
+        self.is_valid(now) && self.get_activation(tenure).is_some_and(|instant| instant <= now)
     }
 
-    /// Blocks the release of `tenure` until [`Self::return_permit`], if its lease is held.
-    pub(crate) fn acquire_permit(&mut self, tenure: Tenure, now: Instant) -> Option<Lease> {
-        let lease = self.get_lease(tenure, now)?;
-        self.current.get_mut(&tenure)?.permit_count += 1;
-        Some(lease)
+    /// If `tenure` is leased, blocks its release until [`Self::return_permit`] and returns true.
+    pub(crate) fn acquire_permit(&mut self, tenure: Tenure, now: Instant) -> bool {
+        let is_leased = self.is_leased(tenure, now);
+        self.current.entry(tenure).and_modify(|state| state.permit_count += usize::from(is_leased));
+        is_leased
     }
 
     /// Returns whether `tenure` has become releasable.
@@ -142,7 +132,7 @@ impl LeaseTable {
     pub(crate) fn may_acknowledge(&self, tenure: Tenure, now: Instant) -> Option<bool> {
         match self.outgoing.get(&tenure) {
             Some(state) => Some(now < state.lease_expires_at),
-            None => self.get_lease(tenure, now).map(|_| true),
+            None => self.is_leased(tenure, now).then_some(true),
         }
     }
 
@@ -150,5 +140,92 @@ impl LeaseTable {
     pub(crate) fn take_releasable(&mut self) -> Vec<Tenure> {
         let releasable = self.outgoing.extract_if(.., |_, state| state.permit_count == 0);
         releasable.map(|(tenure, _)| tenure).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::map::Change;
+    use crate::map::tests::{apply_changes, create_map, create_member};
+
+    fn create_instant(milliseconds: u64) -> Instant {
+        Instant::from_origin(Duration::from_millis(milliseconds))
+    }
+
+    /// Returns a map in which the process `start_count` of member 0 holds the only slot.
+    fn create_restarted_map(start_count: usize) -> (RoutingMap, Tenure) {
+        let map = (1..=start_count).fold(create_map(1, 1), |map, start_count| {
+            apply_changes(&map, &[Change::Join(create_member(0, start_count))])
+        });
+        let tenure = Tenure { slot_index: 0, epoch: map.epoch };
+        (map, tenure)
+    }
+
+    /// Returns the table of process `start_count`, which saw its tenure at time 0.
+    fn create_table(start_count: usize, expires_at_ms: u64) -> (LeaseTable, RoutingMap, Tenure) {
+        let (map, tenure) = create_restarted_map(start_count);
+        let mut table = LeaseTable::default();
+        table.apply_map(&map, create_member(0, start_count).incarnation, create_instant(0));
+        table.renew(create_instant(expires_at_ms));
+        (table, map, tenure)
+    }
+
+    #[test]
+    fn first_tenure_is_leased_at_once_until_expiry() {
+        let (table, _, tenure) = create_table(0, 2000);
+        assert!(table.is_leased(tenure, create_instant(0)));
+        assert!(table.is_leased(tenure, create_instant(1999)));
+        assert!(!table.is_leased(tenure, create_instant(2000)));
+    }
+
+    #[test]
+    fn later_tenure_waits_for_the_activation_delay() {
+        let (mut table, _, tenure) = create_table(1, 9000);
+        assert!(!table.acquire_permit(tenure, create_instant(2499)));
+        assert!(table.acquire_permit(tenure, create_instant(2500)));
+    }
+
+    #[test]
+    fn only_the_release_of_the_previous_tenure_activates() {
+        let (mut table, map, tenure) = create_table(2, 9000);
+        table.apply_release(&map, &[create_restarted_map(0).1], create_instant(10));
+        assert!(!table.is_leased(tenure, create_instant(10)));
+        table.apply_release(&map, &[create_restarted_map(1).1], create_instant(20));
+        assert_eq!(table.get_activation(tenure), Some(create_instant(20)));
+    }
+
+    #[test]
+    fn inactive_tenure_is_never_released() {
+        let (mut table, ..) = create_table(1, 9000);
+        let owner = create_member(0, 1).incarnation;
+        table.apply_map(&create_restarted_map(2).0, owner, create_instant(2499));
+        assert!(table.is_empty());
+    }
+
+    #[test]
+    fn outgoing_tenure_finishes_its_commits_within_its_last_lease() {
+        let (mut table, _, tenure) = create_table(0, 2000);
+        assert!(table.acquire_permit(tenure, create_instant(100)));
+        let owner = create_member(0, 0).incarnation;
+        table.apply_map(&create_restarted_map(1).0, owner, create_instant(500));
+        table.renew(create_instant(2400));
+
+        assert!(!table.acquire_permit(tenure, create_instant(500)));
+        assert_eq!(table.may_acknowledge(tenure, create_instant(1999)), Some(true));
+        assert_eq!(table.may_acknowledge(tenure, create_instant(2000)), Some(false));
+        assert_eq!(table.take_releasable(), []);
+        assert!(table.return_permit(tenure));
+        assert_eq!(table.take_releasable(), [tenure]);
+    }
+
+    #[test]
+    fn acknowledgement_waits_for_the_renewal_of_a_current_tenure() {
+        let (mut table, _, tenure) = create_table(0, 2000);
+        assert_eq!(table.may_acknowledge(tenure, create_instant(3000)), None);
+        table.renew(create_instant(4900));
+        assert_eq!(table.may_acknowledge(tenure, create_instant(3000)), Some(true));
     }
 }

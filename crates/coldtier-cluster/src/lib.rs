@@ -21,7 +21,6 @@ mod timing;
 mod transport;
 
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
-pub use lease::Lease;
 pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot};
 pub use peer::{CONTROL_PATH, SECRET_HEADER};
 pub use state::AdmissionError;

@@ -1,3 +1,12 @@
 //! HTTP API, forwarding, authentication and metrics.
 
 pub mod api;
+mod listener;
+mod node;
+mod routing;
+mod serve;
+mod transport;
+
+pub use node::{Node, NodeConfig};
+pub use routing::ClientConnection;
+pub use serve::{ServeArgs, ServeError, serve};

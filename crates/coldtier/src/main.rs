@@ -25,6 +25,8 @@ struct Cli {
 enum Command {
     /// Run a local cluster: a simulated store and several nodes.
     Dev(dev::DevArgs),
+    /// Run one node. Nodes on the same store form a cluster.
+    Serve(coldtier_server::ServeArgs),
     /// Run the simulated object store.
     Simstore(SimstoreCommand),
     /// Generate corpora, run workloads and check histories.
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => process::run_async(None, dev::run_cluster(args)),
+        Command::Serve(args) => process::run_async(args.threads, coldtier_server::serve(args)),
         Command::Simstore(args) => {
             process::run_async(args.threads, coldtier_simstore::run(args.store))
         }

@@ -4,7 +4,7 @@ mod codec;
 mod edit;
 mod placement;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
@@ -23,13 +23,8 @@ pub struct Incarnation(NonZeroU64);
 
 impl Incarnation {
     /// Converts random `bits`. Zero is mapped to one.
-    pub fn from_bits(bits: u64) -> Self {
+    pub(crate) fn from_bits(bits: u64) -> Self {
         Self(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MIN))
-    }
-
-    /// Returns the inverse of [`Self::from_bits`].
-    pub fn to_bits(self) -> u64 {
-        self.0.get()
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use coldtier_runtime::Instant;
+
 use super::coordinator::send_to_coordinator;
 use super::takeover::advance_takeover;
 use crate::context::Context;
 use crate::map::{Change, Member, RoutingMap};
 use crate::peer::Message;
+use crate::state::{Phase, State};
 use crate::timing::{POLL_INTERVAL, PROBE_TIMEOUT};
 
 /// The number of members that one join attempt tries. The limit keeps a full restart from costing
@@ -16,11 +19,7 @@ const JOIN_CANDIDATE_COUNT: usize = 3;
 pub(super) async fn maintain_membership(context: Arc<Context>) {
     let mut was_isolated = false;
     loop {
-        let change = context
-            .wait_for(|state, now| {
-                state.get_required_change().filter(|_| state.leases.is_valid(now))
-            })
-            .await;
+        let change = context.wait_for(select_change).await;
         let map = context.get_map();
         if let Change::Join(identity) = change {
             let is_isolated = !attempt_join(&context, &map, identity).await;
@@ -35,6 +34,13 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
         let map_changed = context.wait_until(|state, _| state.map.epoch != map.epoch);
         let _ = context.runtime.run_until(retry_at, map_changed).await;
     }
+}
+
+/// Returns the required change if it can be submitted now. Only active tenures can be released,
+/// so a drain waits for their activation.
+fn select_change(state: &State, now: Instant) -> Option<Change> {
+    let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
+    state.get_required_change().filter(|_| state.leases.is_valid(now) && !is_early)
 }
 
 /// Returns false if this node found no way to join.

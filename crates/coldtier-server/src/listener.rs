@@ -1,0 +1,191 @@
+//! Serves clients and peers on one port.
+//!
+//! The control thread accepts every connection and looks at its first bytes. It keeps those that
+//! carry membership messages, so that request load cannot delay a heartbeat, and passes the others
+//! to the request threads.
+
+use std::io::{self, ErrorKind};
+use std::net::TcpStream as StdTcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use coldtier_cluster::CONTROL_PATH;
+use coldtier_runtime::{Runtime, TaskClass};
+use futures::future::RemoteHandle;
+use http::{HeaderValue, Request, header};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tower::ServiceExt;
+
+use crate::ClientConnection;
+
+/// Closes a connection without a request. It exceeds the idle timeouts of common clients and load
+/// balancers, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
+
+/// The delay after a failed accept, which usually means that descriptors have run out.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The time for the last accepted connections to deliver their first request.
+const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_millis(250);
+
+/// The longest wait for the requests in flight at shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A listening socket and its connections.
+pub(crate) struct Listener {
+    accept_task: RemoteHandle<io::Result<()>>,
+    client_streams: mpsc::UnboundedReceiver<StdTcpStream>,
+    router: Router,
+    connections: GracefulShutdown,
+    is_closing: Arc<AtomicBool>,
+}
+
+impl Listener {
+    /// Starts to accept connections on the nonblocking `socket`.
+    pub(crate) fn start(
+        socket: std::net::TcpListener,
+        runtime: &Runtime,
+        router: Router,
+        control_router: Router,
+    ) -> Self {
+        let (sender, client_streams) = mpsc::unbounded_channel();
+        let accept = accept_connections(socket, control_router, sender);
+        Self {
+            accept_task: runtime.spawn_scoped(TaskClass::Control, accept),
+            client_streams,
+            router,
+            connections: GracefulShutdown::new(),
+            is_closing: Arc::default(),
+        }
+    }
+
+    /// Serves client connections until `stop` completes.
+    pub(crate) async fn serve_until(&mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        tokio::pin!(stop);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut stop => return Ok(()),
+                result = &mut self.accept_task => return result,
+                Some(stream) = self.client_streams.recv() => {
+                    let (router, is_closing) = (self.router.clone(), self.is_closing.clone());
+                    tokio::spawn(serve_client(stream, router, is_closing, self.connections.watcher()));
+                }
+            }
+        }
+    }
+
+    /// Makes every later response close its connection. A busy client then never sends a request
+    /// on a connection that is being closed.
+    pub(crate) fn disable_keep_alive(&self) {
+        self.is_closing.store(true, Ordering::Relaxed);
+    }
+
+    /// Closes the socket and waits for the requests in flight. Open control connections stay.
+    pub(crate) async fn shut_down(self) {
+        let Self { accept_task, mut client_streams, router, connections, is_closing } = self;
+        drop(accept_task);
+        let serve_accepted = async {
+            while let Some(stream) = client_streams.recv().await {
+                let watcher = connections.watcher();
+                tokio::spawn(serve_client(stream, router.clone(), is_closing.clone(), watcher));
+            }
+        };
+        let _ = timeout(FIRST_REQUEST_GRACE_PERIOD, serve_accepted).await;
+        sleep(FIRST_REQUEST_GRACE_PERIOD).await;
+        if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+            tracing::warn!("requests were still in flight after {SHUTDOWN_TIMEOUT:?}");
+        }
+    }
+}
+
+async fn accept_connections(
+    socket: std::net::TcpListener,
+    control_router: Router,
+    client_streams: mpsc::UnboundedSender<StdTcpStream>,
+) -> io::Result<()> {
+    let socket = TcpListener::from_std(socket)?;
+    loop {
+        match socket.accept().await {
+            Ok((stream, _)) => {
+                let (router, client_streams) = (control_router.clone(), client_streams.clone());
+                tokio::spawn(dispatch_connection(stream, router, client_streams));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Serves `stream` on this thread if its first request is a membership message. The other router
+/// serves those too, so a request line that arrives in pieces is only slower.
+async fn dispatch_connection(
+    stream: TcpStream,
+    control_router: Router,
+    client_streams: mpsc::UnboundedSender<StdTcpStream>,
+) -> io::Result<()> {
+    const METHOD: &[u8] = b"POST ";
+    stream.set_nodelay(true)?;
+    let mut prefix = [0; METHOD.len() + CONTROL_PATH.len()];
+    timeout(IDLE_TIMEOUT, stream.peek(&mut prefix)).await??;
+    if prefix.strip_prefix(METHOD) != Some(CONTROL_PATH.as_bytes()) {
+        return client_streams.send(stream.into_std()?).map_err(io::Error::other);
+    }
+    drop(client_streams);
+    let service = TowerToHyperService::new(control_router);
+    create_server().serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+}
+
+async fn serve_client(
+    stream: StdTcpStream,
+    router: Router,
+    is_closing: Arc<AtomicBool>,
+    watcher: Watcher,
+) -> io::Result<()> {
+    // Requests hold only weak references, so the socket closes when this function returns.
+    let socket = Arc::new(stream.try_clone()?);
+    let weak_socket = Arc::downgrade(&socket);
+    let connection =
+        ClientConnection::new(move || weak_socket.upgrade().is_some_and(|socket| is_open(&socket)));
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(connection.clone());
+        let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
+        async move {
+            response.await.map(|mut response| {
+                if is_closing.load(Ordering::Relaxed) {
+                    let close = HeaderValue::from_static("close");
+                    response.headers_mut().insert(header::CONNECTION, close);
+                }
+                response
+            })
+        }
+    });
+    let stream = TokioIo::new(TcpStream::from_std(stream)?);
+    watcher.watch(create_server().serve_connection(stream, service)).await.map_err(io::Error::other)
+}
+
+fn create_server() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+}
+
+/// Asks the kernel whether the peer has closed the nonblocking `socket`.
+fn is_open(socket: &StdTcpStream) -> bool {
+    match socket.peek(&mut [0]) {
+        Ok(byte_count) => byte_count > 0,
+        Err(error) => matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted),
+    }
+}

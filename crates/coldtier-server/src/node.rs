@@ -1,0 +1,175 @@
+//! Wires storage, cluster, engine and API into one node, without sockets.
+
+use std::num::NonZeroU16;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use axum::Router;
+use coldtier_cluster::{Cluster, ClusterConfig, PeerTransport};
+use coldtier_engine::{Engine, EngineConfig};
+use coldtier_runtime::Runtime;
+use coldtier_storage::keys::SLOT_COUNT;
+use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
+use serde_json::json;
+
+use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
+
+/// The settings of a [`Node`].
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// The node's name and address.
+    pub cluster: ClusterConfig,
+    /// The request scheduler.
+    pub storage: StorageConfig,
+    /// The block cache.
+    pub cache: CacheConfig,
+    /// The namespaces.
+    pub engine: EngineConfig,
+    /// The accepted API keys.
+    pub api_keys: ApiKeys,
+}
+
+impl NodeConfig {
+    /// Returns the defaults for a node that is named after `address`, has no disk cache and
+    /// requires no API key.
+    pub fn new(address: &str) -> Self {
+        Self {
+            cluster: ClusterConfig {
+                name: address.to_owned(),
+                address: address.to_owned(),
+                slot_count: const { NonZeroU16::new(SLOT_COUNT as u16).expect("there are slots") },
+            },
+            storage: StorageConfig::default(),
+            cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
+            engine: EngineConfig::default(),
+            api_keys: ApiKeys::allow_all(),
+        }
+    }
+}
+
+/// A running node. Its tasks stop when it and all clones of its router are dropped.
+pub struct Node {
+    cluster: Cluster,
+    router: Router,
+}
+
+impl Node {
+    /// Starts a node. It answers reads at once, and joins the cluster as soon as requests to its
+    /// address reach [`Self::get_router`].
+    pub fn start(
+        config: NodeConfig,
+        runtime: Runtime,
+        backend: Arc<dyn Backend>,
+        transport: Arc<dyn PeerTransport>,
+    ) -> Self {
+        let storage = Storage::new(backend, runtime.clone(), config.storage);
+        let block_cache = BlockCache::new(storage.clone(), config.cache);
+        let name = config.cluster.name.clone();
+        let cluster =
+            Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport.clone());
+        let engine = Engine::start(
+            config.engine,
+            runtime.clone(),
+            storage.clone(),
+            block_cache.clone(),
+            Arc::new(ClusterOwnership(cluster.clone())),
+        );
+        let metrics = Arc::<RoutingMetrics>::default();
+        let api_state = ApiState::new(ApiConfig {
+            runtime: runtime.clone(),
+            engine,
+            storage,
+            block_cache,
+            api_keys: config.api_keys,
+            node: Arc::new(Monitor { name, cluster: cluster.clone(), metrics: metrics.clone() }),
+        });
+        let handlers = api::build_router(api_state.clone());
+        let routing = Routing { runtime, cluster: cluster.clone(), transport, metrics, handlers };
+        Self { cluster, router: routing::build_router(routing, api_state) }
+    }
+
+    /// Returns the service for all requests of clients and peers. A caller that has connections
+    /// adds a [`ClientConnection`](crate::ClientConnection) extension to each request.
+    pub fn get_router(&self) -> Router {
+        self.router.clone()
+    }
+
+    /// Returns the node's membership and leases.
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Hands the node's slots to the other members. The node goes on serving and forwarding.
+    pub async fn drain(&self) {
+        self.cluster.drain().await;
+    }
+
+    /// Leaves the cluster. Call it after [`Self::drain`], once all requests have been answered.
+    pub async fn leave(&self) {
+        self.cluster.leave().await;
+    }
+}
+
+struct Monitor {
+    name: String,
+    cluster: Cluster,
+    metrics: Arc<RoutingMetrics>,
+}
+
+impl NodeMonitor for Monitor {
+    fn is_ready(&self) -> bool {
+        self.cluster.is_ready()
+    }
+
+    fn get_status(&self) -> serde_json::Value {
+        let map = self.cluster.get_map();
+        let members = map.get_members().iter().zip(map.count_slots_by_member());
+        let members = members.map(|(member, slot_count)| {
+            json!({
+                "name": member.name,
+                "address": member.address,
+                "incarnation": member.incarnation.to_string(),
+                "is_draining": member.is_draining,
+                "slot_count": slot_count,
+            })
+        });
+        json!({
+            "name": self.name,
+            "incarnation": self.cluster.get_incarnation().to_string(),
+            "is_ready": self.is_ready(),
+            "lease_age_ms": self.cluster.get_lease_age().as_millis() as u64,
+            "map_epoch": map.get_epoch(),
+            "is_balanced": map.is_balanced(),
+            "members": members.collect::<Vec<_>>(),
+        })
+    }
+
+    fn list_metrics(&self) -> Vec<Metric> {
+        let (map, incarnation) = (self.cluster.get_map(), self.cluster.get_incarnation());
+        let owned_slots = map.get_slots().iter().filter(|slot| slot.owner == Some(incarnation));
+        let lease_age = self.cluster.get_lease_age().as_secs_f64();
+        let create_counter = |name, help, counter: &AtomicU64| {
+            Metric::new_counter(name, help, counter.load(Ordering::Relaxed) as f64)
+        };
+        let RoutingMetrics { forward_count, read_fallback_count, unknown_outcome_count } =
+            &*self.metrics;
+        vec![
+            Metric::new_gauge("lease_age_seconds", "Time since the last map read", lease_age),
+            Metric::new_gauge("map_epoch", "Version of the routing map", map.get_epoch() as f64),
+            Metric::new_gauge("members", "Members of the cluster", map.get_members().len() as f64),
+            Metric::new_gauge("owned_slots", "Slots of this node", owned_slots.count() as f64),
+            create_counter("forwarded_requests", "Requests sent to an owner", forward_count),
+            create_counter(
+                "read_fallbacks",
+                "Reads answered here because the owner failed",
+                read_fallback_count,
+            ),
+            create_counter(
+                "unanswered_forwarded_writes",
+                "Forwarded writes whose outcome is unknown",
+                unknown_outcome_count,
+            ),
+        ]
+    }
+}

@@ -1,0 +1,102 @@
+//! The wire format of forwarded requests and of their refusal.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use coldtier_cluster::{Incarnation, Member, SECRET_HEADER, TransportError};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, header};
+use serde::{Deserialize, Serialize};
+
+use super::{NamespaceRequest, Routing};
+use crate::api::{ApiError, FORWARDED_REQUEST_HEADERS};
+
+/// Holds a [`ForwardHeader`] as JSON.
+pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtier-forward");
+
+/// Marks a response as a definite refusal. The value is the epoch of the refusing node's map.
+const REFUSAL_HEADER: HeaderName = HeaderName::from_static("x-coldtier-refusal");
+
+/// What a forwarder tells the owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ForwardHeader {
+    /// The slot's tenure in the forwarder's map.
+    pub(super) tenure_epoch: u64,
+    pub(super) write: Option<ForwardedWrite>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ForwardedWrite {
+    pub(super) commit_id: u128,
+    pub(super) forwarder: Incarnation,
+    /// A version of the map in which `forwarder` is a member.
+    pub(super) map_epoch: u64,
+    /// The time that was left until the write's deadline. Clocks of different nodes do not compare.
+    pub(super) timeout: Duration,
+}
+
+impl ForwardHeader {
+    pub(super) fn decode(headers: &HeaderMap) -> Option<Self> {
+        serde_json::from_slice(headers.get(FORWARD_HEADER)?.as_bytes()).ok()
+    }
+
+    fn encode(&self) -> HeaderValue {
+        let json = serde_json::to_vec(self).expect("a struct of integers serializes");
+        HeaderValue::try_from(json).expect("compact JSON is a valid header value")
+    }
+}
+
+/// The result of forwarding a request once.
+pub(super) enum ForwardOutcome {
+    Answered(Response),
+    /// The owner did not execute the request and never will. Its map had `map_epoch`, if known.
+    Refused {
+        map_epoch: u64,
+    },
+    /// The owner may have executed the request, or may execute it later.
+    Unknown(String),
+}
+
+/// Returns a response which tells a forwarder that it may send the request elsewhere.
+pub(super) fn create_refusal(map_epoch: u64, error: ApiError) -> Response {
+    let mut response = error.into_response();
+    response.headers_mut().insert(REFUSAL_HEADER, map_epoch.into());
+    response
+}
+
+impl Routing {
+    pub(super) async fn forward_request(
+        &self,
+        request: &NamespaceRequest,
+        owner: &Member,
+        header: ForwardHeader,
+    ) -> ForwardOutcome {
+        let mut forwarded = Request::new(request.body.clone());
+        *forwarded.method_mut() = request.parts.method.clone();
+        *forwarded.uri_mut() = request.parts.uri.clone();
+        let headers = forwarded.headers_mut();
+        for name in FORWARDED_REQUEST_HEADERS {
+            for value in request.parts.headers.get_all(&name) {
+                headers.append(&name, value.clone());
+            }
+        }
+        headers.insert(SECRET_HEADER, self.cluster.get_secret());
+        headers.insert(FORWARD_HEADER, header.encode());
+        self.metrics.forward_count.fetch_add(1, Ordering::Relaxed);
+
+        let mut response = match self.transport.send(&owner.address, forwarded).await {
+            Ok(response) => response,
+            Err(TransportError::NotSent(_)) => return ForwardOutcome::Refused { map_epoch: 0 },
+            Err(error) => return ForwardOutcome::Unknown(error.to_string()),
+        };
+        if let Some(value) = response.headers().get(REFUSAL_HEADER) {
+            let map_epoch = value.to_str().ok().and_then(|text| text.parse().ok());
+            return ForwardOutcome::Refused { map_epoch: map_epoch.unwrap_or(0) };
+        }
+        for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING] {
+            response.headers_mut().remove(hop_by_hop_header);
+        }
+        ForwardOutcome::Answered(response.map(Body::from))
+    }
+}

@@ -1,0 +1,76 @@
+//! Keeps a write that was delayed in a paused node from overwriting newer ones.
+
+use std::sync::Arc;
+
+use coldtier_cluster::{AdmissionError, Cluster, Incarnation};
+use coldtier_engine::{OwnershipError, WriteGuard};
+use http::request::Parts;
+
+/// A request extension that reports whether the sender still waits for the response.
+///
+/// The HTTP server cancels a request when it reads the end of the stream, but a resumed process
+/// may commit before it performs that read.
+#[derive(Clone)]
+pub struct ClientConnection(Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl ClientConnection {
+    /// Wraps `is_open`, which must return the state of the connection at the time of its call.
+    pub fn new(is_open: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::new(is_open))
+    }
+}
+
+/// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
+#[derive(Clone, Copy)]
+pub(super) struct Admission(pub(super) Result<Incarnation, AdmissionError>);
+
+pub(super) fn check_admission(
+    admission: Result<Incarnation, AdmissionError>,
+) -> Result<Incarnation, OwnershipError> {
+    admission.map_err(create_error)
+}
+
+pub(super) struct ReplayGuard {
+    cluster: Cluster,
+    /// This node's incarnation when the write arrived.
+    incarnation: Incarnation,
+    forwarder: Option<Incarnation>,
+    connection: Option<ClientConnection>,
+}
+
+impl ReplayGuard {
+    /// Fails if the node did not accept writes when the request arrived.
+    pub(super) fn new(
+        cluster: &Cluster,
+        request: &Parts,
+        forwarder: Option<Incarnation>,
+    ) -> Result<Self, OwnershipError> {
+        let admission = request.extensions.get::<Admission>();
+        let Admission(admission) = admission.expect("`inspect_arrival` wraps every route");
+        Ok(Self {
+            cluster: cluster.clone(),
+            incarnation: check_admission(*admission)?,
+            forwarder,
+            connection: request.extensions.get().cloned(),
+        })
+    }
+}
+
+impl WriteGuard for ReplayGuard {
+    fn check_write(&self) -> Result<(), OwnershipError> {
+        if self.cluster.get_incarnation() != self.incarnation {
+            return Err(create_error("this node was evicted while it held the request"));
+        }
+        if self.forwarder.is_some_and(|forwarder| !self.cluster.get_map().has_member(forwarder)) {
+            return Err(create_error("the node that forwarded it is no longer a member"));
+        }
+        if self.connection.as_ref().is_some_and(|ClientConnection(is_open)| !is_open()) {
+            return Err(create_error("the client has closed its connection"));
+        }
+        Ok(())
+    }
+}
+
+fn create_error(cause: impl std::fmt::Display) -> OwnershipError {
+    OwnershipError::Unavailable(format!("the write was not applied: {cause}"))
+}

@@ -1,0 +1,140 @@
+//! Sends each request to the owner of its namespace, in at most one hop.
+//!
+//! A request passes [`inspect_arrival`] before its body is read, then the API's request layer,
+//! then [`route_request`], and reaches the API's handlers on this node or on the owner.
+
+mod forward;
+mod guard;
+mod ownership;
+mod read;
+mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use bytes::Bytes;
+use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
+use coldtier_runtime::Runtime;
+use http::request::Parts;
+use tower::ServiceExt;
+
+use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, MAX_BODY_BYTES, Route};
+use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
+use guard::Admission;
+pub use guard::ClientConnection;
+pub(crate) use ownership::ClusterOwnership;
+
+/// The largest membership message is a release of all slots, at about 10 bytes each.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// The counters of the routing layer.
+#[derive(Default)]
+pub(crate) struct RoutingMetrics {
+    pub(crate) forward_count: AtomicU64,
+    pub(crate) read_fallback_count: AtomicU64,
+    pub(crate) unknown_outcome_count: AtomicU64,
+}
+
+/// The components of the routing layer.
+pub(crate) struct Routing {
+    pub(crate) runtime: Runtime,
+    pub(crate) cluster: Cluster,
+    pub(crate) transport: Arc<dyn PeerTransport>,
+    pub(crate) metrics: Arc<RoutingMetrics>,
+    /// The API's handlers, which answer on this node.
+    pub(crate) handlers: Router,
+}
+
+/// Returns the router of every route of a node.
+pub(crate) fn build_router(routing: Routing, api_state: ApiState) -> Router {
+    let cluster = routing.cluster.clone();
+    let router = Router::new().fallback(route_request).with_state(Arc::new(routing));
+    api::add_request_layer(router, api_state)
+        .layer(from_fn_with_state(cluster.clone(), inspect_arrival))
+        .merge(build_control_router(cluster))
+}
+
+/// Returns the router of the membership messages alone.
+pub(crate) fn build_control_router(cluster: Cluster) -> Router {
+    Router::new().route(CONTROL_PATH, post(handle_message)).with_state(cluster)
+}
+
+async fn handle_message(State(cluster): State<Cluster>, request: Request) -> Response {
+    if !cluster.is_peer_request(request.headers()) {
+        return create_peer_error().into_response();
+    }
+    match to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await {
+        Ok(body) => match cluster.handle_message(&body).await {
+            Some(reply) => reply.into_response(),
+            None => ApiError::new(ErrorKind::InvalidRequest, "malformed message").into_response(),
+        },
+        Err(error) => ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response(),
+    }
+}
+
+fn create_peer_error() -> ApiError {
+    ApiError::new(ErrorKind::Forbidden, "this route or header is reserved for the cluster's nodes")
+}
+
+/// Authenticates a peer, and records the node's state at the time when the request arrived.
+async fn inspect_arrival(
+    State(cluster): State<Cluster>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let headers = request.headers();
+    if headers.contains_key(FORWARD_HEADER) || headers.contains_key(SECRET_HEADER) {
+        let header = cluster.is_peer_request(headers).then(|| ForwardHeader::decode(headers));
+        // The sender may also be a peer that reached a process which has not read the map yet.
+        let Some(header) = header.flatten() else { return create_refusal(0, create_peer_error()) };
+        request.extensions_mut().insert(header);
+        request.extensions_mut().insert(Forwarded);
+    }
+    request.extensions_mut().insert(Admission(cluster.admit_write()));
+    next.run(request).await
+}
+
+/// A request on one namespace. It is buffered, so it can be attempted more than once.
+struct NamespaceRequest {
+    parts: Parts,
+    body: Bytes,
+    key_slot: u16,
+}
+
+async fn route_request(State(routing): State<Arc<Routing>>, request: Request) -> Response {
+    let target = (request.extensions().get::<Route>())
+        .and_then(|route| Some((route.get_namespace()?.compute_slot(), route.is_write())));
+    let Some((key_slot, is_write)) = target else { return routing.call_handlers(request).await };
+    let (parts, body) = request.into_parts();
+    let body = match to_bytes(body, MAX_BODY_BYTES).await {
+        Ok(body) => body,
+        Err(error) => {
+            return ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response();
+        }
+    };
+    let header = parts.extensions.get::<ForwardHeader>().copied();
+    let request = NamespaceRequest { parts, body, key_slot };
+    match (is_write, header) {
+        (false, None) => routing.route_read(request).await,
+        (false, Some(header)) => routing.serve_forwarded_read(request, header).await,
+        (true, None) => routing.route_write(request).await.into_response(),
+        (true, Some(header)) => routing.serve_forwarded_write(request, header).await,
+    }
+}
+
+impl Routing {
+    async fn call_handlers(&self, request: Request) -> Response {
+        let Ok(response) = self.handlers.clone().oneshot(request).await;
+        response
+    }
+
+    async fn serve_locally(&self, parts: Parts, body: Bytes) -> Response {
+        self.call_handlers(Request::from_parts(parts, Body::from(body))).await
+    }
+}

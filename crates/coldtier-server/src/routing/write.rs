@@ -1,0 +1,168 @@
+//! Routes writes. A write is attempted again only after a definite refusal, so it applies at most
+//! once.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::response::Response;
+use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
+use coldtier_engine::{EngineError, OwnershipError, WriteOptions};
+
+use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
+use super::guard::{ReplayGuard, check_admission};
+use super::{NamespaceRequest, Routing};
+use crate::api::{ApiError, ErrorKind};
+
+/// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const BODY_BYTES_PER_SECOND: f64 = 10e6;
+
+/// How long after a write's deadline the forwarder waits for the result of a swap in flight.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(15);
+
+/// The interval between attempts while the map does not change.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Routing {
+    /// Attempts a client's write until an owner accepts it or its deadline passes.
+    pub(super) async fn route_write(
+        &self,
+        request: NamespaceRequest,
+    ) -> Result<Response, ApiError> {
+        let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
+        let staging_time =
+            Duration::from_secs_f64(request.body.len() as f64 / BODY_BYTES_PER_SECOND);
+        let options = WriteOptions {
+            commit_id: self.runtime.generate_u128(),
+            idempotency: None,
+            deadline: self.runtime.now() + WRITE_TIMEOUT + staging_time,
+            guard: Arc::new(guard),
+        };
+        while self.runtime.now() < options.deadline {
+            self.check_write(&options).map_err(convert_error)?;
+            let map = self.cluster.get_map();
+            if let Some(response) = self.attempt_write(&request, &options, &map).await? {
+                return Ok(response);
+            }
+            let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
+            let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
+        }
+        let message = "the write was not applied: no owner accepted it before its deadline";
+        Err(ApiError::new(ErrorKind::Unavailable, message))
+    }
+
+    fn check_write(&self, options: &WriteOptions) -> Result<(), OwnershipError> {
+        check_admission(self.cluster.admit_write())?;
+        options.guard.check_write()
+    }
+
+    /// Returns `None` if the write was not applied and may be attempted again.
+    async fn attempt_write(
+        &self,
+        request: &NamespaceRequest,
+        options: &WriteOptions,
+        map: &RoutingMap,
+    ) -> Result<Option<Response>, ApiError> {
+        let (incarnation, slot) = (self.cluster.get_incarnation(), map.get_slot(request.key_slot));
+        let owner = slot.owner.and_then(|owner| map.find_member(owner));
+        let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
+        if owner.incarnation == incarnation {
+            return Ok(self.write_locally(request, options.clone()).await);
+        }
+        // A write that is sent to a failed owner has an unknown outcome; one that waits does not.
+        if !self.cluster.is_available(owner).await {
+            return Ok(None);
+        }
+        self.check_write(options).map_err(convert_error)?;
+        let write = ForwardedWrite {
+            commit_id: options.commit_id,
+            forwarder: incarnation,
+            map_epoch: map.get_epoch(),
+            timeout: options.deadline - self.runtime.now(),
+        };
+        let header = ForwardHeader { tenure_epoch: slot.epoch, write: Some(write) };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.forward_request(request, owner, header) => outcome,
+            () = self.wait_until_fenced(owner) => {
+                ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
+            }
+            () = self.runtime.sleep_until(options.deadline + RESPONSE_GRACE_PERIOD) => {
+                ForwardOutcome::Unknown("the owner did not answer before the deadline".into())
+            }
+        };
+        match outcome {
+            ForwardOutcome::Answered(response) => Ok(Some(response)),
+            ForwardOutcome::Refused { map_epoch } => {
+                self.cluster.refresh_map(map_epoch, options.deadline).await;
+                Ok(None)
+            }
+            ForwardOutcome::Unknown(cause) => {
+                self.metrics.unknown_outcome_count.fetch_add(1, Ordering::Relaxed);
+                Err(EngineError::UnknownOutcome(cause).into())
+            }
+        }
+    }
+
+    /// Completes when `owner` has left the map and its last lease has expired, so that it can no
+    /// longer acknowledge.
+    async fn wait_until_fenced(&self, owner: &Member) {
+        let mut map = self.cluster.get_map();
+        while map.has_member(owner.incarnation) {
+            self.cluster.wait_for_newer_map(map.get_epoch()).await;
+            map = self.cluster.get_map();
+        }
+        self.runtime.sleep(LEASE_DURATION).await;
+    }
+
+    /// Returns `None` if this node turns out not to own the namespace.
+    async fn write_locally(
+        &self,
+        request: &NamespaceRequest,
+        options: WriteOptions,
+    ) -> Option<Response> {
+        let mut parts = request.parts.clone();
+        parts.extensions.insert(options);
+        let response = self.serve_locally(parts, request.body.clone()).await;
+        (response.extensions().get() != Some(&ErrorKind::NotOwner)).then_some(response)
+    }
+
+    pub(super) async fn serve_forwarded_write(
+        &self,
+        request: NamespaceRequest,
+        header: ForwardHeader,
+    ) -> Response {
+        let error = match self.accept_forwarded_write(&request, header).await {
+            Ok(options) => match self.write_locally(&request, options).await {
+                Some(response) => return response,
+                None => OwnershipError::NotOwner,
+            },
+            Err(error) => error,
+        };
+        create_refusal(self.cluster.get_map().get_epoch(), convert_error(error))
+    }
+
+    async fn accept_forwarded_write(
+        &self,
+        request: &NamespaceRequest,
+        header: ForwardHeader,
+    ) -> Result<WriteOptions, OwnershipError> {
+        let write = header.write.ok_or(OwnershipError::NotOwner)?;
+        let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write.forwarder))?;
+        let deadline = self.runtime.now() + write.timeout;
+        self.cluster.refresh_map(write.map_epoch, deadline).await;
+        let slot = self.cluster.get_map().get_slot(request.key_slot);
+        if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
+            return Err(OwnershipError::NotOwner);
+        }
+        let (commit_id, guard) = (write.commit_id, Arc::new(guard));
+        let options = WriteOptions { commit_id, idempotency: None, deadline, guard };
+        self.check_write(&options)?;
+        Ok(options)
+    }
+}
+
+fn convert_error(error: OwnershipError) -> ApiError {
+    EngineError::from(error).into()
+}

@@ -1,0 +1,185 @@
+//! The `serve` command: one node with real sockets, threads and disks.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use coldtier_runtime::{Runtime, SystemPlatform};
+use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
+use http::uri::Authority;
+use tokio::net::{TcpSocket, lookup_host};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::api::{ApiKeyArgs, ApiKeyError};
+use crate::listener::Listener;
+use crate::routing::build_control_router;
+use crate::transport::HttpTransport;
+use crate::{Node, NodeConfig};
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// The options of `coldtier serve`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServeArgs {
+    /// Address for clients and for the other nodes.
+    #[arg(long, env = "COLDTIER_LISTEN", value_name = "HOST:PORT")]
+    pub listen: String,
+    /// Address at which the other nodes reach this one [default: the listen address, with the host
+    /// name in place of a wildcard].
+    #[arg(long, env = "COLDTIER_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<Authority>,
+    /// Unique name that keeps this node's namespaces on it across restarts [default: the
+    /// advertised address].
+    #[arg(long, env = "COLDTIER_NODE_NAME", value_name = "NAME")]
+    pub node_name: Option<String>,
+    /// The object store.
+    #[command(flatten)]
+    pub store: StoreArgs,
+    /// Directory for the disk cache and scratch files. It holds nothing durable.
+    #[arg(long, env = "COLDTIER_CACHE_DIR", value_name = "DIR")]
+    pub cache_dir: PathBuf,
+    /// Memory for cached heads (a quarter) and segment blocks.
+    #[arg(long, env = "COLDTIER_MEMORY_CACHE_SIZE", value_name = "SIZE", default_value = "512MiB")]
+    pub memory_cache_size: ByteSize,
+    /// Disk space for cached segment blocks; 0 turns the disk cache off.
+    #[arg(long, env = "COLDTIER_DISK_CACHE_SIZE", value_name = "SIZE", default_value = "4GiB")]
+    pub disk_cache_size: ByteSize,
+    /// Threads for requests, and for each pool of computation [default: one per core].
+    #[arg(long, env = "COLDTIER_THREADS", value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Check storage on every strong query. This adds a storage round trip, and removes the
+    /// assumption that the nodes' clock rates differ by under 10%.
+    #[arg(long, env = "COLDTIER_VALIDATE_READS")]
+    pub validate_reads: bool,
+    /// The API keys.
+    #[command(flatten)]
+    pub api_keys: ApiKeyArgs,
+}
+
+/// The reason why a node cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// The listen address is invalid or in use.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The value of `--listen`.
+        address: String,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The cache directory cannot be created.
+    #[error("cannot create directory {path}: {cause}")]
+    CacheDirectory {
+        /// A path below `--cache-dir`.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// Threads or signal handlers cannot be set up.
+    #[error("cannot set up the process: {0}")]
+    Process(io::Error),
+    /// The API keys are missing or invalid.
+    #[error(transparent)]
+    ApiKeys(#[from] ApiKeyError),
+    /// The store is unusable.
+    #[error(transparent)]
+    Store(#[from] SetupError),
+}
+
+/// Runs a node on the current Tokio runtime until SIGTERM or SIGINT, and then drains it.
+pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
+    let thread_count = args.threads.or(std::thread::available_parallelism().ok());
+    let platform = SystemPlatform::start(thread_count.map_or(1, NonZeroUsize::get));
+    let runtime = Runtime::new(platform.map_err(ServeError::Process)?);
+    let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
+    let socket = bind_socket(&args.listen).await.map_err(convert_error)?;
+    let address = socket.local_addr().map_err(convert_error)?;
+    let config = args.create_node_config(address, &runtime)?;
+    let backend = args.store.connect(&runtime).await?;
+    let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
+
+    // Until here, connections are refused, which tells peers at once that the node is down.
+    let node = Node::start(config, runtime.clone(), backend, Arc::new(HttpTransport::new()));
+    let socket = socket.listen(LISTEN_BACKLOG).and_then(|socket| socket.into_std());
+    let control_router = build_control_router(node.get_cluster().clone());
+    let mut listener = Listener::start(
+        socket.map_err(convert_error)?,
+        &runtime,
+        node.get_router(),
+        control_router,
+    );
+    println!("listening on http://{address}");
+    listener.serve_until(stop_signal).await.map_err(convert_error)?;
+
+    tracing::info!("draining");
+    listener.disable_keep_alive();
+    listener.serve_until(node.drain()).await.map_err(convert_error)?;
+    listener.shut_down().await;
+    node.leave().await;
+    Ok(())
+}
+
+impl ServeArgs {
+    fn create_node_config(
+        &self,
+        listen_address: SocketAddr,
+        runtime: &Runtime,
+    ) -> Result<NodeConfig, ServeError> {
+        let mut config = NodeConfig::new(&self.get_advertised_address(listen_address));
+        config.api_keys = self.api_keys.load_keys(listen_address.ip(), runtime)?;
+        if let Some(name) = &self.node_name {
+            config.cluster.name = name.clone();
+        }
+        let scratch_directory = self.cache_dir.join("scratch");
+        // A killed process leaves its scratch files behind.
+        std::fs::remove_dir_all(&scratch_directory).ok();
+        std::fs::create_dir_all(&scratch_directory).map_err(|cause| {
+            ServeError::CacheDirectory { path: scratch_directory.clone(), cause }
+        })?;
+        config.engine.scratch_directory = Some(scratch_directory);
+        config.engine.validate_reads = self.validate_reads;
+        config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
+        config.cache = CacheConfig {
+            memory_capacity: self.memory_cache_size.as_u64() - config.engine.head_cache_bytes,
+            disk: (self.disk_cache_size.as_u64() > 0).then(|| DiskCacheConfig {
+                directory: self.cache_dir.join("blocks"),
+                capacity: self.disk_cache_size.as_u64(),
+            }),
+        };
+        Ok(config)
+    }
+
+    fn get_advertised_address(&self, listen_address: SocketAddr) -> String {
+        let port = listen_address.port();
+        match &self.advertise {
+            Some(address) => format!("{}:{}", address.host(), address.port_u16().unwrap_or(port)),
+            None if listen_address.ip().is_unspecified() => {
+                format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
+            }
+            None => listen_address.to_string(),
+        }
+    }
+}
+
+async fn bind_socket(listen: &str) -> io::Result<TcpSocket> {
+    let address = lookup_host(listen).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            biased;
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
