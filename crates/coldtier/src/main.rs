@@ -1,12 +1,13 @@
 //! The `coldtier` command.
 
+mod client;
 mod dev;
 mod process;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +32,8 @@ enum Command {
     Simstore(SimstoreCommand),
     /// Generate corpora, run workloads and check histories.
     Bench(coldtier_bench::BenchArgs),
+    #[command(flatten)]
+    Client(Box<client::ClientCommand>),
 }
 
 #[derive(clap::Args)]
@@ -38,12 +41,13 @@ struct SimstoreCommand {
     #[command(flatten)]
     store: coldtier_simstore::SimstoreArgs,
     /// Network threads [default: one per core].
-    #[arg(long, env = "COLDTIER_THREADS")]
+    #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let matches = add_environment_variables(Cli::command()).get_matches();
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     process::configure_process(&cli.process);
     match run_command(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
@@ -62,5 +66,28 @@ fn run_command(command: Command) -> Result<()> {
             process::run_async(args.threads, coldtier_simstore::run(args.store))
         }
         Command::Bench(args) => process::run_async(None, coldtier_bench::run(args)),
+        Command::Client(command) => process::run_async(None, client::run_command(*command)),
+    }
+}
+
+/// Gives every flag of every subcommand a variable: `--data-dir` gets `COLDTIER_DATA_DIR`.
+fn add_environment_variables(command: clap::Command) -> clap::Command {
+    let add_variable = |argument: clap::Arg| match (argument.get_long(), argument.get_env()) {
+        (Some(flag), None) => {
+            let name = format!("COLDTIER_{}", flag.to_uppercase().replace('-', "_"));
+            argument.env(name)
+        }
+        _ => argument,
+    };
+    command.mut_args(add_variable).mut_subcommands(add_environment_variables)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_definition_is_consistent() {
+        add_environment_variables(Cli::command()).debug_assert();
     }
 }

@@ -12,14 +12,14 @@ use tracing_subscriber::EnvFilter;
 #[command(next_help_heading = "Logging")]
 pub(crate) struct ProcessArgs {
     /// Log filter, such as `debug` or `info,coldtier_engine=debug`.
-    #[arg(long, env = "COLDTIER_LOG", global = true, default_value = "info")]
+    #[arg(long, global = true, default_value = "info")]
     log: String,
     /// Format of the log lines on standard error.
-    #[arg(long, env = "COLDTIER_LOG_FORMAT", global = true, value_enum, default_value = "text")]
+    #[arg(long, global = true, value_enum, default_value = "text")]
     log_format: LogFormat,
     /// Exit at the end of standard input. A parent that holds the pipe thereby stops its children
     /// even if it is killed.
-    #[arg(long, env = "COLDTIER_EXIT_ON_STDIN_CLOSE", global = true, hide = true)]
+    #[arg(long, global = true, hide = true)]
     exit_on_stdin_close: bool,
 }
 

@@ -24,16 +24,16 @@ const DEFAULT_ADDRESS: &str = "127.0.0.1:8080";
 #[derive(clap::Args)]
 pub(crate) struct DevArgs {
     /// Number of nodes.
-    #[arg(long, env = "COLDTIER_NODES", default_value = "3")]
+    #[arg(long, default_value = "3")]
     nodes: NonZeroU16,
     /// HOST:PORT of the first node. The others use the next ports, or any free ones.
-    #[arg(long, env = "COLDTIER_LISTEN", default_value = DEFAULT_ADDRESS)]
+    #[arg(long, default_value = DEFAULT_ADDRESS)]
     listen: String,
     /// Directory for the stored objects, the caches and the logs.
-    #[arg(long, env = "COLDTIER_DATA_DIR", default_value = ".coldtier")]
+    #[arg(long, default_value = ".coldtier")]
     data_dir: PathBuf,
     /// Latency, bandwidth and request limits of the simulated store.
-    #[arg(long, env = "COLDTIER_PROFILE", value_enum, default_value_t)]
+    #[arg(long, value_enum, default_value_t)]
     profile: Profile,
     /// Further options of `coldtier serve`, after `--`.
     #[arg(last = true)]

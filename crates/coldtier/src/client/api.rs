@@ -1,0 +1,132 @@
+//! HTTP requests to one node, with retries.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+/// The delays add up to 32 s, several times the duration of a failover.
+const RETRY_COUNT_MAX: u32 = 7;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub(super) struct ConnectionArgs {
+    /// Base URL of any node.
+    #[arg(long, default_value = "http://127.0.0.1:8080", value_parser = parse_base_url)]
+    url: Url,
+    /// API key, if the cluster requires one.
+    #[arg(long, hide_env_values = true)]
+    api_key: Option<String>,
+}
+
+fn parse_base_url(text: &str) -> Result<Url, &'static str> {
+    let url = Url::parse(text).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
+    url.ok_or("expected a URL such as http://127.0.0.1:8080")
+}
+
+/// An error response of the API.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} (status {})", status.as_u16())]
+pub(super) struct ApiError {
+    pub(super) status: StatusCode,
+    pub(super) message: String,
+}
+
+pub(super) struct ApiClient {
+    http: reqwest::Client,
+    connection: ConnectionArgs,
+}
+
+impl ApiClient {
+    pub(super) fn new(connection: ConnectionArgs) -> Result<Self> {
+        let builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        Ok(Self { http: builder.timeout(REQUEST_TIMEOUT).build()?, connection })
+    }
+
+    pub(super) async fn get_document(&self, path: &[&str]) -> Result<Value> {
+        self.send_request(self.build_request(Method::GET, path)?).await
+    }
+
+    pub(super) async fn get_metadata(&self, namespace: &str) -> Result<Value> {
+        self.get_document(&["v2", "namespaces", namespace, "metadata"]).await
+    }
+
+    pub(super) async fn send_query<T: DeserializeOwned>(
+        &self,
+        namespace: &str,
+        query: &Value,
+    ) -> Result<T> {
+        let request =
+            self.build_request(Method::POST, &["v2", "namespaces", namespace, "query"])?;
+        self.send_request(request.json(query)).await
+    }
+
+    /// The idempotency key makes a retry safe after an unknown outcome.
+    pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Value> {
+        let request = self
+            .build_request(Method::POST, &["v2", "namespaces", namespace])?
+            .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
+            .header(CONTENT_TYPE, "application/json");
+        self.send_request(request.body(body)).await
+    }
+
+    fn build_request(&self, method: Method, path: &[&str]) -> Result<RequestBuilder> {
+        let mut url = self.connection.url.clone();
+        url.path_segments_mut()
+            .map_err(|()| anyhow!("--url has no host"))?
+            .pop_if_empty()
+            .extend(path);
+        let request = self.http.request(method, url);
+        Ok(match &self.connection.api_key {
+            Some(key) => request.bearer_auth(key),
+            None => request,
+        })
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let mut retry_count = 0;
+        let response = loop {
+            let result =
+                request.try_clone().context("the request cannot be repeated")?.send().await;
+            match get_retry_delay(&result, retry_count) {
+                Some(delay) => tokio::time::sleep(delay).await,
+                None => {
+                    break result
+                        .with_context(|| format!("no response from {}", self.connection.url))?;
+                }
+            }
+            retry_count += 1;
+        };
+        let status = response.status();
+        let body = response.bytes().await?;
+        if status.is_success() {
+            return serde_json::from_slice(&body).context("the response is not the expected JSON");
+        }
+        let document: Value = serde_json::from_slice(&body).unwrap_or_default();
+        let message = document["error"].as_str().map(str::to_owned);
+        let message = message.unwrap_or_else(|| String::from_utf8_lossy(&body).into_owned());
+        Err(ApiError { status, message }.into())
+    }
+}
+
+fn get_retry_delay(result: &reqwest::Result<Response>, retry_count: u32) -> Option<Duration> {
+    let requested_seconds = match result {
+        // A refused first connection is most likely a wrong URL, so it is reported at once.
+        Err(error) if error.is_connect() && retry_count == 0 => return None,
+        Err(_) => None,
+        Ok(response) if matches!(response.status().as_u16(), 429 | 502..=504) => {
+            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok())
+        }
+        Ok(_) => return None,
+    };
+    let requested_delay = Duration::from_secs(requested_seconds.unwrap_or(0));
+    (retry_count < RETRY_COUNT_MAX)
+        .then(|| requested_delay.max(FIRST_RETRY_DELAY * (1 << retry_count)))
+}

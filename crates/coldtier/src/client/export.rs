@@ -1,0 +1,103 @@
+//! `coldtier export`.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+
+use super::api::{ApiClient, ConnectionArgs};
+use super::create_progress_bar;
+use super::format::{FileFormat, STANDARD_STREAM};
+use super::parquet_writer::ParquetWriter;
+
+const PAGE_ROW_COUNT: usize = 2000;
+
+#[derive(clap::Args)]
+pub(crate) struct ExportArgs {
+    /// Namespace to read.
+    namespace: String,
+    /// File to write, or - for standard output.
+    #[arg(default_value = STANDARD_STREAM)]
+    file: PathBuf,
+    /// File format [default: parquet for *.parquet, otherwise jsonl].
+    #[arg(long, value_enum)]
+    format: Option<FileFormat>,
+    /// Also write the schema to this file, for `import --schema-file`. Parquet files contain it.
+    #[arg(long)]
+    schema_output: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+#[derive(serde::Deserialize)]
+struct Page {
+    rows: Vec<Value>,
+    snapshot_version: u64,
+}
+
+pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
+    let client = ApiClient::new(args.connection)?;
+    let metadata = client.get_metadata(&args.namespace).await?;
+    if let Some(path) = &args.schema_output {
+        fs::write(path, format!("{:#}\n", metadata["schema"]))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let output: Box<dyn Write + Send> = if args.file == *STANDARD_STREAM {
+        Box::new(io::stdout())
+    } else {
+        let file = File::create(&args.file);
+        Box::new(file.with_context(|| format!("cannot create {}", args.file.display()))?)
+    };
+    let mut output = BufWriter::new(output);
+    match args.format.unwrap_or(FileFormat::infer_from_path(&args.file)) {
+        FileFormat::Jsonl => {
+            let write_page =
+                |rows: &[Value]| Ok(rows.iter().try_for_each(|row| writeln!(output, "{row}"))?);
+            scan_pages(&client, &args.namespace, &metadata, write_page).await?;
+            Ok(output.flush()?)
+        }
+        FileFormat::Parquet => {
+            let mut writer = ParquetWriter::new(output, &metadata["schema"])?;
+            scan_pages(&client, &args.namespace, &metadata, |rows| writer.write_row_group(rows))
+                .await?;
+            writer.finish_file()
+        }
+    }
+}
+
+/// Visits all rows in order of id. Each page is its own strongly consistent query.
+async fn scan_pages(
+    client: &ApiClient,
+    namespace: &str,
+    metadata: &Value,
+    mut write_page: impl FnMut(&[Value]) -> Result<()>,
+) -> Result<()> {
+    let progress_bar = create_progress_bar(metadata["approx_row_count"].as_u64())?;
+    let mut query =
+        json!({"rank_by": ["id", "asc"], "top_k": PAGE_ROW_COUNT, "include_attributes": true});
+    let mut page: Page = client.send_query(namespace, &query).await?;
+    let first_version = page.snapshot_version;
+    while let Some(last_row) = page.rows.last() {
+        query["filters"] = json!(["id", "Gt", last_row["id"]]);
+        write_page(&page.rows)?;
+        progress_bar.inc(page.rows.len() as u64);
+        progress_bar.set_message(format!("{} rows", progress_bar.position()));
+        if page.rows.len() < PAGE_ROW_COUNT {
+            break;
+        }
+        page = client.send_query(namespace, &query).await?;
+    }
+    let row_count = progress_bar.position();
+    progress_bar.finish_and_clear();
+    eprintln!("Exported {row_count} rows of {namespace} at snapshot_version {first_version}.");
+    if page.snapshot_version != first_version {
+        eprintln!(
+            "warning: snapshot_version rose to {} during the export, so the file mixes snapshots; \
+             to avoid that, export a copy made with copy_from_namespace",
+            page.snapshot_version
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! `coldtier import`.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use reqwest::StatusCode;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use super::api::{ApiClient, ApiError, ConnectionArgs};
+use super::format::{FileFormat, SourceRow};
+use super::query::parse_json;
+use super::{create_progress_bar, json_lines, parquet_reader};
+
+#[derive(clap::Args)]
+pub(crate) struct ImportArgs {
+    /// Namespace to write; it is created if absent.
+    namespace: String,
+    /// File of rows, each with an `id`, or - for standard input.
+    file: PathBuf,
+    /// File format [default: parquet for *.parquet, otherwise jsonl].
+    #[arg(long, value_enum)]
+    format: Option<FileFormat>,
+    /// Schema as JSON, such as '{"text": {"type": "string", "full_text_search": true}}'.
+    #[arg(long, value_parser = parse_json)]
+    schema: Option<Value>,
+    /// File that holds the schema as JSON.
+    #[arg(long, conflicts_with = "schema")]
+    schema_file: Option<PathBuf>,
+    /// Metric of the vectors [default: the namespace's or the schema's, else cosine_distance].
+    #[arg(long, value_parser = ["cosine_distance", "euclidean_squared"])]
+    distance_metric: Option<String>,
+    /// JSON per write request. Each request commits atomically, in file order.
+    #[arg(long, default_value = "32MiB")]
+    batch_size: ByteSize,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+/// The rows of one write request.
+#[derive(Default)]
+struct Batch {
+    /// The rows' JSON, separated by commas.
+    json: String,
+    numbers: Vec<u64>,
+    ids: HashSet<Value>,
+    progress: u64,
+}
+
+pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
+    let ImportArgs { namespace, file, batch_size, .. } = args;
+    let format = args.format.unwrap_or(FileFormat::infer_from_path(&file));
+    let source = match format {
+        FileFormat::Jsonl => json_lines::open_source(&file),
+        FileFormat::Parquet => parquet_reader::open_source(&file),
+    };
+    let source = source.with_context(|| format!("cannot read {}", file.display()))?;
+    let schema =
+        args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema).or(source.schema);
+    let client = ApiClient::new(args.connection)?;
+    let options = build_write_options(&client, &namespace, schema, args.distance_metric).await?;
+
+    // The next batch is parsed while the previous one is written.
+    let (sender, mut batches) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        group_rows(source.rows, batch_size.as_u64())
+            .try_for_each(|batch| sender.blocking_send(batch))
+            .ok()
+    });
+    let progress_bar = create_progress_bar(source.progress_length)?;
+    let mut row_count = 0;
+    while let Some(batch) = batches.recv().await {
+        let describe_progress =
+            || format!("import of {} stopped after {row_count} rows", file.display());
+        let batch = batch.with_context(describe_progress)?;
+        let body = format!(r#"{{{options}"upsert_rows":[{}]}}"#, batch.json);
+        if let Err(error) = client.send_write(&namespace, body.into()).await {
+            let location = batch.locate_error(&error, format.get_row_noun());
+            return Err(error.context(location).context(describe_progress()));
+        }
+        row_count += batch.numbers.len();
+        progress_bar.set_position(batch.progress);
+        progress_bar.set_message(format!("{row_count} rows"));
+    }
+    progress_bar.finish_and_clear();
+    eprintln!("Imported {row_count} rows into {namespace}.");
+    Ok(())
+}
+
+fn read_schema(path: &Path) -> Result<Value> {
+    let read_json =
+        || anyhow::Ok(parse_json(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
+    read_json().with_context(|| format!("cannot read a schema from {}", path.display()))
+}
+
+/// Returns the fields that precede the rows in each request, each followed by a comma.
+async fn build_write_options(
+    client: &ApiClient,
+    namespace: &str,
+    schema: Option<Value>,
+    distance_metric: Option<String>,
+) -> Result<String> {
+    let current_schema = match client.get_metadata(namespace).await {
+        Ok(metadata) => Some(metadata["schema"].clone()),
+        Err(error)
+            if get_api_error(&error).is_some_and(|error| error.status == StatusCode::NOT_FOUND) =>
+        {
+            None
+        }
+        Err(error) => return Err(error),
+    };
+    let has_metric = [&schema, &current_schema]
+        .into_iter()
+        .filter_map(|schema| schema.as_ref()?.as_object())
+        .flat_map(|attributes| attributes.values())
+        .any(|attribute| attribute["ann"]["distance_metric"].is_string());
+    let distance_metric = distance_metric.or((!has_metric).then(|| "cosine_distance".to_owned()));
+    let fields =
+        [("schema", schema), ("distance_metric", distance_metric.map(|metric| json!(metric)))];
+    Ok(fields
+        .iter()
+        .filter_map(|(name, value)| Some(format!("{name:?}:{},", value.as_ref()?)))
+        .collect())
+}
+
+fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
+    error.downcast_ref()
+}
+
+/// A request may not name an id twice, so a repeated id starts a new batch and its last row wins.
+/// The rows before an invalid one are returned before its error.
+fn group_rows(
+    rows: impl Iterator<Item = Result<SourceRow>>,
+    batch_bytes: u64,
+) -> impl Iterator<Item = Result<Batch>> {
+    let mut rows = rows.peekable();
+    std::iter::from_fn(move || {
+        Some(rows.next()?.map(|first_row| {
+            let mut batch = Batch::default();
+            batch.add_row(first_row);
+            while let Some(Ok(row)) = rows
+                .next_if(|row| row.as_ref().is_ok_and(|row| batch.can_add_row(row, batch_bytes)))
+            {
+                batch.add_row(row);
+            }
+            batch
+        }))
+    })
+}
+
+impl Batch {
+    fn can_add_row(&self, row: &SourceRow, batch_bytes: u64) -> bool {
+        ((self.json.len() + row.json.len()) as u64) < batch_bytes && !self.ids.contains(&row.id)
+    }
+
+    fn add_row(&mut self, row: SourceRow) {
+        if !self.json.is_empty() {
+            self.json.push(',');
+        }
+        self.json.push_str(&row.json);
+        self.numbers.push(row.number);
+        self.ids.insert(row.id);
+        self.progress = row.progress;
+    }
+
+    /// Names the row that the error refers to as `upsert_rows[index]`, or else the whole batch.
+    fn locate_error(&self, error: &anyhow::Error, row_noun: &str) -> String {
+        let number = get_api_error(error).and_then(|error| {
+            let (_, suffix) = error.message.split_once("upsert_rows[")?;
+            self.numbers.get(suffix.split_once(']')?.0.parse::<usize>().ok()?)
+        });
+        match (number, &self.numbers[..]) {
+            (Some(number), _) | (None, [number]) => format!("{row_noun} {number}"),
+            (None, [first, .., last]) => format!("{row_noun}s {first} to {last}"),
+            (None, []) => "empty batch".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The commands that are clients of a running cluster.
+
+mod api;
+mod export;
+mod format;
+mod import;
+mod json_lines;
+mod parquet_reader;
+mod parquet_writer;
+mod query;
+mod report;
+mod table;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum ClientCommand {
+    /// Upsert the rows of a JSON Lines or Parquet file.
+    Import(import::ImportArgs),
+    /// Write all rows of a namespace as JSON Lines or Parquet.
+    Export(export::ExportArgs),
+    /// Run a keyword, vector, filtered or hybrid query.
+    Query(query::QueryArgs),
+    /// Show a namespace's head, segments and cold cost.
+    Inspect(report::InspectArgs),
+    /// Show the members, slots, leases and caches.
+    Status(report::StatusArgs),
+}
+
+pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
+    let result = match command {
+        ClientCommand::Import(args) => import::import_rows(args).await,
+        ClientCommand::Export(args) => export::export_rows(args).await,
+        ClientCommand::Query(args) => query::run_query(args).await,
+        ClientCommand::Inspect(args) => report::inspect_namespace(args).await,
+        ClientCommand::Status(args) => report::print_status(args).await,
+    };
+    // A reader such as `head` may close standard output early.
+    match result.as_ref().map_err(anyhow::Error::downcast_ref::<std::io::Error>) {
+        Err(Some(error)) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        _ => result,
+    }
+}
+
+/// Returns a progress bar on standard error, which is hidden unless that is a terminal.
+fn create_progress_bar(length: Option<u64>) -> Result<indicatif::ProgressBar> {
+    let template = match length {
+        Some(_) => "{wide_bar} {percent}% {msg}, {eta} left",
+        None => "{spinner} {msg}",
+    };
+    let bar =
+        indicatif::ProgressBar::with_draw_target(length, indicatif::ProgressDrawTarget::stderr());
+    let style = indicatif::ProgressStyle::with_template(template)?;
+    Ok(bar.with_style(style).with_finish(indicatif::ProgressFinish::AndClear))
+}

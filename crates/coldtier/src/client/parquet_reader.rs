@@ -1,0 +1,81 @@
+//! Reading Parquet rows as JSON.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::{Field, Row};
+use serde_json::{Map, Value};
+
+use super::format::{RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow};
+
+pub(super) fn open_source(path: &Path) -> Result<RowSource> {
+    ensure!(path != STANDARD_STREAM, "Parquet cannot be read from standard input");
+    let reader = SerializedFileReader::new(File::open(path)?)?;
+    let metadata = reader.metadata().file_metadata();
+    let progress_length = metadata.num_rows().try_into().ok();
+    let schema = (metadata.key_value_metadata().into_iter().flatten())
+        .find(|entry| entry.key == SCHEMA_METADATA_KEY)
+        .and_then(|entry| entry.value.as_deref().map(serde_json::from_str))
+        .transpose()
+        .with_context(|| format!("metadata {SCHEMA_METADATA_KEY} is not JSON"))?;
+    let rows = (1..).zip(reader).map(|(number, row)| {
+        let row = row.map_err(anyhow::Error::from);
+        row.and_then(|row| convert_row(number, &row)).with_context(|| format!("row {number}"))
+    });
+    Ok(RowSource { rows: Box::new(rows), progress_length, schema })
+}
+
+fn convert_row(number: u64, row: &Row) -> Result<SourceRow> {
+    let mut object = Map::new();
+    for (name, field) in row.get_column_iter().filter(|(_, field)| **field != Field::Null) {
+        object.insert(
+            name.clone(),
+            convert_field(field).with_context(|| format!("column {name:?}"))?,
+        );
+    }
+    let id = object.get("id").context("column \"id\" is absent or null")?.clone();
+    Ok(SourceRow { number, progress: number, id, json: Value::Object(object).to_string() })
+}
+
+fn convert_field(field: &Field) -> Result<Value> {
+    Ok(match field {
+        Field::Null => Value::Null,
+        Field::Bool(value) => (*value).into(),
+        Field::Byte(value) => (*value).into(),
+        Field::Short(value) => (*value).into(),
+        Field::Int(value) => (*value).into(),
+        Field::Long(value) => (*value).into(),
+        Field::UByte(value) => (*value).into(),
+        Field::UShort(value) => (*value).into(),
+        Field::UInt(value) => (*value).into(),
+        Field::ULong(value) => (*value).into(),
+        Field::Float16(value) => convert_float(value.to_f64())?,
+        Field::Float(value) => convert_float((*value).into())?,
+        Field::Double(value) => convert_float(*value)?,
+        Field::Str(value) => value.as_str().into(),
+        Field::Bytes(value) => BASE64_STANDARD.encode(value.data()).into(),
+        Field::Date(days) => convert_timestamp(i64::from(*days) * 86_400_000)?,
+        Field::TimestampMillis(value) => convert_timestamp(*value)?,
+        Field::TimestampMicros(value) => convert_timestamp(value.div_euclid(1000))?,
+        Field::ListInternal(list) => {
+            list.elements().iter().map(convert_field).collect::<Result<_>>()?
+        }
+        _ => bail!("value {field} is not a number, string, timestamp or list of those"),
+    })
+}
+
+/// JSON has no NaN or infinity, and writing null instead would drop the value silently.
+fn convert_float(value: f64) -> Result<Value> {
+    ensure!(value.is_finite(), "value {value} is not finite");
+    Ok(value.into())
+}
+
+fn convert_timestamp(milliseconds: i64) -> Result<Value> {
+    let time = chrono::DateTime::from_timestamp_millis(milliseconds);
+    let time = time.with_context(|| format!("timestamp {milliseconds} ms is out of range"))?;
+    Ok(time.to_rfc3339_opts(chrono::SecondsFormat::Millis, true).into())
+}
