@@ -1,0 +1,170 @@
+//! The simulated processes, network and store of the nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use bytes::Bytes;
+use coldtier_cluster::{PeerTransport, TransportError};
+use coldtier_runtime::{BlockingClass, Instant, Platform, TaskClass, VirtualPlatform};
+use coldtier_server::ClientConnection;
+use coldtier_storage::{Backend, BackendError, MemoryBackend, Priority, backend};
+use futures::future::{BoxFuture, FutureExt, pending};
+use http::{Request, Response};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use tower::ServiceExt;
+
+const NETWORK_DELAY: Duration = Duration::from_millis(1);
+/// Half of a storage round trip.
+const STORAGE_DELAY: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ProcessState {
+    #[default]
+    Running,
+    /// No task runs, the clock advances, and requests queue as in a socket buffer.
+    Paused,
+    Killed,
+}
+
+#[derive(Default)]
+pub(crate) struct Process {
+    state: Mutex<ProcessState>,
+    state_changed: Notify,
+    pub(crate) is_storage_unreachable: AtomicBool,
+}
+
+impl Process {
+    pub(crate) fn get_state(&self) -> ProcessState {
+        *self.state.lock()
+    }
+
+    pub(crate) fn set_state(&self, state: ProcessState) {
+        *self.state.lock() = state;
+        self.state_changed.notify_waiters();
+    }
+
+    /// Polls `task` only while the process runs. Returns `None` if the process is killed.
+    async fn run_task<T>(self: Arc<Self>, task: impl Future<Output = T>) -> Option<T> {
+        tokio::pin!(task);
+        loop {
+            let state_changed = self.state_changed.notified();
+            match self.get_state() {
+                ProcessState::Killed => return None,
+                ProcessState::Paused => state_changed.await,
+                ProcessState::Running => tokio::select! {
+                    biased;
+                    () = state_changed => {}
+                    output = &mut task => return Some(output),
+                },
+            }
+        }
+    }
+}
+
+pub(crate) struct ProcessPlatform(pub(crate) VirtualPlatform, pub(crate) Arc<Process>);
+
+impl Platform for ProcessPlatform {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.0.get_unix_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
+        self.0.spawn(class, self.1.clone().run_task(task).map(drop).boxed());
+    }
+
+    fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(class, function);
+    }
+}
+
+/// What all nodes share.
+#[derive(Default)]
+pub(crate) struct Environment {
+    pub(crate) store: MemoryBackend,
+    /// Storage requests other than those for the routing map.
+    pub(crate) data_request_count: AtomicU64,
+    pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
+    /// The pairs of source and target addresses between which requests are lost.
+    pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
+}
+
+impl Environment {
+    /// Delivers `request`. If the caller gives up, the receiver sees a closed connection but is not
+    /// canceled, which is the worst order of events in a real server.
+    pub(crate) async fn send_request(
+        &self,
+        address: &str,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        sleep(NETWORK_DELAY).await;
+        let listener = self.listeners.lock().get(address).cloned();
+        let (router, process) = listener.ok_or(TransportError::NotSent("refused".into()))?;
+        let connection = Arc::new(());
+        let weak_connection = Arc::downgrade(&connection);
+        let mut request = request.map(Body::from);
+        let is_open = move || weak_connection.strong_count() > 0;
+        request.extensions_mut().insert(ClientConnection::new(is_open));
+        let response = tokio::spawn(process.run_task(router.oneshot(request))).await.unwrap();
+        let Ok(response) = response.ok_or(TransportError::OutcomeUnknown("reset".into()))?;
+        let (parts, body) = response.into_parts();
+        sleep(NETWORK_DELAY).await;
+        Ok(Response::from_parts(parts, to_bytes(body, usize::MAX).await.unwrap()))
+    }
+}
+
+/// One node's connection to its peers and to the store.
+pub(crate) struct Endpoint {
+    pub(crate) environment: Arc<Environment>,
+    pub(crate) process: Arc<Process>,
+    pub(crate) address: String,
+}
+
+#[async_trait]
+impl PeerTransport for Endpoint {
+    async fn send(
+        &self,
+        address: &str,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let link = (self.address.clone(), address.to_owned());
+        if self.environment.broken_links.lock().contains(&link) {
+            return pending().await;
+        }
+        self.environment.send_request(address, request).await
+    }
+}
+
+#[async_trait]
+impl Backend for Endpoint {
+    async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
+        sleep(STORAGE_DELAY).await;
+        if self.process.is_storage_unreachable.load(Ordering::Relaxed) {
+            return Err(BackendError::NotSent("unreachable".into()));
+        }
+        if request.priority != Priority::Lease {
+            self.environment.data_request_count.fetch_add(1, Ordering::Relaxed);
+        }
+        let response = self.environment.store.apply_request(request);
+        sleep(STORAGE_DELAY).await;
+        response
+    }
+}

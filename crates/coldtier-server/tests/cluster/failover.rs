@@ -1,0 +1,157 @@
+//! What clients observe while an owner fails or drains. All durations are virtual.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use crate::environment::ProcessState;
+use crate::harness::{Client, TestCluster};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+
+struct LoadReport {
+    failed_write_count: usize,
+    /// The longest time between two acknowledgements.
+    max_write_gap: Duration,
+    max_read_latency: Duration,
+}
+
+/// Writes rising values one at a time and reads in an open loop. Panics if a read fails or misses
+/// an acknowledged write.
+async fn start_load(client: Client, duration: Duration) -> JoinHandle<LoadReport> {
+    client.write_value(0).await.unwrap();
+    let acknowledged_value = Arc::new(AtomicU64::new(0));
+    let deadline = Instant::now() + duration;
+    let reads = tokio::spawn(run_reads(client.clone(), acknowledged_value.clone(), deadline));
+    tokio::spawn(async move {
+        let (mut failed_write_count, mut max_write_gap) = (0, Duration::ZERO);
+        let mut acknowledged_at = Instant::now();
+        for value in (1..).take_while(|_| Instant::now() < deadline) {
+            let result = client.write_value(value).await;
+            max_write_gap = max_write_gap.max(acknowledged_at.elapsed());
+            if result.is_ok() {
+                acknowledged_value.store(value, Ordering::Relaxed);
+                acknowledged_at = Instant::now();
+            } else {
+                failed_write_count += 1;
+            }
+        }
+        LoadReport { failed_write_count, max_write_gap, max_read_latency: reads.await.unwrap() }
+    })
+}
+
+async fn run_reads(
+    client: Client,
+    acknowledged_value: Arc<AtomicU64>,
+    deadline: Instant,
+) -> Duration {
+    let mut reads = Vec::new();
+    while Instant::now() < deadline {
+        let (client, expected_value) = (client.clone(), acknowledged_value.load(Ordering::Relaxed));
+        reads.push(tokio::spawn(async move {
+            let started_at = Instant::now();
+            assert!(client.read_value().await.unwrap() >= expected_value);
+            started_at.elapsed()
+        }));
+        sleep(REQUEST_INTERVAL).await;
+    }
+    join_all(reads).await.into_iter().map(Result::unwrap).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused() {
+    for state in [ProcessState::Killed, ProcessState::Paused] {
+        // Each node has another position on the ring, and each delay another phase of the timers.
+        for (owner_index, delay_ms) in [(0, 500), (1, 583), (2, 666), (3, 749), (4, 832)] {
+            let mut cluster = TestCluster::start(5).await;
+            let client =
+                cluster.create_client((owner_index + 1) % 5, &cluster.find_namespace(owner_index));
+            let load = start_load(client, Duration::from_secs(7)).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            match state {
+                ProcessState::Killed => cluster.kill_node(owner_index),
+                _ => cluster.set_state(owner_index, state),
+            }
+            let report = load.await.unwrap();
+            println!(
+                "{state:?}: gap {:?}, read {:?}",
+                report.max_write_gap, report.max_read_latency
+            );
+            assert!(report.max_read_latency < Duration::from_millis(1500));
+            assert!(report.max_write_gap < Duration::from_secs(5));
+            assert!(report.failed_write_count <= 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolling_restart_fails_no_request_and_waits_for_no_lease() {
+    let mut cluster = TestCluster::start(4).await;
+    let mut loads = Vec::new();
+    for owner_index in 0..4 {
+        let client = cluster.create_client(0, &cluster.find_namespace(owner_index));
+        loads.push(start_load(client, Duration::from_secs(10)).await);
+    }
+    for index in 1..4 {
+        cluster.get_node(index).drain().await;
+        cluster.get_node(index).leave().await;
+        cluster.kill_node(index);
+        cluster.start_nodes(index..index + 1);
+        cluster.wait_until_converged().await;
+    }
+    for load in loads {
+        let report = load.await.unwrap();
+        assert_eq!(report.failed_write_count, 0);
+        assert!(report.max_write_gap < Duration::from_secs(1), "{:?}", report.max_write_gap);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn draining_node_serves_its_own_clients() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(0, &cluster.find_namespace(0));
+    let load = start_load(client, Duration::from_secs(3)).await;
+    cluster.get_node(0).drain().await;
+    assert!(!cluster.get_cluster(0).is_ready());
+    assert_eq!(load.await.unwrap().failed_write_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_owner_never_answers_from_a_stale_head() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(0);
+    let [old_owner, other] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    old_owner.write_value(1).await.unwrap();
+    cluster.partition_nodes(0..1, 1..3);
+    other.write_value(2).await.unwrap();
+    assert_eq!(old_owner.read_value().await, Ok(2));
+
+    other.write_value(3).await.unwrap();
+    cluster.repair_links();
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.find_namespace(0), namespace);
+    assert_eq!(old_owner.read_value().await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_outage_refuses_writes_and_strong_reads_only() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    cluster.set_storage_unreachable(0..3, true);
+    cluster.run_for(Duration::from_secs(2)).await;
+    let started_at = Instant::now();
+    assert_eq!(client.write_value(2).await, Err("unavailable".into()));
+    assert_eq!(client.read_value().await, Err("unavailable".into()));
+    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
+    assert_eq!(client.read_value_at_level("eventual").await, Ok(1));
+
+    cluster.set_storage_unreachable(0..3, false);
+    cluster.wait_until_converged().await;
+    client.write_value(3).await.unwrap();
+    assert_eq!(client.read_value().await, Ok(3));
+}

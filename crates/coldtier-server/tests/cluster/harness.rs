@@ -1,0 +1,246 @@
+//! Starts nodes, injects faults, and acts as a client.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU16;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_cluster::{Cluster, RoutingMap};
+use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_server::{Node, NodeConfig};
+use coldtier_storage::keys::{MAP_KEY, compute_slot};
+use http::{Request, StatusCode};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::environment::{Endpoint, Environment, Process, ProcessPlatform, ProcessState};
+
+const SLOT_COUNT: u16 = 256;
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) fn format_address(index: usize) -> String {
+    format!("node{index}:80")
+}
+
+/// A cluster whose nodes are identified by an index, which determines their name and address.
+pub(crate) struct TestCluster {
+    pub(crate) environment: Arc<Environment>,
+    pub(crate) slot_count: u16,
+    nodes: BTreeMap<usize, (Node, Arc<Process>)>,
+    next_seed: u64,
+}
+
+impl TestCluster {
+    pub(crate) fn new(seed: u64) -> Self {
+        let environment = Arc::default();
+        Self { environment, slot_count: SLOT_COUNT, nodes: BTreeMap::new(), next_seed: seed << 32 }
+    }
+
+    /// Returns a converged cluster of `node_count` nodes.
+    pub(crate) async fn start(node_count: usize) -> Self {
+        let mut cluster = Self::new(0);
+        cluster.start_nodes(0..node_count);
+        cluster.wait_until_converged().await;
+        cluster
+    }
+
+    pub(crate) fn start_nodes(&mut self, indexes: Range<usize>) {
+        indexes.for_each(|index| self.start_named_node(index, &format_address(index)));
+    }
+
+    pub(crate) fn start_named_node(&mut self, index: usize, name: &str) {
+        self.next_seed += 1;
+        let (address, process) = (format_address(index), Arc::<Process>::default());
+        let mut config = NodeConfig::new(&address);
+        config.cluster.name = name.to_owned();
+        config.cluster.slot_count = NonZeroU16::new(self.slot_count).unwrap();
+        let platform = ProcessPlatform(VirtualPlatform::new(self.next_seed), process.clone());
+        let endpoint = Arc::new(Endpoint {
+            environment: self.environment.clone(),
+            process: process.clone(),
+            address: address.clone(),
+        });
+        let node = Node::start(config, Runtime::new(platform), endpoint.clone(), endpoint);
+        self.environment.listeners.lock().insert(address, (node.get_router(), process.clone()));
+        self.nodes.insert(index, (node, process));
+    }
+
+    pub(crate) fn get_node(&self, index: usize) -> &Node {
+        &self.nodes[&index].0
+    }
+
+    pub(crate) fn kill_node(&mut self, index: usize) {
+        self.set_state(index, ProcessState::Killed);
+        self.environment.listeners.lock().remove(&format_address(index));
+        self.nodes.remove(&index);
+    }
+
+    pub(crate) fn set_state(&self, index: usize, state: ProcessState) {
+        self.nodes[&index].1.set_state(state);
+    }
+
+    pub(crate) fn set_storage_unreachable(&self, indexes: Range<usize>, is_unreachable: bool) {
+        for (_, (_, process)) in self.nodes.range(indexes) {
+            process.is_storage_unreachable.store(is_unreachable, Ordering::Relaxed);
+        }
+    }
+
+    /// Loses all requests from `sources` to `targets`.
+    pub(crate) fn break_links(&self, sources: Range<usize>, targets: Range<usize>) {
+        let mut broken_links = self.environment.broken_links.lock();
+        for source in sources {
+            let links =
+                targets.clone().map(|target| (format_address(source), format_address(target)));
+            broken_links.extend(links);
+        }
+    }
+
+    pub(crate) fn partition_nodes(&self, left: Range<usize>, right: Range<usize>) {
+        self.break_links(left.clone(), right.clone());
+        self.break_links(right, left);
+    }
+
+    pub(crate) fn repair_links(&self) {
+        self.environment.broken_links.lock().clear();
+    }
+
+    pub(crate) fn read_map(&self) -> RoutingMap {
+        RoutingMap::decode(&self.environment.store.get_object(MAP_KEY).unwrap()).unwrap()
+    }
+
+    /// Returns the indexes of the nodes whose addresses are in the stored map, in ascending order.
+    pub(crate) fn list_members(&self) -> Vec<usize> {
+        let map = self.read_map();
+        let is_member = |&index: &usize| map.has_member(self.get_cluster(index).get_incarnation());
+        self.nodes.keys().copied().filter(is_member).collect()
+    }
+
+    /// Returns a namespace that node `index` owns.
+    pub(crate) fn find_namespace(&self, index: usize) -> String {
+        let (map, owner) = (self.read_map(), Some(self.get_cluster(index).get_incarnation()));
+        let mut names = (0..100_000).map(|number| format!("repository-{number}"));
+        names.find(|name| map.get_slot(compute_slot(name)).owner == owner).unwrap()
+    }
+
+    pub(crate) fn get_cluster(&self, index: usize) -> &Cluster {
+        self.get_node(index).get_cluster()
+    }
+
+    /// Advances time until `condition` holds and returns how long that took. Meanwhile it checks
+    /// that no two nodes hold a lease on one slot.
+    pub(crate) async fn wait_until(&self, condition: impl Fn() -> bool) -> Duration {
+        let started_at = Instant::now();
+        while !condition() {
+            assert!(started_at.elapsed() <= CONVERGENCE_TIMEOUT, "{:#?}", self.read_map());
+            sleep(CHECK_INTERVAL).await;
+            for slot in 0..self.slot_count.min(32) {
+                assert!(self.count_lease_holders(slot) <= 1, "two leases on slot {slot}");
+            }
+        }
+        started_at.elapsed()
+    }
+
+    fn count_lease_holders(&self, slot: u16) -> usize {
+        let clusters = self.nodes.values().map(|(node, _)| node.get_cluster());
+        clusters.filter(|cluster| cluster.get_activation_time(slot).is_some()).count()
+    }
+
+    pub(crate) async fn run_for(&self, duration: Duration) {
+        let deadline = Instant::now() + duration;
+        self.wait_until(|| Instant::now() >= deadline).await;
+    }
+
+    /// Waits until the members are exactly the running nodes.
+    pub(crate) async fn wait_until_converged(&self) -> Duration {
+        let running =
+            self.nodes.iter().filter(|(_, node)| node.1.get_state() == ProcessState::Running);
+        self.wait_for_members(running.map(|(&index, _)| index).collect()).await
+    }
+
+    /// Waits until the members are exactly `indexes`, all are ready and have the same balanced map,
+    /// and every slot is leased.
+    pub(crate) async fn wait_for_members(&self, indexes: Vec<usize>) -> Duration {
+        self.wait_until(|| {
+            let clusters: Vec<_> = indexes.iter().map(|&index| self.get_cluster(index)).collect();
+            let map = clusters[0].get_map();
+            let owners: BTreeMap<_, _> =
+                clusters.iter().map(|cluster| (Some(cluster.get_incarnation()), cluster)).collect();
+            let is_leased = |slot| {
+                let owner = owners.get(&map.get_slot(slot).owner);
+                owner.is_some_and(|owner| owner.get_activation_time(slot).is_some())
+            };
+            map.get_members().len() == indexes.len()
+                && clusters.iter().all(|cluster| cluster.is_ready())
+                && clusters.iter().all(|cluster| cluster.get_map().get_epoch() == map.get_epoch())
+                && map.is_balanced()
+                && (0..self.slot_count).all(is_leased)
+        })
+        .await
+    }
+
+    /// Asserts that no member and no slot changes for `duration`.
+    pub(crate) async fn assert_stable(&self, duration: Duration) {
+        let old_map = self.read_map();
+        self.run_for(duration).await;
+        let map = self.read_map();
+        assert_eq!(map.get_members(), old_map.get_members());
+        assert!(map.get_slots() == old_map.get_slots(), "slots moved");
+    }
+
+    /// Returns a client of node `index` for `namespace`.
+    pub(crate) fn create_client(&self, index: usize, namespace: &str) -> Client {
+        Client {
+            environment: self.environment.clone(),
+            address: format_address(index),
+            path: format!("/v2/namespaces/{namespace}"),
+        }
+    }
+}
+
+/// Reads and writes one integer, the attribute `value` of row 1.
+#[derive(Clone)]
+pub(crate) struct Client {
+    environment: Arc<Environment>,
+    address: String,
+    path: String,
+}
+
+impl Client {
+    pub(crate) async fn send_request(&self, request: Request<Bytes>) -> (StatusCode, Value) {
+        let response = self.environment.send_request(&self.address, request).await.unwrap();
+        (response.status(), serde_json::from_slice(response.body()).unwrap_or_default())
+    }
+
+    /// Returns the body of a successful response, or else the error's `code`.
+    async fn post_json(&self, path: &str, body: Value) -> Result<Value, String> {
+        let request = Request::post(path).body(body.to_string().into()).unwrap();
+        match self.send_request(request).await {
+            (StatusCode::OK, body) => Ok(body),
+            (_, body) => Err(body["code"].as_str().unwrap().to_owned()),
+        }
+    }
+
+    pub(crate) async fn write_value(&self, value: u64) -> Result<(), String> {
+        let body = json!({"upsert_rows": [{"id": 1, "value": value}]});
+        self.post_json(&self.path, body).await.map(drop)
+    }
+
+    pub(crate) async fn read_value(&self) -> Result<u64, String> {
+        self.read_value_at_level("strong").await
+    }
+
+    pub(crate) async fn read_value_at_level(&self, level: &str) -> Result<u64, String> {
+        let query = json!({
+            "rank_by": ["id", "asc"],
+            "top_k": 1,
+            "include_attributes": ["value"],
+            "consistency": {"level": level},
+        });
+        let response = self.post_json(&format!("{}/query", self.path), query).await?;
+        Ok(response["rows"][0]["value"].as_u64().unwrap())
+    }
+}

@@ -1,0 +1,64 @@
+//! A write that is delayed in a paused node never overwrites a newer one.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::environment::ProcessState;
+use crate::harness::TestCluster;
+
+/// Pauses node `paused_index` just before value 1 reaches it through node `entry_index`, writes
+/// value 2 through node 2, resumes the node, and expects value 2 to last.
+async fn assert_no_replay(entry_index: usize, paused_index: usize, owner_index: usize) {
+    // The pause falls before the request's arrival, or while the node holds it.
+    for delay_ms in 0..8 {
+        let cluster = TestCluster::start(3).await;
+        let namespace = cluster.find_namespace(owner_index);
+        let [entry, other] = [entry_index, 2].map(|index| cluster.create_client(index, &namespace));
+        other.write_value(0).await.unwrap();
+
+        // This client gives up without closing its connection.
+        let delayed_write = tokio::spawn(async move { entry.write_value(1).await });
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.set_state(paused_index, ProcessState::Paused);
+        cluster.wait_until_converged().await;
+        if !delayed_write.is_finished() && entry_index != paused_index {
+            // The forwarder still holds the write and may rightly send it to the new owner.
+            cluster.wait_until(|| delayed_write.is_finished()).await;
+        }
+        other.write_value(2).await.unwrap();
+
+        cluster.set_state(paused_index, ProcessState::Running);
+        cluster.wait_until_converged().await;
+        cluster.run_for(Duration::from_secs(12)).await;
+        assert_eq!(other.read_value().await, Ok(2), "paused after {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_sent_to_a_paused_owner() {
+    assert_no_replay(0, 0, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_sent_to_a_paused_forwarder() {
+    assert_no_replay(0, 0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_forwarded_to_a_paused_owner() {
+    assert_no_replay(1, 0, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_client_disconnects_during_a_short_pause() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, other] = [0, 2].map(|index| cluster.create_client(index, &namespace));
+    cluster.set_state(0, ProcessState::Paused);
+    assert!(timeout(Duration::from_millis(100), entry.write_value(1)).await.is_err());
+    other.write_value(2).await.unwrap();
+    cluster.set_state(0, ProcessState::Running);
+    cluster.assert_stable(Duration::from_secs(3)).await;
+    assert_eq!(other.read_value().await, Ok(2));
+}
