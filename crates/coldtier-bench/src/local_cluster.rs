@@ -181,13 +181,14 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The access key id is `node<index>`, so that a store fault can select one node.
+    /// The node's name and access key id are `node<index>`; a store fault can select the latter.
     fn build_node_command(&self, node_index: usize) -> Command {
         let mut command = Command::new(&self.config.executable);
-        command.args(["serve", "--store", "s3://coldtier", "--cache-dir"]);
+        let name = format!("node{node_index}");
+        command.args(["serve", "--store", "s3://coldtier", "--node-name", &name, "--cache-dir"]);
         command.arg(&self.nodes[node_index].directory).envs([
             ("AWS_ENDPOINT_URL", self.get_store_url().as_str()),
-            ("AWS_ACCESS_KEY_ID", &format!("node{node_index}")),
+            ("AWS_ACCESS_KEY_ID", &name),
             ("AWS_SECRET_ACCESS_KEY", "local"),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),

@@ -17,6 +17,7 @@ use serde::Serialize;
 pub use self::directory::{DirectorySource, export_source};
 pub use self::source::{QueryInput, QueryKind, Source};
 pub use self::synthetic::SyntheticSource;
+use crate::cli::parse_positive;
 use crate::random::{Random, derive_seed};
 
 /// The distribution of namespace sizes.
@@ -41,18 +42,15 @@ pub struct CorpusArgs {
     /// Use copies of this corpus directory instead of synthetic data.
     #[arg(long, env = "COLDTIER_CORPUS_DIR", conflicts_with_all = ["corpus", "rows", "scale"])]
     pub corpus_dir: Option<PathBuf>,
-    /// Namespaces of the uniform corpus, or copies of --corpus-dir.
-    #[arg(long, env = "COLDTIER_NAMESPACES", default_value_t = 8, conflicts_with = "scale")]
-    #[arg(value_parser = value_parser!(u32).range(1..))]
-    pub namespaces: u32,
-    /// Rows in each namespace of the uniform corpus.
-    #[arg(long, env = "COLDTIER_ROWS", default_value_t = 50_000, conflicts_with = "scale")]
-    #[arg(value_parser = value_parser!(u32).range(1..))]
-    pub rows: u32,
-    /// Multiplies the namespace count of the scaled and production corpora.
-    #[arg(long, env = "COLDTIER_SCALE", default_value_t = 1.0, requires = "corpus")]
-    #[arg(value_parser = crate::cli::parse_positive)]
-    pub scale: f64,
+    /// Namespaces of the uniform corpus, or copies of --corpus-dir [default: 8].
+    #[arg(long, env = "COLDTIER_NAMESPACES", value_parser = value_parser!(u32).range(1..))]
+    pub namespaces: Option<u32>,
+    /// Rows in each namespace of the uniform corpus [default: 50000].
+    #[arg(long, env = "COLDTIER_ROWS", value_parser = value_parser!(u32).range(1..))]
+    pub rows: Option<u32>,
+    /// Multiplies the namespace count of the scaled and production corpora [default: 1].
+    #[arg(long, env = "COLDTIER_SCALE", value_parser = parse_positive)]
+    pub scale: Option<f64>,
     /// Seed of the synthetic data.
     #[arg(long, env = "COLDTIER_SEED", default_value_t = 0)]
     pub seed: u64,
@@ -101,10 +99,17 @@ pub struct Corpus {
 impl Corpus {
     /// Computes the namespace sizes, and reads the corpus directory if there is one.
     pub fn open(arguments: &CorpusArgs) -> Result<Self> {
-        let CorpusArgs { namespaces, rows, scale, seed, shard, .. } = *arguments;
+        let CorpusArgs { corpus, namespaces, rows, scale, seed, shard, .. } = *arguments;
+        if corpus == Shape::Uniform {
+            ensure!(scale.is_none(), "--scale needs --corpus scaled or --corpus production");
+        } else {
+            ensure!(namespaces.or(rows).is_none(), "--namespaces and --rows need --corpus uniform");
+        }
+        let (namespaces, rows, scale) =
+            (namespaces.unwrap_or(8), rows.unwrap_or(50_000), scale.unwrap_or(1.0));
         let mut random = Random::new(seed, u64::MAX);
         let mut directory_source: Option<Arc<dyn Source>> = None;
-        let (label, row_counts) = match (&arguments.corpus_dir, arguments.corpus) {
+        let (label, row_counts) = match (&arguments.corpus_dir, corpus) {
             (Some(directory), _) => {
                 let source = directory_source.insert(Arc::new(DirectorySource::open(directory)?));
                 let rows = u32::try_from(source.get_row_count())?;

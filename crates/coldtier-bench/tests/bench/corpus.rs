@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldtier_bench::corpus::{
-    CorpusArgs, DirectorySource, QueryKind, Source, SyntheticSource, export_source,
+    Corpus, DirectorySource, QueryKind, Source, SyntheticSource, export_source,
 };
 use coldtier_bench::model::Ranking;
 use coldtier_bench::oracle::{compute_cosine_distance, tokenize_code};
@@ -35,7 +35,7 @@ fn generator_output_is_stable() {
     let fingerprint = format!("{} {text_hash:x} {:.3?}", document.path, &document.vector[..3]);
     assert_eq!(
         fingerprint,
-        "niwor/raking/bepi/kigind/notir/pomo122.ts b9535ffaf00c8fd5 [0.010, 0.005, 0.028]"
+        "niwor/raking/bepi/kigind/notir/pomo122.ts b9535ffaf00c8fd5 [0.010, 0.004, 0.029]"
     );
 }
 
@@ -89,8 +89,9 @@ fn shards_partition_the_corpus() {
 
 #[test]
 fn invalid_corpus_options_are_refused() {
-    for options in ["--shard 3/3", "--rows 0", "--scale 0.1", "--corpus scaled --scale -1"] {
-        assert!(parse_arguments::<CorpusArgs>(options).is_err(), "{options}");
+    for options in ["--shard 3/3", "--rows 0", "--scale 0.1", "--corpus scaled --rows 10"] {
+        let corpus = parse_arguments(options).map(|arguments| Corpus::open(&arguments));
+        assert!(!matches!(corpus, Ok(Ok(_))), "{options}");
     }
 }
 

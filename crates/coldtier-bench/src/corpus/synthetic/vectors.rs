@@ -35,20 +35,20 @@ struct Weights {
 
 // Fitted to real embeddings; check a change with `scripts/measure_corpus.py`.
 const CODE_WEIGHTS: Weights = Weights {
-    mean: 1.35,
-    area: 1.0,
+    mean: 1.45,
+    area: 1.1,
     topic: 1.0,
-    subtopic: 1.5,
+    subtopic: 1.65,
     file: 0.62,
-    secondary: 0.7,
-    shaped_noise: 1.1,
+    secondary: 0.65,
+    shaped_noise: 1.28,
     isotropic_noise: 0.43,
 };
 const PROSE_WEIGHTS: Weights = Weights {
-    mean: 0.6,
+    mean: 0.55,
     file: 0.3,
     secondary: 1.0,
-    shaped_noise: 2.7,
+    shaped_noise: 2.82,
     isotropic_noise: 0.95,
     ..CODE_WEIGHTS
 };
