@@ -1,0 +1,55 @@
+//! An embedded corpus and the true distances of its queries.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+
+/// Unit vectors under the cosine distance. Even queries are prose and odd queries are code.
+pub(crate) struct Corpus {
+    pub(crate) vectors: Vec<Vec<f32>>,
+    pub(crate) paths: Vec<String>,
+    pub(crate) texts: Vec<String>,
+    pub(crate) queries: Vec<Vec<f32>>,
+    /// By query, then by row.
+    pub(crate) distances: Vec<Vec<f32>>,
+}
+
+impl Corpus {
+    /// Loads the first `row_count` rows of `directory`.
+    pub(crate) fn load(directory: &Path, row_count: usize) -> Result<Self> {
+        let mut vectors = load_matrix(&directory.join("vectors.npy"))?;
+        vectors.truncate(row_count);
+        let queries = load_matrix(&directory.join("queries.npy"))?;
+        let (mut paths, mut texts) = (Vec::new(), Vec::new());
+        for line in fs::read_to_string(directory.join("chunks.jsonl"))?.lines().take(row_count) {
+            let chunk: serde_json::Value = serde_json::from_str(line)?;
+            paths.push(chunk["path"].as_str().context("chunk has no path")?.to_owned());
+            texts.push(chunk["text"].as_str().context("chunk has no text")?.to_owned());
+        }
+        let compute_distances =
+            |query: &Vec<f32>| vectors.iter().map(|row| compute_distance(query, row)).collect();
+        let distances = queries.par_iter().map(compute_distances).collect();
+        Ok(Self { vectors, paths, texts, queries, distances })
+    }
+}
+
+fn compute_distance(left: &[f32], right: &[f32]) -> f32 {
+    let mut sums = [0.0; 32];
+    for (left, right) in left.chunks(32).zip(right.chunks(32)) {
+        sums.iter_mut().zip(left.iter().zip(right)).for_each(|(sum, (x, y))| *sum += x * y);
+    }
+    1.0 - sums.iter().sum::<f32>()
+}
+
+/// Loads a two-dimensional little-endian `f32` array in version 1 of the NumPy format.
+fn load_matrix(path: &Path) -> Result<Vec<Vec<f32>>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (header, data) = bytes.split_at(10 + usize::from(u16::from_le_bytes([bytes[8], bytes[9]])));
+    let header = String::from_utf8_lossy(header);
+    let shape = header.split(['(', ')']).nth(1).and_then(|shape| shape.split_once(", "));
+    let column_count: usize = shape.context("the array is not two-dimensional")?.1.parse()?;
+    let decode_row = |row: &[[u8; 4]]| row.iter().copied().map(f32::from_le_bytes).collect();
+    Ok(data.as_chunks().0.chunks(column_count).map(decode_row).collect())
+}
