@@ -48,8 +48,11 @@ enum Class {
     Random(f64),
     /// The rows in the directory, of this many levels, of a random row.
     Directory(usize),
-    /// The fraction of the rows that is farthest from the query.
-    Opposing(f64),
+    /// A fraction of the rows, from the files whose mean distance to the query is greatest.
+    FarthestFiles(f64),
+    /// The fraction of the rows that is farthest from the query. Thousands of rows may be within
+    /// the error of a code from the nearest of them.
+    FarthestRows(f64),
 }
 
 impl Class {
@@ -58,19 +61,31 @@ impl Class {
         let distances = &corpus.distances[query_index];
         match *self {
             Self::Unfiltered => vec![true; distances.len()],
-            Self::Random(fraction) => distances.iter().map(|_| random.random_bool(fraction)).collect(),
+            Self::Random(fraction) => {
+                distances.iter().map(|_| random.random_bool(fraction)).collect()
+            }
             Self::Directory(level_count) => {
                 let path = &corpus.paths[random.random_range(0..distances.len())];
                 let prefix: String = path.split_inclusive('/').take(level_count).collect();
                 corpus.paths.iter().map(|path| path.starts_with(&prefix)).collect()
             }
-            Self::Opposing(fraction) => {
-                let rank = (distances.len() as f64 * (1.0 - fraction)) as usize;
-                let bound = *distances.clone().select_nth_unstable_by(rank, f32::total_cmp).1;
-                distances.iter().map(|&distance| distance >= bound).collect()
+            Self::FarthestFiles(fraction) => {
+                let mut file_distances = Vec::new();
+                for file in corpus.paths.chunk_by(PartialEq::eq) {
+                    let sum: f32 = distances[file_distances.len()..][..file.len()].iter().sum();
+                    file_distances.extend(vec![sum / file.len() as f32; file.len()]);
+                }
+                select_farthest(&file_distances, fraction)
             }
+            Self::FarthestRows(fraction) => select_farthest(distances, fraction),
         }
     }
+}
+
+fn select_farthest(distances: &[f32], fraction: f64) -> Vec<bool> {
+    let rank = (distances.len() as f64 * (1.0 - fraction)) as usize;
+    let bound = *distances.to_vec().select_nth_unstable_by(rank, f32::total_cmp).1;
+    distances.iter().map(|&distance| distance >= bound).collect()
 }
 
 fn list_classes() -> Vec<(String, Class)> {
@@ -79,8 +94,11 @@ fn list_classes() -> Vec<(String, Class)> {
         classes.push((format!("random-{percent}%"), Class::Random(percent / 100.0)));
     }
     classes.extend([1, 2].map(|count| (format!("directory-{count}"), Class::Directory(count))));
-    for percent in [10.0, 50.0, 99.0] {
-        classes.push((format!("opposing-{percent}%"), Class::Opposing(percent / 100.0)));
+    for percent in [1.0, 10.0, 50.0, 90.0, 99.0] {
+        classes.push((format!("far-files-{percent}%"), Class::FarthestFiles(percent / 100.0)));
+    }
+    for percent in [1.0, 50.0, 99.0, 99.9] {
+        classes.push((format!("far-rows-{percent}%"), Class::FarthestRows(percent / 100.0)));
     }
     classes
 }
@@ -129,7 +147,7 @@ fn measure_class(
             index_length += index_ranges.map(|range| range.end - range.start).sum::<u64>();
             row_read_count += row_round.values().flatten().count();
         }
-        round_count = round_count.max(rounds.len());
+        round_count += rounds.len();
         all_matches.push(matches);
     }
 
@@ -143,9 +161,10 @@ fn measure_class(
     }
     pass_seconds.sort_by(f64::total_cmp);
     println!(
-        " {:6.3} {:6.3} {round_count:7} {:9.2} {:10.1} {:9.1}",
+        " {:6.3} {:6.3} {:7.2} {:9.2} {:10.1} {:9.1}",
         recalls[0],
         recalls[1],
+        round_count as f64 / query_count,
         index_length as f64 / 1e6 / query_count,
         row_read_count as f64 / query_count,
         pass_seconds[pass_seconds.len() / 2] * 1e6 / query_count,

@@ -96,8 +96,10 @@ impl Namespace {
 fn create_schema(dimension_count: u32) -> Schema {
     let metric = DistanceMetric::CosineDistance;
     let vector_type = VectorType { dimension_count, element_type: ElementType::F16, metric };
-    let types =
-        [("vector", ValueType::Vector(vector_type)), ("text", ValueType::Scalar(ScalarType::String))];
+    let types = [
+        ("vector", ValueType::Vector(vector_type)),
+        ("text", ValueType::Scalar(ScalarType::String)),
+    ];
     let create_attribute = |((name, value_type), id): ((&str, ValueType), u32)| {
         let id = AttributeId(id);
         let (filterable, glob, regex) = (false, false, false);

@@ -5,8 +5,11 @@ use serde::{Deserialize, Serialize};
 /// The neighbor counts for which the depth is measured.
 pub(super) const NEIGHBOR_COUNTS: [usize; 7] = [10, 20, 40, 80, 160, 320, 640];
 
-/// The least depth. Scanning this many codes takes about 3 microseconds.
+/// The least depth. Scanning this many codes takes under 10 microseconds.
 pub(super) const DEPTH_MIN: u32 = 2048;
+
+/// Non-matching rows that rank behind this many matches per neighbor do not deepen a probe.
+const LEADING_MATCHES_PER_NEIGHBOR: f32 = 64.0;
 
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a
 /// query finds nearly all of that many nearest neighbors.
@@ -18,7 +21,7 @@ impl ProbeDepths {
     pub(super) const UNLIMITED: Self = Self([u32::MAX; NEIGHBOR_COUNTS.len()]);
 
     /// Returns the depth for any `neighbor_count`.
-    pub(super) fn interpolate_depth(&self, neighbor_count: f32) -> f32 {
+    fn interpolate_depth(&self, neighbor_count: f32) -> f32 {
         let mut previous = (0.0, self.0[0] as f32);
         for (count, depth) in NEIGHBOR_COUNTS.into_iter().zip(self.0) {
             let (count, depth) = (count as f32, depth as f32);
@@ -30,5 +33,56 @@ impl ProbeDepths {
         }
         // Measured depths grow more slowly than the square root of the neighbor count.
         (previous.1 * (neighbor_count / previous.0).sqrt()).max(8.0 * neighbor_count)
+    }
+}
+
+/// Decides when a walk over the ranked clusters has covered the k nearest matches.
+///
+/// Where a fraction `s` of the rows match, those are among the `k / s` nearest rows. A filter that
+/// opposes the query also excludes rows ahead of them; the depth is that of both counts together.
+pub(super) struct ProbeProgress {
+    depths: ProbeDepths,
+    neighbor_count: f32,
+    /// The fraction of the segment's rows that match.
+    selectivity: f32,
+    visited_count: f32,
+    /// The rows of the visited clusters that have a match.
+    probed_count: f32,
+    match_count: f32,
+    /// The most rows by which a prefix of the ranking was longer than its matches explain.
+    excluded_count: f32,
+}
+
+impl ProbeProgress {
+    pub(super) fn new(depths: ProbeDepths, neighbor_count: usize, selectivity: f32) -> Self {
+        Self {
+            depths,
+            neighbor_count: neighbor_count as f32,
+            selectivity,
+            visited_count: 0.0,
+            probed_count: 0.0,
+            match_count: 0.0,
+            excluded_count: 0.0,
+        }
+    }
+
+    /// Records the next cluster of the ranking.
+    pub(super) fn add_cluster(&mut self, row_count: usize, match_count: usize) {
+        self.visited_count += row_count as f32;
+        self.probed_count += if match_count > 0 { row_count as f32 } else { 0.0 };
+        self.match_count += match_count as f32;
+        if self.match_count <= LEADING_MATCHES_PER_NEIGHBOR * self.neighbor_count {
+            // A filter that is independent of the vectors yields a binomial number of matches.
+            let expected_count = self.visited_count * self.selectivity;
+            let deviation = (expected_count * (1.0 - self.selectivity)).sqrt();
+            let missing_count = expected_count - 2.0 * deviation - self.match_count;
+            self.excluded_count = self.excluded_count.max(missing_count / self.selectivity);
+        }
+    }
+
+    /// Reports whether the recorded clusters, of which some has a match, suffice.
+    pub(super) fn is_deep_enough(&self) -> bool {
+        let unfiltered_count = self.neighbor_count * self.probed_count / self.match_count;
+        self.probed_count >= self.depths.interpolate_depth(unfiltered_count + self.excluded_count)
     }
 }

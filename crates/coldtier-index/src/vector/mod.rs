@@ -14,6 +14,8 @@ mod rotation;
 mod search;
 mod simd;
 mod space;
+#[cfg(test)]
+mod tests;
 
 pub use build::{BuiltVectorIndex, VectorLayout, VectorSource};
 pub use distance::ExactScorer;

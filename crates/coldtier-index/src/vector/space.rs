@@ -43,6 +43,14 @@ pub(super) fn normalize_vector(metric: DistanceMetric, vector: &mut [f32]) -> Ve
     }
 }
 
+/// Converts a distance of `metric` to the squared distance in the space of the index.
+pub(super) fn convert_to_squared_distance(metric: DistanceMetric, distance: f64) -> f32 {
+    match metric {
+        DistanceMetric::CosineDistance => 2.0 * distance as f32,
+        DistanceMetric::EuclideanSquared => distance as f32,
+    }
+}
+
 /// Adds `factor * addend` to `vector`, up to the length of the shorter one.
 pub(super) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, addend: &[T]) {
     Simd::detect().vectorize(

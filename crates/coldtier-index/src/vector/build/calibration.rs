@@ -14,8 +14,9 @@ const NEIGHBOR_COUNT_MAX: usize = NEIGHBOR_COUNTS[NEIGHBOR_COUNTS.len() - 1];
 /// The fraction of the sample queries' neighbors that the measured depth covers.
 const COVERED_FRACTION: f32 = 0.98;
 
-/// Queries that differ in kind from the rows, such as prose against code, need more depth.
-const DEPTH_FACTOR: f32 = 2.0;
+/// Queries that differ in kind from the rows need more depth. For prose against code, recall@10 is
+/// 0.96 with a factor of 2 and 0.98 with this one; see `journal/vector-index.md`.
+const DEPTH_FACTOR: f32 = 3.5;
 
 /// A sample query's index, and the key of a vector's distance and position.
 pub(super) type Match = (usize, u64);

@@ -5,12 +5,16 @@
 //! in depth-first order, with siblings along a short path, so a query's clusters form few ranges.
 
 use super::kmeans::{Centroids, refine_clusters};
-use super::loader::{Parallelism, VectorLoader, select_sample};
+use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
 use crate::model::Result;
 
-/// The number of rows per cluster that a split aims for.
-const CLUSTER_SIZE: usize = 96;
+/// The range of the mean cluster size. Small clusters need less depth, but a larger directory.
+const CLUSTER_SIZE_MIN: usize = 64;
+const CLUSTER_SIZE_MAX: usize = 128;
+
+/// Clusters grow beyond the minimum size to stay at this count, whose directory fits in the root.
+const PREFERRED_CLUSTER_COUNT: usize = 2400;
 
 /// A column of at most this many rows is one cluster.
 const SINGLE_CLUSTER_SIZE_MAX: usize = 512;
@@ -34,67 +38,74 @@ pub(super) fn cluster_vectors(
 ) -> Result<Vec<Vec<u32>>> {
     let mut clusters = Vec::new();
     if indexes.len() > SINGLE_CLUSTER_SIZE_MAX {
-        add_clusters(loader, &indexes, 0, &mut clusters)?;
+        let cluster_size =
+            (indexes.len() / PREFERRED_CLUSTER_COUNT).clamp(CLUSTER_SIZE_MIN, CLUSTER_SIZE_MAX);
+        Splitter { loader, cluster_size }.add_clusters(&indexes, 0, &mut clusters)?;
     } else if !indexes.is_empty() {
         clusters.push(indexes);
     }
     Ok(clusters)
 }
 
-fn add_clusters(
-    loader: &VectorLoader<'_>,
-    indexes: &[u32],
-    level: usize,
-    clusters: &mut Vec<Vec<u32>>,
-) -> Result<()> {
-    let center = loader.compute_center(indexes)?;
-    let partition_size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
-    if indexes.len() <= partition_size_max {
-        let points = loader.load_points(indexes, &center)?;
-        for mut cluster in cluster_points(&points, loader.parallelism) {
-            cluster.sort_unstable();
-            clusters.push(cluster.into_iter().map(|index| indexes[index as usize]).collect());
+struct Splitter<'a> {
+    loader: &'a VectorLoader<'a>,
+    cluster_size: usize,
+}
+
+impl Splitter<'_> {
+    /// Appends the clusters of the vectors `indexes`, which may exceed the memory limit.
+    fn add_clusters(
+        &self,
+        indexes: &[u32],
+        level: usize,
+        clusters: &mut Vec<Vec<u32>>,
+    ) -> Result<()> {
+        let loader = self.loader;
+        let center = loader.compute_center(indexes)?;
+        let size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
+        if indexes.len() <= size_max {
+            for mut cluster in self.cluster_points(&loader.load_points(indexes, &center)?) {
+                cluster.sort_unstable();
+                clusters.push(cluster.into_iter().map(|index| indexes[index as usize]).collect());
+            }
+            return Ok(());
         }
-        return Ok(());
+
+        let sample =
+            loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), &center)?;
+        let branch_count = (2 * indexes.len()).div_ceil(size_max).min(2 * BRANCH_COUNT_MAX);
+        let centroids = Centroids::train(&sample, &sample.list_indexes(), branch_count);
+        let labels = loader.parallelism.map_chunks(indexes, |chunk| {
+            let points = loader.load_points(chunk, &center)?;
+            Ok(centroids.label_points(&points, &points.list_indexes()))
+        });
+        let labels = labels.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        for partition in form_branches(&centroids, indexes, labels, level, size_max) {
+            self.add_clusters(&partition, level + 1, clusters)?;
+        }
+        Ok(())
     }
 
-    let sample = loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), &center)?;
-    let branch_count = (2 * indexes.len()).div_ceil(partition_size_max).min(2 * BRANCH_COUNT_MAX);
-    let centroids = Centroids::train(&sample, &sample.list_indexes(), branch_count);
-    let labels = loader.parallelism.map_chunks(indexes, |chunk| {
-        let points = loader.load_points(chunk, &center)?;
-        Ok(centroids.label_points(&points, &points.list_indexes()))
-    });
-    let labels = labels.into_iter().collect::<Result<Vec<_>>>()?.concat();
-    for partition in form_branches(&centroids, indexes, labels, level, partition_size_max) {
-        add_clusters(loader, &partition, level + 1, clusters)?;
+    fn cluster_points(&self, points: &Points) -> Vec<Vec<u32>> {
+        let mut clusters = self.split_points(points, &points.list_indexes(), 0);
+        let (size_min, size_max) = (self.cluster_size / 3, 2 * self.cluster_size);
+        refine_clusters(points, &mut clusters, size_min, size_max, self.loader.parallelism);
+        clusters
     }
-    Ok(())
-}
 
-fn cluster_points(points: &Points, parallelism: Parallelism) -> Vec<Vec<u32>> {
-    let mut clusters = split_points(points, &points.list_indexes(), 0, parallelism);
-    let size = CLUSTER_SIZE;
-    refine_clusters(points, &mut clusters, size / 3, 2 * size, parallelism);
-    clusters
-}
-
-fn split_points(
-    points: &Points,
-    indexes: &[u32],
-    level: usize,
-    parallelism: Parallelism,
-) -> Vec<Vec<u32>> {
-    let size = CLUSTER_SIZE;
-    let cluster_count = (indexes.len() + size / 2) / size;
-    if cluster_count <= 1 {
-        return vec![indexes.to_vec()];
+    fn split_points(&self, points: &Points, indexes: &[u32], level: usize) -> Vec<Vec<u32>> {
+        let cluster_count = (indexes.len() + self.cluster_size / 2) / self.cluster_size;
+        if cluster_count <= 1 {
+            return vec![indexes.to_vec()];
+        }
+        let parallelism = self.loader.parallelism;
+        let centroids = Centroids::train(points, indexes, cluster_count.min(BRANCH_COUNT_MAX));
+        let labels = parallelism.map_chunks(indexes, |chunk| centroids.label_points(points, chunk));
+        let branches =
+            form_branches(&centroids, indexes, labels.concat(), level, self.cluster_size);
+        let split_branch = |branch: &Vec<u32>| self.split_points(points, branch, level + 1);
+        parallelism.map_items(&branches, split_branch).into_iter().flatten().collect()
     }
-    let centroids = Centroids::train(points, indexes, cluster_count.min(BRANCH_COUNT_MAX));
-    let labels = parallelism.map_chunks(indexes, |chunk| centroids.label_points(points, chunk));
-    let branches = form_branches(&centroids, indexes, labels.concat(), level, size);
-    let split_branch = |branch: &Vec<u32>| split_points(points, branch, level + 1, parallelism);
-    parallelism.map_items(&branches, split_branch).into_iter().flatten().collect()
 }
 
 /// Groups `indexes` by label, in path order. If that makes no progress, as with equal vectors, it

@@ -5,6 +5,10 @@ use crate::vector::directory::encode_cluster;
 use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
 
+/// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
+/// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
+const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
+
 pub(super) struct EncodedCluster {
     pub(super) bytes: Vec<u8>,
     pub(super) row_count: u32,
@@ -34,6 +38,6 @@ pub(super) fn encode_vectors(vectors: &mut [f32], bit_count: usize) -> EncodedCl
         bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
         row_count: row_count as u32,
         centroid,
-        penalty: 0.3 * variance,
+        penalty: RANKING_VARIANCE_WEIGHT * variance,
     }
 }

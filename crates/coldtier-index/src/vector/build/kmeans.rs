@@ -12,6 +12,9 @@ const REFINEMENT_ITERATION_COUNT: usize = 5;
 /// The number of nearest clusters to which refinement may move a point.
 const REFINEMENT_NEIGHBOR_COUNT: usize = 48;
 
+/// The fraction of a group's variance that is added to the distances of its centroid.
+const VARIANCE_WEIGHT: f32 = 0.3;
+
 /// The means of groups of points.
 pub(super) struct Centroids {
     points: Points,
@@ -36,7 +39,7 @@ impl Centroids {
             }
             centroids.add_vector(&mean);
             let variance = mean_squared_norm - Simd::detect().compute_dot_product(&mean, &mean);
-            penalties.push(0.3 * variance);
+            penalties.push(VARIANCE_WEIGHT * variance);
         }
         Self { points: centroids, penalties }
     }

@@ -23,7 +23,7 @@ use crate::model::{IndexError, Result, VectorType};
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
 const UNCLUSTERED_COUNT_MAX: usize = 128;
 
-/// The largest directory in a root, which every commit rewrites: 250,000 rows of 768 dimensions.
+/// The largest directory in a root, which every commit rewrites: 350,000 rows of 768 dimensions.
 const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
 
 /// The number of clusters that are encoded, in parallel, before they are written.

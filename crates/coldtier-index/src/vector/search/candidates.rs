@@ -26,12 +26,12 @@ pub(super) struct CandidateCollector {
 }
 
 impl CandidateCollector {
-    pub(super) fn new(neighbor_count: usize) -> Self {
+    pub(super) fn new(neighbor_count: usize, threshold: f32) -> Self {
         Self {
             neighbor_count,
             candidate_count_max: neighbor_count.min(1 << 28) * 4 + EXTRA_CANDIDATE_COUNT_MAX,
             upper_bounds: BinaryHeap::with_capacity(neighbor_count.min(1024)),
-            threshold: f32::INFINITY,
+            threshold,
             candidates: Vec::with_capacity(256),
         }
     }
@@ -59,7 +59,8 @@ impl CandidateCollector {
         }
     }
 
-    fn trim_candidates(&mut self) {
+    /// Drops the rows that later ones displaced, and returns the rest.
+    pub(super) fn trim_candidates(&mut self) -> &[Candidate] {
         self.candidates.retain(|candidate| candidate.lower_bound <= self.threshold);
         if self.candidates.len() > self.candidate_count_max {
             let get_key =
@@ -69,10 +70,6 @@ impl CandidateCollector {
             self.threshold = first_dropped.lower_bound;
             self.candidates.truncate(self.candidate_count_max);
         }
-    }
-
-    pub(super) fn into_candidates(mut self) -> Vec<Candidate> {
-        self.trim_candidates();
-        self.candidates
+        &self.candidates
     }
 }

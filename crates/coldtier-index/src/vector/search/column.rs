@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::mask::BitMask;
 use super::{Neighbor, VectorSearch, retain_nearest};
-use crate::model::{IndexError, Result, VectorType};
+use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{Reader, SegmentReader};
 use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
 use crate::vector::distance::{ExactScorer, get_stored_length};
@@ -29,6 +29,8 @@ const SCORING_BATCH_LENGTH: usize = 32 << 20;
 pub(super) struct Column<'a> {
     pub(super) segment_index: usize,
     pub(super) index: &'a VectorIndex,
+    /// The number of final positions whose distance is known to be that of a zero vector.
+    zero_count: u32,
     live: &'a LiveSegment,
     reader: &'a Reader,
 }
@@ -56,7 +58,9 @@ impl<'a> Column<'a> {
                     "vector index has {vector_count} vectors for {row_count} rows"
                 )));
             }
-            columns.push(Self { segment_index, index, live, reader });
+            let is_cosine = search.metric == DistanceMetric::CosineDistance;
+            let zero_count = if is_cosine { index.header.zero_count } else { 0 };
+            columns.push(Self { segment_index, index, zero_count, live, reader });
         }
         Ok(columns)
     }
@@ -123,7 +127,7 @@ pub(super) struct MatchingRows<'a> {
 impl MatchingRows<'_> {
     /// Returns the position of the first zero vector.
     pub(super) fn get_zero_start(&self) -> u32 {
-        self.column.index.get_vector_count() - self.column.index.header.zero_count
+        self.column.index.get_vector_count() - self.column.zero_count
     }
 
     pub(super) fn count_matches(&self, positions: Range<u32>) -> usize {
@@ -141,15 +145,15 @@ impl MatchingRows<'_> {
         }
     }
 
+    /// Lists the matches from `first_position` on whose distance requires their row.
+    pub(super) fn list_scored_positions(&self, first_position: u32) -> Vec<u32> {
+        self.list_positions(first_position..self.get_zero_start())
+    }
+
     /// Reports whether reading the matching rows costs no more than selecting them by their codes.
-    pub(super) fn is_direct_scoring_cheaper(
-        &self,
-        snapshot_match_count: usize,
-        neighbor_count: usize,
-    ) -> bool {
+    pub(super) fn is_direct_scoring_cheaper(&self) -> bool {
         let direct_count_max = if self.column.has_few_codes() { 0 } else { DIRECT_MATCH_COUNT_MAX };
-        snapshot_match_count <= neighbor_count.saturating_mul(2)
-            || self.count_clustered_matches() <= direct_count_max
+        self.count_clustered_matches() <= direct_count_max
     }
 
     /// Converts `positions` to ordinals, in ascending order.
@@ -177,7 +181,7 @@ impl MatchingRows<'_> {
         if positions.is_empty() {
             return Ok(Vec::new());
         }
-        let Column { segment_index, index, live, reader } = *self.column;
+        let Column { segment_index, index, live, reader, .. } = *self.column;
         let vector_type = VectorType { metric: search.metric, ..index.header.vector_type };
         let mut scorer = ExactScorer::new(vector_type, search.vector);
         let mut neighbors = Vec::new();

@@ -6,6 +6,7 @@
 //! | next, or first if the codes are few or nothing precedes them | the probed clusters |
 //! | last | the rows whose estimates, within their error, may be among the nearest |
 
+mod approximate;
 mod candidates;
 mod column;
 mod mask;
@@ -17,18 +18,13 @@ use std::task::Poll;
 
 use roaring::RoaringBitmap;
 
-use self::candidates::CandidateCollector;
+use self::approximate::search_approximately;
 use self::column::{Column, MatchingRows};
-use self::probe::probe_clusters;
-use super::depth::NEIGHBOR_COUNTS;
 use super::distance::ZERO_VECTOR_DISTANCE;
 use super::space::{VectorClass, normalize_vector};
 use crate::model::{AttributeId, DistanceMetric, Result};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
-
-/// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
-const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 
 /// A nearest-neighbor query on one column.
 #[derive(Clone, Copy, Debug)]
@@ -86,60 +82,35 @@ pub async fn search_vectors(
     }))
     .await?;
 
-    let mut neighbors = Vec::new();
-    if query_class == VectorClass::Zero {
-        for rows in &rows {
-            add_zero_vectors(&mut neighbors, rows, 0).await?;
-        }
+    let is_zero = query_class == VectorClass::Zero;
+    let mut neighbors = if is_approximate {
+        search_approximately(&rows, search, &query).await?
+    } else if is_zero {
+        Vec::new()
     } else {
-        let candidates = if is_approximate {
-            select_candidates(&rows, &query, search.top_k).await?
-        } else {
-            rows.iter().map(|rows| rows.list_positions(0..rows.get_zero_start())).collect()
-        };
-        let scored = rows.iter().zip(candidates).map(|(rows, some)| rows.score_rows(some, search));
-        neighbors = try_join_all(scored).await?.concat();
-        retain_nearest(&mut neighbors, search.top_k);
-        if neighbors.iter().filter(|n| n.distance < ZERO_VECTOR_DISTANCE).count() < search.top_k {
-            for rows in &rows {
-                add_zero_vectors(&mut neighbors, rows, rows.get_zero_start()).await?;
-            }
+        let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
+        score_positions(&rows, positions.collect(), search).await?
+    };
+    if neighbors.iter().filter(|n| n.distance < ZERO_VECTOR_DISTANCE).count() < search.top_k {
+        for rows in &rows {
+            let first_position = if is_zero { 0 } else { rows.get_zero_start() };
+            add_zero_vectors(&mut neighbors, rows, first_position).await?;
         }
     }
     retain_nearest(&mut neighbors, search.top_k);
     Ok(neighbors)
 }
 
-/// Returns, for each segment, the positions to score exactly. All segments share one threshold.
-async fn select_candidates(
+/// Returns the nearest of the `positions` of each segment, by exact distance.
+async fn score_positions(
     rows: &[MatchingRows<'_>],
-    query: &[f32],
-    top_k: usize,
-) -> Result<Vec<Vec<u32>>> {
-    let neighbor_count = top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-    let match_count = rows.iter().map(MatchingRows::count_clustered_matches).sum();
-    let probes = try_join_all(rows.iter().map(|rows| async move {
-        if rows.is_direct_scoring_cheaper(match_count, neighbor_count) {
-            return Ok(None);
-        }
-        probe_clusters(rows, query, neighbor_count).await.map(Some)
-    }))
-    .await?;
-
-    let mut collector = CandidateCollector::new(neighbor_count);
-    let mut positions = Vec::with_capacity(rows.len());
-    for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
-        let mut first_uncoded = 0;
-        if let Some(probe) = probe {
-            probe.scan_clusters(rows, column_index as u32, &mut collector);
-            first_uncoded = rows.column.index.header.clustered_count;
-        }
-        positions.push(rows.list_positions(first_uncoded..rows.get_zero_start()));
-    }
-    for candidate in collector.into_candidates() {
-        positions[candidate.column_index as usize].push(candidate.position);
-    }
-    Ok(positions)
+    positions: Vec<Vec<u32>>,
+    search: &VectorSearch<'_>,
+) -> Result<Vec<Neighbor>> {
+    let scored = rows.iter().zip(positions).map(|(rows, some)| rows.score_rows(some, search));
+    let mut neighbors = try_join_all(scored).await?.concat();
+    retain_nearest(&mut neighbors, search.top_k);
+    Ok(neighbors)
 }
 
 /// Adds the matching rows from `first_position` on, whose distance is known without reading them.

@@ -9,16 +9,17 @@ use super::column::MatchingRows;
 use super::mask::iterate_set_bits;
 use crate::model::Result;
 use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
+use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{Directory, decode_cluster};
 use crate::vector::rotation::rotate_vector;
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::vector::space::add_scaled;
 
-/// The distance between an estimate and its bounds, in standard errors.
-const BOUND_ERROR_COUNT: f32 = 1.0;
+/// The bytes of the next cluster that are prefetched; the hardware prefetcher continues from there.
+const PREFETCH_LENGTH: usize = 1024;
 
-/// The lower bound's distance in a segment of one cluster. Such a segment is in the head or read
-/// whole, so further candidates cost no request, and a small namespace gets exact results.
+/// The lower bound's distance, in standard errors, in a segment of one cluster. Such a segment is
+/// in the head or read whole, so further candidates cost no request.
 const SINGLE_CLUSTER_ERROR_COUNT: f32 = 3.0;
 
 /// The clusters that a query reads from a segment, nearest first.
@@ -53,11 +54,8 @@ pub(super) async fn probe_clusters(
 /// The positions and the byte ranges of some clusters.
 type ClusterRanges = (Vec<Range<u32>>, Vec<Range<u64>>);
 
-/// Takes clusters in rank order until their rows reach the calibrated depth.
-///
-/// Where a fraction `s` of the rows match, the k nearest matches are among the k / s nearest rows,
-/// so the depth is that of k / s neighbors. Clusters without a match count toward neither `s` nor
-/// the depth, so a filter that excludes the query's surroundings is probed as deeply as any other.
+/// Takes clusters in rank order until their rows reach the calibrated depth. Clusters without a
+/// match are neither read nor counted toward the depth.
 fn select_clusters(
     rows: &MatchingRows<'_>,
     directory: &Directory<'_>,
@@ -66,47 +64,50 @@ fn select_clusters(
 ) -> Result<ClusterRanges> {
     let index = rows.column.index;
     let header = &index.header;
-    let (mut all_positions, mut ranges) = (Vec::with_capacity(128), Vec::with_capacity(128));
-    let (mut row_count, mut match_count) = (0, 0);
+    let selectivity = rows.count_clustered_matches() as f32 / header.clustered_count as f32;
+    let mut progress = ProbeProgress::new(header.depths, neighbor_count, selectivity);
+    let (mut all_positions, mut ranges) = (Vec::with_capacity(256), Vec::with_capacity(256));
     for cluster_index in directory.rank_clusters(tables) {
         let positions =
             directory.get_positions(cluster_index, header.clustered_count, header.block_count)?;
-        let cluster_match_count = rows.count_matches(positions.clone());
-        if cluster_match_count == 0 {
-            continue;
-        }
-        row_count += positions.len();
-        match_count += cluster_match_count;
-        all_positions.push(positions);
-        ranges.push(directory.get_byte_range(cluster_index, index.data_offset));
-        let unfiltered_count = neighbor_count as f32 * row_count as f32 / match_count as f32;
-        if row_count as f32 >= header.depths.interpolate_depth(unfiltered_count) {
-            break;
+        let match_count = rows.count_matches(positions.clone());
+        progress.add_cluster(positions.len(), match_count);
+        if match_count > 0 {
+            all_positions.push(positions);
+            ranges.push(directory.get_byte_range(cluster_index, index.data_offset));
+            if progress.is_deep_enough() {
+                break;
+            }
         }
     }
     Ok((all_positions, ranges))
 }
 
 impl Probe {
-    /// Estimates the distance of every matching row, and offers the near ones to `collector`.
+    /// Estimates the distance of every matching row, and offers the near ones to `collector`, with
+    /// bounds at `error_count` standard errors.
     pub(super) fn scan_clusters(
         &self,
         rows: &MatchingRows<'_>,
         column_index: u32,
+        error_count: f32,
         collector: &mut CandidateCollector,
     ) {
         let simd = Simd::detect();
         let is_single_cluster = rows.column.index.header.cluster_count == 1;
         let lower_error_count =
-            if is_single_cluster { SINGLE_CLUSTER_ERROR_COUNT } else { BOUND_ERROR_COUNT };
+            if is_single_cluster { SINGLE_CLUSTER_ERROR_COUNT } else { error_count };
         let tables = self.tables.get_groups();
         let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
-        for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
+        for (rank, (positions, cluster)) in self.positions.iter().zip(&self.clusters).enumerate() {
+            if let Some(next) = self.clusters.get(rank + 1) {
+                prefetch_bytes(&next[..next.len().min(PREFETCH_LENGTH)]);
+            }
             let (centroid_distance, blocks) = decode_cluster(cluster, &self.query);
             let unit_error = self.tables.compute_unit_error(centroid_distance);
             let coefficients =
                 self.tables.get_coefficients(centroid_distance, lower_error_count * unit_error);
-            let unit_width = (lower_error_count + BOUND_ERROR_COUNT) * unit_error;
+            let unit_width = (lower_error_count + error_count) * unit_error;
 
             let block_starts = positions.clone().step_by(BLOCK_ROW_COUNT);
             for (block, start) in iterate_blocks(blocks, self.query.len()).zip(block_starts) {

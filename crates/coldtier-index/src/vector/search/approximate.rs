@@ -1,0 +1,109 @@
+//! Selects candidates from the codes of all segments together, and reranks them.
+
+use super::candidates::CandidateCollector;
+use super::column::MatchingRows;
+use super::probe::probe_clusters;
+use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
+use crate::model::Result;
+use crate::plan::try_join_all;
+use crate::vector::depth::NEIGHBOR_COUNTS;
+use crate::vector::space::convert_to_squared_distance;
+
+/// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
+const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
+
+/// The distance between an estimate and its bounds, in standard errors. It yields about two
+/// candidates per neighbor, which miss under 1% of the scanned neighbors.
+const FIRST_PASS_ERROR_COUNT: f32 = 1.3;
+
+/// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
+const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
+
+/// The second pass keeps 99% of the rows at its threshold, up to about 20,000 candidates.
+const SECOND_PASS_ERROR_COUNT: f32 = 2.3;
+const SECOND_PASS_NEIGHBOR_COUNT: usize = 4096;
+
+/// The parameters of one selection of candidates.
+struct Pass {
+    /// The number of neighbors for which clusters and candidates are chosen.
+    neighbor_count: usize,
+    /// The distance between an estimate and its bounds, in standard errors.
+    error_count: f32,
+    /// A known upper bound of the squared distance of the last neighbor.
+    threshold: f32,
+}
+
+/// Returns the nearest rows to the normalized `query`, zero vectors excepted.
+///
+/// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
+/// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
+/// largest errors. The exact distances then refute its threshold, and give a second pass a true one.
+pub(super) async fn search_approximately(
+    rows: &[MatchingRows<'_>],
+    search: &VectorSearch<'_>,
+    query: &[f32],
+) -> Result<Vec<Neighbor>> {
+    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+    let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
+    if match_count / 2 <= neighbor_count {
+        let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
+        return score_positions(rows, positions.collect(), search).await;
+    }
+
+    let pass =
+        Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
+    let (positions, threshold) = select_candidates(rows, query, &pass).await?;
+    let candidate_count: usize = positions.iter().map(Vec::len).sum();
+    let neighbors = score_positions(rows, positions, search).await?;
+    let last_distance = neighbors
+        .last()
+        .map_or(0.0, |last| convert_to_squared_distance(search.metric, last.distance));
+    if last_distance <= threshold
+        || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
+    {
+        return Ok(neighbors);
+    }
+
+    let pass = Pass {
+        neighbor_count: neighbor_count.max(SECOND_PASS_NEIGHBOR_COUNT),
+        error_count: SECOND_PASS_ERROR_COUNT,
+        threshold: last_distance,
+    };
+    let (positions, _) = select_candidates(rows, query, &pass).await?;
+    let mut merged = score_positions(rows, positions, search).await?;
+    // The second pass may reject a row of the first, whose distance is the threshold itself.
+    merged.extend(neighbors);
+    retain_nearest(&mut merged, usize::MAX);
+    merged.dedup();
+    Ok(merged)
+}
+
+/// Returns the positions to score exactly in each segment, and the threshold that all share.
+async fn select_candidates(
+    rows: &[MatchingRows<'_>],
+    query: &[f32],
+    pass: &Pass,
+) -> Result<(Vec<Vec<u32>>, f32)> {
+    let probes = try_join_all(rows.iter().map(|rows| async move {
+        if rows.is_direct_scoring_cheaper() {
+            return Ok(None);
+        }
+        probe_clusters(rows, query, pass.neighbor_count).await.map(Some)
+    }))
+    .await?;
+
+    let mut collector = CandidateCollector::new(pass.neighbor_count, pass.threshold);
+    let mut positions = Vec::with_capacity(rows.len());
+    for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
+        let mut first_unscanned = 0;
+        if let Some(probe) = probe {
+            probe.scan_clusters(rows, column_index as u32, pass.error_count, &mut collector);
+            first_unscanned = rows.column.index.header.clustered_count;
+        }
+        positions.push(rows.list_scored_positions(first_unscanned));
+    }
+    for candidate in collector.trim_candidates() {
+        positions[candidate.column_index as usize].push(candidate.position);
+    }
+    Ok((positions, collector.get_threshold()))
+}

@@ -1,0 +1,94 @@
+//! The rounds and ranges that a search reads.
+
+use super::*;
+
+fn count_ranges(round: &Round) -> usize {
+    round.values().map(Vec::len).sum()
+}
+
+#[test]
+fn reads_codes_and_then_rows_whatever_the_filter_and_column() {
+    let query = &generate_topical(2, 1, 1.0)[0];
+    for column in [FIRST_COLUMN, SECOND_COLUMN] {
+        let vectors = generate_topical(1, 6000, 1.0);
+        let mut fixture =
+            Fixture::build_with(CosineDistance, ElementType::F32, column, vectors, &[5000, 1000]);
+        let search = fixture.create_search(query, 10);
+        assert_eq!(fixture.try_search(&search, None).1.len(), 2);
+        for period in [3, 1009] {
+            let matches = fixture.select_rows(|row| row % period == 1);
+            assert_eq!(fixture.try_search(&search, Some(matches)).1.len(), 2);
+        }
+        fixture.delete_rows(|row| row % 3 == 0);
+        assert_eq!(fixture.try_search(&search, None).1.len(), 2);
+    }
+}
+
+#[test]
+fn probes_only_part_of_structured_data() {
+    let fixture = Fixture::build(CosineDistance, generate_topical(1, 20_000, 3.0));
+    let header =
+        &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
+    let query = &generate_topical(2, 1, 3.0)[0];
+    let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+    assert!(count_ranges(&rounds[0]) < header.cluster_count as usize / 5);
+}
+
+#[test]
+fn many_segments_share_their_candidates() {
+    let count_row_reads = |segment_sizes: &[usize]| -> usize {
+        let vectors = generate_topical(1, 12_000, 1.0);
+        let fixture = Fixture::build_with(
+            CosineDistance,
+            ElementType::F32,
+            FIRST_COLUMN,
+            vectors,
+            segment_sizes,
+        );
+        let count_reads = |query: &Vec<f32>| {
+            count_ranges(&fixture.try_search(&fixture.create_search(query, 10), None).1[1])
+        };
+        generate_topical(2, 20, 1.0).iter().map(count_reads).sum::<usize>() / 20
+    };
+    // Separate candidates would take at least 10 rows from each of the 20 segments.
+    assert!(count_row_reads(&[600; 20]) < 100);
+}
+
+#[test]
+fn large_directory_costs_one_round_beside_the_filter() {
+    // The largest dimension count reaches the limits of the root and of a partition soonest.
+    let (row_count, dimension_count) = (17_000, 10_752);
+    let seeds = generate_uniform(1, row_count, 8);
+    let vector_type =
+        VectorType { dimension_count, element_type: ElementType::I8, metric: EuclideanSquared };
+    let create_vector = |row: usize| {
+        let period: Vec<i8> = seeds[row].iter().map(|value| (value * 127.0) as i8).collect();
+        period.repeat(dimension_count as usize / period.len())
+    };
+    let schema = Arc::new(create_schema(vector_type, 1));
+    let mut builder = SegmentBuilder::new(schema.clone(), None);
+    for row in 0..row_count {
+        let attributes = vec![(FIRST_COLUMN, Value::Vector(Vector::I8(create_vector(row))))];
+        builder.add(&Document { id: Id::Uint(row as u64), attributes }).unwrap();
+    }
+    let mut data = Vec::new();
+    let built = builder.finish(&mut data).unwrap();
+    let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+    let segment = Arc::new(Segment::open(built.root, location).unwrap());
+    let fixture = Fixture {
+        snapshot: Snapshot { schema, segments: vec![LiveSegment::new(segment, Arc::default())] },
+        data: vec![data.into()],
+        attribute_id: FIRST_COLUMN,
+        metric: EuclideanSquared,
+        vectors: Vec::new(),
+        rows: Vec::new(),
+    };
+
+    let query: Vec<f32> = create_vector(5).into_iter().map(f32::from).collect();
+    let expected = [Neighbor { segment_index: 0, ordinal: built.ordinals[5], distance: 0.0 }];
+    let select_first = |count| Some(vec![built.ordinals[..count].iter().collect()]);
+    for (matches, round_count) in [(None, 3), (select_first(5000), 3), (select_first(100), 2)] {
+        let (neighbors, rounds) = fixture.try_search(&fixture.create_search(&query, 1), matches);
+        assert_eq!((&neighbors.unwrap()[..], rounds.len()), (&expected[..], round_count));
+    }
+}

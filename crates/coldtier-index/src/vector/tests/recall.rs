@@ -1,0 +1,123 @@
+//! Recall against the naive reference.
+
+use super::*;
+
+const QUERY_COUNT: usize = 50;
+
+/// Asserts the mean recall of `queries`. `create_filter` returns the matching rows of a query.
+fn assert_recall<F: Fn(usize) -> bool>(
+    label: &str,
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    top_k: usize,
+    create_filter: impl Fn(&VectorSearch<'_>) -> Option<F>,
+) {
+    let (mut found_count, mut expected_count) = (0, 0);
+    let mut is_live = vec![true; fixture.vectors.len()];
+    for (live, rows) in fixture.snapshot.segments.iter().zip(&fixture.rows) {
+        live.deleted.iter().for_each(|ordinal| is_live[rows[ordinal as usize]] = false);
+    }
+    for query in queries {
+        let search = fixture.create_search(query, top_k);
+        let filter = create_filter(&search);
+        let is_match = |row: usize| is_live[row] && filter.as_ref().is_none_or(|test| test(row));
+        let rows =
+            fixture.search_rows(&search, filter.as_ref().map(|_| fixture.select_rows(is_match)));
+        let mut expected = fixture.rank_rows(&search, is_match);
+        expected.truncate(top_k);
+        assert!(rows.len() >= expected.len() && rows.iter().all(|&row| is_match(row)), "{label}");
+        found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        expected_count += expected.len();
+    }
+    let recall = found_count as f64 / expected_count as f64;
+    assert!(recall >= 0.95, "{label}, top_k {top_k}: recall {recall}");
+}
+
+fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>], top_k: usize) {
+    assert_recall(label, fixture, queries, top_k, |_| None::<fn(usize) -> bool>);
+}
+
+#[test]
+fn recall_holds_for_any_distribution_and_top_k() {
+    let generators: [(&str, fn(u64, usize) -> Vec<Vec<f32>>); 5] = [
+        ("overlapping topics", |seed, count| generate_topical(seed, count, 1.0)),
+        ("separated topics", |seed, count| generate_topical(seed, count, 30.0)),
+        ("no structure", |seed, count| generate_uniform(seed, count, 200)),
+        ("three dimensions", |seed, count| generate_uniform(seed, count, 3)),
+        ("far from the origin", |seed, count| {
+            let mut vectors = generate_uniform(seed, count, 20);
+            vectors.iter_mut().flatten().for_each(|value| *value += 10.0);
+            vectors
+        }),
+    ];
+    for (label, generate_vectors) in generators {
+        for metric in [CosineDistance, EuclideanSquared] {
+            let fixture = Fixture::build(metric, generate_vectors(1, 10_000));
+            let queries = generate_vectors(2, QUERY_COUNT);
+            for top_k in [1, 10, 1000] {
+                assert_unfiltered_recall(
+                    &format!("{label}, {metric:?}"),
+                    &fixture,
+                    &queries,
+                    top_k,
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn recall_holds_under_filters_and_deletions_in_any_column() {
+    let queries = generate_topical(2, QUERY_COUNT, 1.0);
+    for column in [FIRST_COLUMN, SECOND_COLUMN] {
+        let vectors = generate_topical(1, 20_000, 1.0);
+        let sizes = [16_000, 3600, 390, 10];
+        let mut fixture =
+            Fixture::build_with(CosineDistance, ElementType::F32, column, vectors, &sizes);
+        assert_unfiltered_recall("unfiltered", &fixture, &queries, 10);
+        for period in [9973, 997, 101, 11, 3] {
+            let filter = |row| row % period == 0;
+            assert_recall(&format!("one in {period}"), &fixture, &queries, 10, |_| Some(filter));
+        }
+        assert_recall("without the query's topic", &fixture, &queries, 10, |search| {
+            let topic = fixture.rank_rows(search, |_| true)[0] % TOPIC_COUNT;
+            Some(move |row| row % TOPIC_COUNT != topic)
+        });
+        fixture.delete_rows(|row| row % 7 != 0);
+        assert_unfiltered_recall("mostly deleted", &fixture, &queries, 10);
+    }
+}
+
+#[test]
+fn recall_holds_when_the_filter_excludes_all_nearer_rows() {
+    let fixture = Fixture::build(CosineDistance, generate_topical(1, 10_000, 1.0));
+    let queries = generate_topical(2, QUERY_COUNT, 1.0);
+    for excluded_count in [100, 5000, 9700] {
+        assert_recall(&format!("{excluded_count} excluded"), &fixture, &queries, 10, |search| {
+            let ranked = fixture.rank_rows(search, |_| true);
+            let farthest: RoaringBitmap =
+                ranked[excluded_count..].iter().map(|&r| r as u32).collect();
+            Some(move |row| farthest.contains(row as u32))
+        });
+    }
+}
+
+#[test]
+fn outliers_do_not_lower_the_recall_of_other_rows() {
+    let mut vectors = generate_topical(1, 10_000, 1.0);
+    for (row, scale) in (0..10_000).step_by(250).zip([1e3, 1e8, 1e14, 1e38].iter().cycle()) {
+        vectors[row].iter_mut().for_each(|value| *value *= scale);
+    }
+    let fixture = Fixture::build(EuclideanSquared, vectors);
+    assert_unfiltered_recall("outliers", &fixture, &generate_topical(2, QUERY_COUNT, 1.0), 10);
+    for row in [0, 250, 500, 750] {
+        let search = fixture.create_search(&fixture.vectors[row], 1);
+        assert_eq!(fixture.search_rows(&search, None), [row]);
+    }
+}
+
+#[test]
+fn recall_holds_in_a_column_of_several_partitions() {
+    let fixture = Fixture::build(EuclideanSquared, generate_uniform(1, 140_000, 4));
+    assert_unfiltered_recall("partitions", &fixture, &generate_uniform(2, 20, 4), 10);
+}
