@@ -61,6 +61,7 @@ impl RequestContext {
 #[derive(Debug, Default)]
 pub struct RequestCounters {
     request_count: AtomicU64,
+    shared_read_count: AtomicU64,
     storage_bytes: AtomicU64,
     disk_bytes: AtomicU64,
 }
@@ -69,6 +70,11 @@ impl RequestCounters {
     /// Returns the number of attempts sent to the store, including retries and hedges.
     pub fn get_request_count(&self) -> u64 {
         self.request_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of other callers' GETs that this caller waited for.
+    pub fn get_shared_read_count(&self) -> u64 {
+        self.shared_read_count.load(Ordering::Relaxed)
     }
 
     /// Returns the body bytes sent to and received from the store.
@@ -83,6 +89,10 @@ impl RequestCounters {
 
     pub(crate) fn record_request(&self) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_shared_reads(&self, read_count: u64) {
+        self.shared_read_count.fetch_add(read_count, Ordering::Relaxed);
     }
 
     pub(crate) fn record_storage_bytes(&self, byte_count: u64) {

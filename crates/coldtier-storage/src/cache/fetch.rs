@@ -105,6 +105,7 @@ impl CachedObject {
         } else {
             self.start_foreground_reads(missing, &token, context, &mut blocks)
         };
+        context.counters.record_shared_reads(joined_reads.len() as u64);
         let joined_reads = joined_reads.into_iter().map(async |(range, read)| match read.await {
             // The GET may have failed only because its initiator had an earlier deadline.
             Err(StorageError::Unavailable { .. } | StorageError::Overloaded { .. }) => {

@@ -18,7 +18,7 @@ const FOREGROUND_READ_LENGTH: u64 = 1_350_000;
 const PREFERRED_REQUEST_COUNT: u64 = 16;
 /// 47 ms at 90 MB/s.
 const MAX_FOREGROUND_READ_LENGTH: u64 = 4 << 20;
-const FOREGROUND_REQUEST_COST: u64 = 512 << 10;
+const FOREGROUND_REQUEST_COST: u64 = 1 << 20;
 /// Scales the length and the request cost while requests are the scarce resource.
 const PRESSURE_FACTOR: u64 = 3;
 /// Transfer takes about as long as the first byte.

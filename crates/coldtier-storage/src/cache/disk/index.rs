@@ -78,12 +78,16 @@ impl DiskIndex {
         };
         let decode = |slot| geometry.decode_slot(slot);
         let mut records: Vec<_> = slots.as_chunks().0.iter().filter_map(decode).collect();
-        records.sort_unstable_by_key(|(_, record)| record.position);
+        records.sort_unstable_by_key(|(sequence, _)| *sequence);
         for (sequence, record) in records {
-            index.next_sequence = index.next_sequence.max(sequence + 1);
-            index.next_position = record.position + get_encoded_length(&record);
-            index.evict_records();
-            index.insert_record(record);
+            // A record is published only if no other contains it, so those were removed earlier.
+            while let Some(position) = index.find_container(&record) {
+                index.remove_record(position);
+            }
+            let end = record.position + get_encoded_length(&record);
+            index.next_position = index.next_position.max(end);
+            index.next_sequence = sequence;
+            index.publish_record(record);
         }
         index
     }
@@ -111,12 +115,17 @@ impl DiskIndex {
         Some(position)
     }
 
-    /// Makes a written record visible and returns its sequence number.
-    pub(super) fn publish_record(&mut self, record: Record) -> u64 {
-        self.insert_record(record);
+    /// Makes a written record visible and returns its sequence number, unless another contains it.
+    pub(super) fn publish_record(&mut self, record: Record) -> Option<u64> {
+        let extents = self.objects.entry(record.object_id).or_default();
+        for replaced in extents.insert(record.range.clone(), record.position)? {
+            self.remove_record(replaced.value);
+        }
+        self.used_bytes += get_encoded_length(&record);
+        self.records.insert(record.position, record);
         self.evict_records();
         self.next_sequence += 1;
-        self.next_sequence - 1
+        Some(self.next_sequence - 1)
     }
 
     pub(super) fn remove_record(&mut self, position: u64) {
@@ -141,12 +150,9 @@ impl DiskIndex {
         self.used_bytes = 0;
     }
 
-    fn insert_record(&mut self, record: Record) {
-        let extents = self.objects.entry(record.object_id).or_default();
-        let Some(replaced) = extents.insert(record.range.clone(), record.position) else { return };
-        replaced.iter().for_each(|extent| self.remove_record(extent.value));
-        self.used_bytes += get_encoded_length(&record);
-        self.records.insert(record.position, record);
+    /// Returns the position of a record that contains the range of `record`.
+    fn find_container(&self, record: &Record) -> Option<u64> {
+        Some(self.get_extents(record.object_id)?.find(&record.range)?.value)
     }
 
     fn evict_records(&mut self) {

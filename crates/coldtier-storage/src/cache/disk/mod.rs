@@ -185,10 +185,10 @@ impl DiskCache {
         };
         self.data_file.write_all_at(&encoded, position % self.geometry.data_size)?;
         let record = Record { object_id, range: first.start..last.get_range().end, position };
-        let sequence = match self.index.lock() {
-            mut index if token.is_valid() => index.publish_record(record.clone()),
-            _ => return Ok(()),
-        };
+        let mut index = self.index.lock();
+        let sequence = if token.is_valid() { index.publish_record(record.clone()) } else { None };
+        drop(index);
+        let Some(sequence) = sequence else { return Ok(()) };
         let slot_offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
         self.index_file.write_all_at(&self.geometry.encode_slot(sequence, &record), slot_offset)
     }

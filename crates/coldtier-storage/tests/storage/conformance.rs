@@ -1,0 +1,146 @@
+//! One suite for every backend.
+//!
+//! To include an external server, set `COLDTIER_TEST_S3_ENDPOINT` to its URL. It needs the bucket
+//! `coldtier-test` and the access key `coldtier` with the secret `coldtier-secret`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_simstore::{Profile, SimulatedStore};
+use coldtier_storage::{
+    Backend, BucketRouter, ETag, GetOutcome, MemoryBackend, Priority, StorageError, SwapOutcome,
+    UploadSource, keys, verify_store,
+};
+use futures::future::join_all;
+
+use crate::support::{Client, MIB, create_s3_backend, generate_bytes};
+
+#[tokio::test]
+async fn memory_backend_conforms() {
+    run_suite(Arc::new(MemoryBackend::new())).await;
+}
+
+#[tokio::test]
+async fn bucket_router_conforms() {
+    let buckets = (0..5).map(|_| Arc::new(MemoryBackend::new()) as Arc<dyn Backend>).collect();
+    run_suite(Arc::new(BucketRouter::new(buckets))).await;
+}
+
+#[tokio::test]
+async fn simulated_store_conforms() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = SimulatedStore::start_local(directory.path(), Profile::Instant).await.unwrap();
+    run_suite(create_s3_backend(&store.get_endpoint(), "coldtier-test", "secret")).await;
+}
+
+#[tokio::test]
+async fn external_server_conforms() {
+    if let Ok(endpoint) = std::env::var("COLDTIER_TEST_S3_ENDPOINT") {
+        run_suite(create_s3_backend(&endpoint, "coldtier-test", "coldtier-secret")).await;
+    }
+}
+
+async fn run_suite(backend: Arc<dyn Backend>) {
+    let client = Client::new(backend.clone());
+    verify_store(&[backend], &client.runtime).await.unwrap();
+    check_conditional_requests(&client).await;
+    check_racing_swaps(&client).await;
+    check_listing(&client).await;
+    for length in [0, 10_000, 17 * MIB + 5] {
+        check_immutable_object(&client, length).await;
+    }
+}
+
+async fn check_conditional_requests(client: &Client) {
+    let (storage, context) = (&client.storage, &client.create_context(Priority::Lease));
+    for key in &[".", "..", "a.b-c_D"].map(keys::get_head_key) {
+        assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
+        let SwapOutcome::Committed(first) =
+            swap_until_definite(client, key, "1".into(), None).await
+        else {
+            panic!("creating {key} did not commit");
+        };
+        assert_eq!(swap_until_definite(client, key, "x".into(), None).await, SwapOutcome::Rejected);
+        assert_eq!(storage.get(key, Some(&first), context).await, Ok(GetOutcome::NotModified));
+        let SwapOutcome::Committed(etag) =
+            swap_until_definite(client, key, "2".into(), Some(&first)).await
+        else {
+            panic!("swapping {key} did not commit");
+        };
+        assert_eq!(
+            swap_until_definite(client, key, "x".into(), Some(&first)).await,
+            SwapOutcome::Rejected
+        );
+        let expected = GetOutcome::Found { bytes: "2".into(), etag };
+        assert_eq!(storage.get(key, Some(&first), context).await, Ok(expected));
+        for _ in 0..2 {
+            storage.delete(key, context).await.unwrap();
+            assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
+        }
+    }
+}
+
+/// MinIO closes a connection after a 412 without notice, so a swap that reuses it has an unknown
+/// outcome. Resending hides no violation: had the first swap applied, a winner would be missing.
+async fn swap_until_definite(
+    client: &Client,
+    key: &str,
+    body: Bytes,
+    expected: Option<&ETag>,
+) -> SwapOutcome {
+    let context = client.create_context(Priority::Commit);
+    loop {
+        match client.storage.swap(key, body.clone(), expected, &context).await {
+            SwapOutcome::Unknown(_) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn check_racing_swaps(client: &Client) {
+    let key = &keys::get_head_key("race");
+    let mut expected = None;
+    for round in 0..5u8 {
+        let swap =
+            |index| swap_until_definite(client, key, vec![round, index].into(), expected.as_ref());
+        let mut outcomes = join_all((0..8).map(swap)).await;
+        outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
+        let [SwapOutcome::Committed(etag)] = &outcomes[..] else { panic!("winners: {outcomes:?}") };
+        expected = Some(etag.clone());
+    }
+}
+
+async fn check_listing(client: &Client) {
+    let (storage, context) = (&client.storage, &client.create_context(Priority::Commit));
+    let all_keys = ["x0/..!1", "x0/a!1", "x0/a!2", "x0/a-b!1", "x0/b/c", "x1/a!1"];
+    for key in all_keys {
+        storage.put(key, Bytes::new(), context).await.unwrap();
+    }
+    let list = async |prefix, start_after, limit| {
+        let entries = storage.list(prefix, start_after, limit, context).await.unwrap();
+        entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>()
+    };
+    assert_eq!(list("x0/", None, 5000).await, all_keys[..5]);
+    assert_eq!(list("x0/", None, 2).await, all_keys[..2]);
+    assert_eq!(list("x0/", Some("x0/a!1"), 2).await, all_keys[2..4]);
+    assert_eq!(list("x0/", Some("x0/a\""), 9).await, all_keys[3..5]);
+    assert_eq!(list("x0/a!", None, 9).await, all_keys[1..3]);
+    assert!(list("x2/", None, 9).await.is_empty());
+}
+
+async fn check_immutable_object(client: &Client, length: u64) {
+    let (cache, context) = (client.create_cache(0, None), &client.create_context(Priority::Commit));
+    let contents = generate_bytes(length, length);
+    let [source, copy, absent] =
+        ["a", "b", "c"].map(|name| keys::get_object_key(name, &length.to_string()));
+    cache.upload(&source, UploadSource::Bytes(contents.clone()), context).await.unwrap();
+    cache.copy(&source, &copy, length, context).await.unwrap();
+    for key in [&source, &copy] {
+        let halves = [0..length / 2, length / 2..length];
+        let results = cache.open(key, length).fetch_ranges(&halves, context).await.unwrap();
+        assert!(results.concat() == contents);
+    }
+    let expected = StorageError::NotFound { key: absent.clone() };
+    assert_eq!(cache.open(&absent, 10).fetch_ranges(&[0..1], context).await, Err(expected.clone()));
+    assert_eq!(cache.copy(&absent, &copy, 10, context).await, Err(expected));
+}

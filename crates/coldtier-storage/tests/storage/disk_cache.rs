@@ -1,0 +1,97 @@
+use std::fs;
+use std::path::Path;
+
+use coldtier_storage::BlockCache;
+
+use crate::support::{Fixture, MIB, run_background_tasks};
+
+const LENGTH: u64 = 8 * MIB;
+
+/// Starts a cache on `directory`. A cache has no shutdown step, so each call follows a crash.
+fn start_cache(fixture: &Fixture, directory: &Path, disk_capacity: u64) -> BlockCache {
+    fixture.client.create_cache(64 * MIB, Some((directory, disk_capacity)))
+}
+
+/// Reads the mebibyte at `index` through a new cache and returns the number of GETs.
+async fn read_after_restart(
+    fixture: &Fixture,
+    directory: &Path,
+    disk_capacity: u64,
+    index: u64,
+) -> u64 {
+    let object = fixture.open_object(&start_cache(fixture, directory, disk_capacity));
+    let request_count = fixture.count_requests(&object, &[index * MIB..(index + 1) * MIB]).await;
+    run_background_tasks().await;
+    request_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn survives_a_restart_and_promotes_hits() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await, 1);
+    let cache = start_cache(&fixture, directory.path(), 64 * MIB);
+    let (object, range) = (fixture.open_object(&cache), MIB + 5000..MIB + 6000);
+    assert_eq!(object.get_range(range.clone()), None);
+    let counters = fixture.check_fetch(&object, std::slice::from_ref(&range)).await.counters;
+    assert_eq!((counters.get_request_count(), counters.get_disk_bytes()), (0, 4096));
+    assert!(object.get_range(range).is_some());
+    cache.clear().await;
+    assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_newest_records_within_its_capacity() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    let capacity = 7 * MIB / 2;
+    for (index, expected) in (0..8).map(|index| (index, 1)).chain([(5, 0), (6, 0), (7, 0), (4, 1)])
+    {
+        assert_eq!(read_after_restart(&fixture, directory.path(), capacity, index).await, expected);
+    }
+    for capacity in [capacity, MIB] {
+        start_cache(&fixture, directory.path(), capacity);
+        let files = fs::read_dir(directory.path()).unwrap();
+        assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= capacity);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_files_cost_one_request() {
+    let fixture = Fixture::new(LENGTH).await;
+    let corruptions: [fn(&mut Vec<u8>); 3] =
+        [|bytes| bytes[30] ^= 1, |bytes| bytes.truncate(30), |bytes| bytes.fill(0)];
+    for name in ["blocks.data", "blocks.index"] {
+        for corrupt in corruptions {
+            let directory = tempfile::tempdir().unwrap();
+            read_after_restart(&fixture, directory.path(), 64 * MIB, 0).await;
+            let path = directory.path().join(name);
+            let mut bytes = fs::read(&path).unwrap();
+            corrupt(&mut bytes);
+            fs::write(&path, bytes).unwrap();
+            for expected in [1, 0] {
+                assert_eq!(
+                    read_after_restart(&fixture, directory.path(), 64 * MIB, 0).await,
+                    expected
+                );
+            }
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn failing_writes_cost_only_requests() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    // Positional writes to a FIFO fail, as they do on a full disk.
+    let path = directory.path().join("blocks.data");
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+    let cache = start_cache(&fixture, directory.path(), 64 * MIB);
+    fixture.check_fetch(&fixture.open_object(&cache), &[0..MIB]).await;
+    run_background_tasks().await;
+    assert_eq!((cache.get_metrics().disk_bytes, cache.get_metrics().disk_error_count), (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unusable_directory_disables_the_disk_cache() {
+    let (fixture, file) = (Fixture::new(LENGTH).await, tempfile::NamedTempFile::new().unwrap());
+    assert_eq!(read_after_restart(&fixture, file.path(), 64 * MIB, 0).await, 1);
+}

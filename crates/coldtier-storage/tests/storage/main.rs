@@ -1,0 +1,14 @@
+//! Integration tests of the storage crate.
+#![allow(clippy::single_range_in_vec_init, reason = "the cache takes slices of ranges")]
+
+mod conformance;
+mod disk_cache;
+mod fetch;
+mod keys;
+mod model_store;
+mod prefetch;
+mod s3_faults;
+mod scheduler;
+mod support;
+mod upload;
+mod verify;

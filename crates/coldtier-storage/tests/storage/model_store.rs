@@ -1,0 +1,84 @@
+//! A store with latency and scripted failures, on Tokio's clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_storage::backend::{Request, Response};
+use coldtier_storage::{Backend, BackendError, MemoryBackend};
+use parking_lot::Mutex;
+
+pub(crate) const LATENCY: Duration = Duration::from_millis(80);
+const BYTES_PER_SECOND: f64 = 90e6;
+
+/// What happens to one request.
+pub(crate) enum Behavior {
+    /// Applies the request and answers after this latency plus the transfer time.
+    Answer(Duration),
+    /// Fails after [`LATENCY`] without applying the request.
+    Fail(BackendError),
+    /// Applies the request and reports an unknown outcome.
+    LoseResponse,
+    /// Changes the first byte of the response body.
+    CorruptBody,
+}
+
+impl Behavior {
+    pub(crate) const NORMAL: Self = Self::Answer(LATENCY);
+    pub(crate) const HANG: Self = Self::Answer(Duration::from_secs(86_400));
+}
+
+type Script = Box<dyn FnMut(&mut Request) -> Behavior + Send>;
+
+pub(crate) struct ModelStore {
+    pub(crate) memory: MemoryBackend,
+    script: Mutex<Script>,
+    requests: Mutex<Vec<Request>>,
+}
+
+impl ModelStore {
+    pub(crate) fn new() -> Arc<Self> {
+        let script = Mutex::new(Box::new(|_: &mut Request| Behavior::NORMAL) as Script);
+        Arc::new(Self { memory: MemoryBackend::new(), script, requests: Mutex::default() })
+    }
+
+    pub(crate) fn set_script(&self, script: impl FnMut(&mut Request) -> Behavior + Send + 'static) {
+        *self.script.lock() = Box::new(script);
+    }
+
+    /// Applies `behaviors` to the next requests, and answers later ones normally.
+    pub(crate) fn set_behaviors(&self, behaviors: impl Into<Vec<Behavior>>) {
+        let mut behaviors = behaviors.into().into_iter();
+        self.set_script(move |_| behaviors.next().unwrap_or(Behavior::NORMAL));
+    }
+
+    /// Returns the requests since the previous call, in order of arrival.
+    pub(crate) fn take_requests(&self) -> Vec<Request> {
+        std::mem::take(&mut self.requests.lock())
+    }
+}
+
+#[async_trait]
+impl Backend for ModelStore {
+    async fn execute(&self, mut request: Request) -> Result<Response, BackendError> {
+        self.requests.lock().push(request.clone());
+        let behavior = self.script.lock()(&mut request);
+        let latency = if let Behavior::Answer(latency) = behavior { latency } else { LATENCY };
+        tokio::time::sleep(latency).await;
+        if let Behavior::Fail(error) = behavior {
+            return Err(error);
+        }
+        let mut response = self.memory.apply_request(request)?;
+        if let Response::Object { bytes, .. } = &mut response {
+            tokio::time::sleep(Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND))
+                .await;
+            if matches!(behavior, Behavior::CorruptBody) {
+                *bytes = [&[!bytes[0]], &bytes[1..]].concat().into();
+            }
+        }
+        match behavior {
+            Behavior::LoseResponse => Err(BackendError::Unknown("connection reset".into())),
+            _ => Ok(response),
+        }
+    }
+}

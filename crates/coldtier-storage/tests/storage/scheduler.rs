@@ -1,0 +1,182 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_storage::{
+    BackendError, GetOutcome, Priority, RequestContext, StorageConfig, StorageError, SwapOutcome,
+};
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::model_store::{Behavior, LATENCY, ModelStore};
+use crate::support::{Client, KEY, TIMEOUT};
+
+fn create_limited_client(
+    store: &Arc<ModelStore>,
+    in_flight_count: u64,
+    queue_length: usize,
+) -> Client {
+    let config = StorageConfig {
+        max_in_flight_requests: in_flight_count,
+        max_queued_requests: queue_length,
+        ..Default::default()
+    };
+    Client::with_config(store.clone(), config)
+}
+
+/// Returns the result of a GET and its duration.
+async fn time_get(
+    client: &Client,
+    key: &str,
+    priority: Priority,
+    tenant: u64,
+) -> (Result<GetOutcome, StorageError>, Duration) {
+    let (start, context) =
+        (Instant::now(), RequestContext { tenant, ..client.create_context(priority) });
+    (client.storage.get(key, None, &context).await, start.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_store_fails_by_the_deadline() {
+    let store = ModelStore::new();
+    store.set_script(|_| Behavior::HANG);
+    let client = Client::new(store.clone());
+    let (result, duration) = time_get(&client, KEY, Priority::Query, 0).await;
+    assert!(matches!(result, Err(StorageError::Unavailable { .. })) && duration <= TIMEOUT);
+    store.take_requests();
+    let context = client.create_context(Priority::Commit);
+    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    assert!(matches!(outcome, SwapOutcome::Unknown(_)));
+    assert!(
+        client.runtime.now() + TIMEOUT / 2 < context.deadline,
+        "no time to resolve the outcome"
+    );
+    assert_eq!(store.take_requests().len(), 1);
+    assert_eq!(client.storage.get_metrics().in_flight_request_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_is_not_sent_after_its_deadline() {
+    let store = ModelStore::new();
+    let client = Client::new(store.clone());
+    let context = client.create_context(Priority::Commit);
+    tokio::time::sleep(TIMEOUT).await;
+    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    assert!(matches!(outcome, SwapOutcome::NotApplied(_)));
+    assert!(store.take_requests().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_stops_at_the_first_attempt_that_could_apply() {
+    let store = ModelStore::new();
+    let definite_errors =
+        [BackendError::Throttled, BackendError::Conflict, BackendError::NotSent("".into())];
+    let mut behaviors = Vec::from(definite_errors.map(Behavior::Fail));
+    behaviors.push(Behavior::LoseResponse);
+    store.set_behaviors(behaviors);
+    let client = Client::new(store.clone());
+    let outcome = client
+        .storage
+        .swap(KEY, "head".into(), None, &client.create_context(Priority::Commit))
+        .await;
+    assert!(matches!(outcome, SwapOutcome::Unknown(_)));
+    let metrics = client.storage.get_metrics();
+    assert_eq!(
+        (metrics.put.request_count, metrics.put.throttle_count, metrics.retry_count),
+        (4, 1, 3)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_budget_bounds_the_load_on_a_failing_store() {
+    let store = ModelStore::new();
+    store.set_script(|_| Behavior::Fail(BackendError::Unknown("status 500".into())));
+    let client = Client::new(store.clone());
+    join_all((0..2000).map(|_| time_get(&client, KEY, Priority::Query, 0))).await;
+    assert!(store.take_requests().len() < 2250);
+    store.set_behaviors([]);
+    assert_eq!(
+        time_get(&client, KEY, Priority::Query, 0).await,
+        (Ok(GetOutcome::NotFound), LATENCY)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reads_are_hedged_within_a_budget() {
+    let store = ModelStore::new();
+    let client = Client::new(store.clone());
+    for priority in [Priority::Query, Priority::Lease] {
+        store.set_behaviors([Behavior::HANG]);
+        let (result, duration) = time_get(&client, KEY, priority, 0).await;
+        assert!(result.is_ok() && duration < 4 * LATENCY);
+    }
+    store.set_script(|_| Behavior::Answer(6 * LATENCY));
+    join_all((0..200).map(|_| time_get(&client, KEY, Priority::Query, 0))).await;
+    assert!(client.storage.get_metrics().hedge_count <= 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn constant_latency_causes_no_hedge() {
+    let store = ModelStore::new();
+    store.memory.put_object(KEY, "head".into());
+    let client = Client::new(store);
+    for _ in 0..500 {
+        time_get(&client, KEY, Priority::Query, 0).await.0.unwrap();
+    }
+    assert_eq!(client.storage.get_metrics().hedge_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_delays_only_background_requests_of_that_partition() {
+    let store = ModelStore::new();
+    store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
+    let client = Client::new(store.clone());
+    time_get(&client, "00aa/a", Priority::Query, 0).await.0.unwrap();
+    let ((_, query), (_, same_partition), (_, other_partition)) = tokio::join!(
+        time_get(&client, "00bb/a", Priority::Query, 0),
+        time_get(&client, "00bb/a", Priority::Prefetch, 0),
+        time_get(&client, "01aa/a", Priority::Prefetch, 0),
+    );
+    assert_eq!((query, other_partition), (LATENCY, LATENCY));
+    assert!(same_partition > 2 * LATENCY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_backlog_delays_no_query() {
+    let client = create_limited_client(&ModelStore::new(), 4, 1000);
+    let backlog = [Priority::Prefetch, Priority::Compaction].repeat(100);
+    let priorities = backlog.into_iter().chain([Priority::Query; 4]);
+    let results = join_all(priorities.map(|priority| time_get(&client, KEY, priority, 0))).await;
+    assert!(results[200..].iter().all(|(_, duration)| *duration == LATENCY));
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
+    let client = create_limited_client(&ModelStore::new(), 8, 80);
+    let mut backlog =
+        Box::pin(join_all((0..200).map(|_| time_get(&client, KEY, Priority::Query, 1))));
+    assert!(backlog.as_mut().now_or_never().is_none());
+    let metrics = client.storage.get_metrics();
+    assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (8, 80));
+    let (results, query, commit, lease) = tokio::join!(
+        backlog,
+        time_get(&client, KEY, Priority::Query, 2),
+        time_get(&client, KEY, Priority::Commit, 1),
+        time_get(&client, KEY, Priority::Lease, 1),
+    );
+    assert_eq!((query.1, commit.1, lease.1), (2 * LATENCY, LATENCY, LATENCY));
+    let refusal = (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO);
+    assert_eq!(results.iter().filter(|result| **result == refusal).count(), 112);
+    assert_eq!(results.iter().filter(|(result, _)| result.is_ok()).count(), 88);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellation_releases_permits_and_queue_entries() {
+    let client = create_limited_client(&ModelStore::new(), 2, 100);
+    let requests =
+        join_all((0..20).map(|tenant| time_get(&client, KEY, Priority::Query, tenant % 3)));
+    assert!(tokio::time::timeout(LATENCY * 3 / 2, requests).await.is_err());
+    let metrics = client.storage.get_metrics();
+    assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (0, 0));
+}

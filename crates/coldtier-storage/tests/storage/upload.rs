@@ -1,0 +1,47 @@
+use coldtier_storage::backend::Operation;
+use coldtier_storage::{BackendError, Priority, StorageError, UploadSource};
+
+use crate::model_store::{Behavior, ModelStore};
+use crate::support::{Client, KEY, MIB, generate_bytes, run_background_tasks};
+
+const LENGTH: u64 = 20 * MIB + 1;
+
+#[tokio::test(start_paused = true)]
+async fn file_upload_fills_both_tiers_despite_a_lost_completion() {
+    let (store, directory) = (ModelStore::new(), tempfile::tempdir().unwrap());
+    store.set_script(|request| match request.operation {
+        Operation::CompleteUpload { .. } => Behavior::LoseResponse,
+        _ => Behavior::NORMAL,
+    });
+    let (client, contents) = (Client::new(store.clone()), generate_bytes(0, LENGTH));
+    let path = directory.path().join("segment");
+    std::fs::write(&path, &contents).unwrap();
+    let cache = client.create_cache(64 * MIB, Some((directory.path(), 64 * MIB)));
+    let context = client.create_context(Priority::Compaction);
+    cache.upload(KEY, UploadSource::File(path), &context).await.unwrap();
+    run_background_tasks().await;
+    assert!(cache.open(KEY, LENGTH).get_range(0..LENGTH).unwrap() == contents);
+    assert_eq!(cache.get_metrics().disk_bytes, store.memory.get_object(KEY).unwrap().len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_upload_is_aborted_and_uncached() {
+    let store = ModelStore::new();
+    store.set_script(|request| match request.operation {
+        Operation::UploadPart { part_index: 1, .. } => {
+            Behavior::Fail(BackendError::Unknown("".into()))
+        }
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store.clone());
+    let (cache, context) =
+        (client.create_cache(64 * MIB, None), client.create_context(Priority::Commit));
+    let result = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
+    assert!(matches!(result, Err(StorageError::Unavailable { .. })));
+    assert!(matches!(
+        store.take_requests().pop().unwrap().operation,
+        Operation::AbortUpload { .. }
+    ));
+    assert_eq!(cache.open(KEY, LENGTH).get_range(0..1), None);
+    assert!(store.memory.list_keys().is_empty());
+}
