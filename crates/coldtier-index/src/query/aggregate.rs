@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
-
 use super::context::{AttributeRef, Context};
 use super::filter::read_matches;
 use super::row_set::RowSet;
@@ -27,7 +25,7 @@ pub(super) async fn execute_aggregate(
         groups.insert(KeyTuple::new(), vec![Total::default(); query.aggregates.len()]);
     }
     for (segment, matches) in segments.iter().zip(&matches) {
-        for (ranks, totals) in segment.aggregate_rows(matches)? {
+        for (ranks, totals) in segment.aggregate_rows(matches, query.limit.max(1))? {
             let merged = groups.entry(segment.get_keys(&ranks)?).or_default();
             merged.resize(totals.len(), Total::default());
             merged.iter_mut().zip(totals).for_each(|(merged, total)| merged.merge_total(total));
@@ -141,23 +139,28 @@ impl SegmentColumns {
         Ok(Self { keys, summands })
     }
 
-    fn aggregate_rows(&self, matches: &RowSet) -> Result<FxHashMap<RankTuple, Vec<Total>>> {
-        let mut groups: FxHashMap<RankTuple, Vec<Total>> = FxHashMap::default();
+    /// Returns the first `limit` groups. Ranks are ordered like keys, so no other group of this
+    /// segment can be in the result. It also bounds the work for a product of long arrays.
+    fn aggregate_rows(
+        &self,
+        matches: &RowSet,
+        limit: usize,
+    ) -> Result<BTreeMap<RankTuple, Vec<Total>>> {
         if self.keys.is_empty() && self.summands.iter().all(Option::is_none) {
             let count = Total { integer: matches.count_rows() as i128, ..Total::default() };
-            groups.insert(Vec::new(), vec![count; self.summands.len()]);
-            return Ok(groups);
+            return Ok([(Vec::new(), vec![count; self.summands.len()])].into());
         }
-        let mut ranks = RankTuple::new();
+        let (mut groups, mut ranks) = (BTreeMap::new(), RankTuple::new());
         for ordinal in matches.iter() {
-            self.for_each_group(ordinal, &mut ranks, &mut |ranks| {
-                if let Some(totals) = groups.get_mut(ranks) {
-                    return self.add_row(totals, ordinal);
+            self.visit_groups(ordinal, &mut ranks, &mut |ranks| {
+                if !groups.contains_key(ranks) {
+                    groups.insert(ranks.clone(), vec![Total::default(); self.summands.len()]);
+                    if groups.len() > limit {
+                        groups.pop_last();
+                    }
                 }
-                let mut totals = vec![Total::default(); self.summands.len()];
-                self.add_row(&mut totals, ordinal)?;
-                groups.insert(ranks.clone(), totals);
-                Ok(())
+                let Some(totals) = groups.get_mut(ranks) else { return Ok(false) };
+                self.add_row(totals, ordinal).map(|()| true)
             })?;
         }
         Ok(groups)
@@ -173,20 +176,24 @@ impl SegmentColumns {
         Ok(())
     }
 
-    /// Calls `visit` with each extension of `ranks` to a whole group key of the row.
-    fn for_each_group(
+    /// Calls `visit` with each extension of `ranks` to a whole group key of the row, in ascending
+    /// order, until it returns false. Returns false if it did.
+    fn visit_groups(
         &self,
         ordinal: u32,
         ranks: &mut RankTuple,
-        visit: &mut impl FnMut(&RankTuple) -> Result<()>,
-    ) -> Result<()> {
+        visit: &mut impl FnMut(&RankTuple) -> Result<bool>,
+    ) -> Result<bool> {
         let Some(key) = self.keys.get(ranks.len()) else { return visit(ranks) };
-        key.for_each_rank(ordinal, |rank| {
+        for rank in key.iter_ranks(ordinal) {
             ranks.push(rank);
-            self.for_each_group(ordinal, ranks, visit)?;
+            let continues = self.visit_groups(ordinal, ranks, visit)?;
             ranks.pop();
-            Ok(())
-        })
+            if !continues {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn get_keys(&self, ranks: &RankTuple) -> Result<KeyTuple> {
@@ -230,20 +237,16 @@ impl KeyColumn {
     }
 
     /// A missing value and an empty array are in the null group.
-    fn for_each_rank(
-        &self,
-        ordinal: u32,
-        mut visit: impl FnMut(Option<u32>) -> Result<()>,
-    ) -> Result<()> {
-        let elements = match &self.ranks {
-            KeyRanks::Scalar(column) => return visit(column.get(ordinal)),
-            KeyRanks::Elements(elements) => elements,
+    fn iter_ranks(&self, ordinal: u32) -> impl Iterator<Item = Option<u32>> {
+        let (scalar, elements) = match &self.ranks {
+            KeyRanks::Scalar(column) => (column.get(ordinal), &[][..]),
+            KeyRanks::Elements(elements) => {
+                let start = elements.partition_point(|element| element.0 < ordinal);
+                let end = elements.partition_point(|element| element.0 <= ordinal);
+                (None, &elements[start..end])
+            }
         };
-        let start = elements.partition_point(|element| element.0 < ordinal);
-        let end = elements.partition_point(|element| element.0 <= ordinal);
-        if start == end {
-            return visit(None);
-        }
-        elements[start..end].iter().try_for_each(|element| visit(Some(element.1)))
+        let single = elements.is_empty().then_some(scalar);
+        single.into_iter().chain(elements.iter().map(|element| Some(element.1)))
     }
 }

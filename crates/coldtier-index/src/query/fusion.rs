@@ -9,7 +9,7 @@ use super::ranking::{is_vector_ranking, rank_rows};
 use crate::model::{RankFusion, Result, ResultRow, RowQuery};
 use crate::plan::try_join_all;
 
-/// Ranks `queries` and fuses their pages. A row has the attributes of every subquery.
+/// Ranks `queries` and fuses their pages. A row has the attributes that any subquery selects.
 pub(super) async fn execute_fusion(
     context: Context<'_>,
     queries: &[&RowQuery],
@@ -39,10 +39,7 @@ pub(super) async fn execute_fusion(
     let mut hits = order_ties_by_id(context, &hits, id_source, |group| group.len() > 1).await?;
     hits.truncate(count);
     let page = hits.get(fusion.offset..).unwrap_or_default();
-    read_result_rows(context, page, id_source, true, |result, hit, row| {
-        projectors.iter().try_for_each(|projector| projector.add_attributes(result, hit, row))
-    })
-    .await
+    read_result_rows(context, page, id_source, true, &projectors).await
 }
 
 fn fuse_pages(pages: &[Vec<Hit>], fusion: &RankFusion) -> Vec<Hit> {

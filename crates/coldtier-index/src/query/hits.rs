@@ -36,6 +36,34 @@ pub(super) fn retain_best_hits(hits: &mut Vec<Hit>, count: usize) {
     hits.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
 }
 
+/// Splits hits into ascending ordinals per segment, and restores their order afterwards.
+pub(super) struct SegmentBatches {
+    /// The index of each segment that has hits, and their ordinals.
+    pub(super) batches: Vec<(usize, Vec<u32>)>,
+    /// For each ordinal of the concatenated batches, the index of its hit.
+    hit_indexes: Vec<usize>,
+}
+
+impl SegmentBatches {
+    pub(super) fn new(hits: &[Hit]) -> Self {
+        let mut hit_indexes: Vec<_> = (0..hits.len()).collect();
+        hit_indexes.sort_unstable_by_key(|&index| (hits[index].segment_index, hits[index].ordinal));
+        let runs = hit_indexes.chunk_by(|&a, &b| hits[a].segment_index == hits[b].segment_index);
+        let batches = runs.map(|run| {
+            (hits[run[0]].segment_index, run.iter().map(|&index| hits[index].ordinal).collect())
+        });
+        Self { batches: batches.collect(), hit_indexes }
+    }
+
+    /// Converts a value per ordinal of each batch to a value per hit.
+    pub(super) fn restore_order<T>(&self, values: Vec<Vec<T>>) -> Vec<T> {
+        let mut entries: Vec<_> =
+            self.hit_indexes.iter().zip(values.into_iter().flatten()).collect();
+        entries.sort_unstable_by_key(|&(index, _)| index);
+        entries.into_iter().map(|(_, value)| value).collect()
+    }
+}
+
 /// Calls `read` once per segment with its hits' ordinals in ascending order, in shared rounds.
 /// Returns one result for each hit.
 pub(super) async fn read_by_segment<'a, T, F: Future<Output = Result<Vec<T>>>>(
@@ -43,17 +71,12 @@ pub(super) async fn read_by_segment<'a, T, F: Future<Output = Result<Vec<T>>>>(
     hits: &[Hit],
     read: impl Fn(&'a Segment, Vec<u32>) -> F,
 ) -> Result<Vec<T>> {
-    let mut order: Vec<_> = (0..hits.len()).collect();
-    order.sort_unstable_by_key(|&index| (hits[index].segment_index, hits[index].ordinal));
+    let mut segments = SegmentBatches::new(hits);
     let mut reads = Vec::new();
-    for run in order.chunk_by(|&a, &b| hits[a].segment_index == hits[b].segment_index) {
-        let ordinals = run.iter().map(|&index| hits[index].ordinal).collect();
-        reads.push(read(context.get_segment(hits[run[0]].segment_index), ordinals));
+    for (segment_index, ordinals) in std::mem::take(&mut segments.batches) {
+        reads.push(read(context.get_segment(segment_index), ordinals));
     }
-    let values = try_join_all(reads).await?.into_iter().flatten();
-    let mut results: Vec<_> = order.into_iter().zip(values).collect();
-    results.sort_unstable_by_key(|(index, _)| *index);
-    Ok(results.into_iter().map(|(_, value)| value).collect())
+    Ok(segments.restore_order(try_join_all(reads).await?))
 }
 
 pub(super) async fn read_rows<'a>(context: Context<'a>, hits: &[Hit]) -> Result<Vec<Row<'a>>> {

@@ -7,7 +7,8 @@
 //! | 1 | term blocks, columns and vector codes; the ids, if the query returns nothing else |
 //! | 2 | the rows of the results and of the vector candidates |
 //!
-//! A token sequence filter adds one round, in which it verifies its candidate rows.
+//! A token sequence filter adds one round, in which it verifies its candidate rows. A vector
+//! ranking with `limit.per` adds up to two each time that it needs more candidates.
 
 mod aggregate;
 mod context;
@@ -90,8 +91,5 @@ async fn execute_row_query(context: Context<'_>, query: &RowQuery) -> Result<Vec
         Projector::read(context, query),
     )?;
     let has_scores = !matches!(query.ranking, Ranking::Attributes(_));
-    projection::read_result_rows(context, &hits, id_source, has_scores, |result, hit, row| {
-        projector.add_attributes(result, hit, row)
-    })
-    .await
+    projection::read_result_rows(context, &hits, id_source, has_scores, &[projector]).await
 }

@@ -5,8 +5,8 @@ use super::hits::{Hit, IdSource, read_ids, read_rows};
 use super::ranking::is_vector_ranking;
 use super::score::Scorer;
 use crate::model::{
-    AttributeId, ComputedAttribute, Projection, Result, ResultRow, RowQuery, Schema, Value,
-    VectorType,
+    AttributeId, ComputedAttribute, NamedValues, Projection, Result, ResultRow, RowQuery, Schema,
+    Value, VectorType,
 };
 use crate::plan::try_join_all;
 use crate::segment::Row;
@@ -59,39 +59,32 @@ impl<'a> Projector<'a> {
         Ok(Self { stored, computed: computed? })
     }
 
-    /// Adds the attributes that `result` does not have yet. `row` is `None` only with
-    /// [`IdSource::Index`].
-    pub(super) fn add_attributes(
+    /// Adds the attributes that `results` do not have yet. `rows` is empty with [`IdSource::Index`].
+    fn add_attributes(
         &self,
-        result: &mut ResultRow,
-        hit: Hit,
-        row: Option<&Row<'_>>,
+        results: &mut [ResultRow],
+        hits: &[Hit],
+        rows: &[Row<'_>],
     ) -> Result<()> {
-        let existing_count = result.attributes.len();
-        let is_new = |result: &ResultRow, name: &String| {
-            result.attributes[..existing_count].iter().all(|(existing, _)| existing != name)
-        };
-        for &(name, attribute_id) in &self.stored {
-            if let Some(row) = row
-                && is_new(result, name)
-                && let Some(value) = row.get_value(attribute_id)?
-            {
-                result.attributes.push((name.clone(), value));
-            }
-        }
-        for &(label, ref computation) in &self.computed {
-            let value = match (computation, row) {
-                _ if !is_new(result, label) => continue,
-                (Computation::Score(scorer), _) => {
-                    scorer.score_rows(hit.segment_index, &[hit.ordinal])?[0]
-                }
-                (&Computation::Distance(attribute_id, vector_type, query), Some(row)) => {
-                    let stored = row.get_vector_bytes(attribute_id)?;
-                    ExactScorer::new(vector_type, query).compute_distance(stored)?
-                }
-                (Computation::Distance(..), None) => continue,
+        let computed = self.computed.iter().map(|(_, c)| c.compute_values(hits, rows));
+        let computed = computed.collect::<Result<Vec<_>>>()?;
+        for (index, ResultRow { attributes, .. }) in results.iter_mut().enumerate() {
+            let existing_count = attributes.len();
+            let is_new = |attributes: &NamedValues, name: &String| {
+                attributes[..existing_count].iter().all(|(existing, _)| existing != name)
             };
-            result.attributes.push((label.clone(), Value::Float(value)));
+            for &(name, attribute_id) in &self.stored {
+                if is_new(attributes, name)
+                    && let Some(value) = rows[index].get_value(attribute_id)?
+                {
+                    attributes.push((name.clone(), value));
+                }
+            }
+            for (&(label, _), values) in self.computed.iter().zip(&computed) {
+                if is_new(attributes, label) {
+                    attributes.push((label.clone(), Value::Float(values[index])));
+                }
+            }
         }
         Ok(())
     }
@@ -108,16 +101,27 @@ impl<'a> Computation<'a> {
             }
         }
     }
+
+    fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<f64>> {
+        match *self {
+            Self::Score(ref scorer) => scorer.score_hits(hits),
+            Self::Distance(attribute_id, vector_type, query) => {
+                let mut scorer = ExactScorer::new(vector_type, query);
+                rows.iter()
+                    .map(|row| scorer.compute_distance(row.get_vector_bytes(attribute_id)?))
+                    .collect()
+            }
+        }
+    }
 }
 
-/// Reads the id of each hit, and its row with [`IdSource::Rows`], and passes the result without
-/// attributes to `add_attributes`.
+/// Returns the result of each hit, with the attributes of all `projectors`.
 pub(super) async fn read_result_rows(
     context: Context<'_>,
     hits: &[Hit],
     id_source: IdSource,
     has_scores: bool,
-    add_attributes: impl Fn(&mut ResultRow, Hit, Option<&Row<'_>>) -> Result<()>,
+    projectors: &[Projector<'_>],
 ) -> Result<Vec<ResultRow>> {
     let (ids, rows) = match id_source {
         IdSource::Index => (read_ids(context, hits, id_source).await?, Vec::new()),
@@ -126,11 +130,14 @@ pub(super) async fn read_result_rows(
             (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows)
         }
     };
-    let results = hits.iter().zip(ids).enumerate().map(|(index, (&hit, id))| {
-        let score = has_scores.then_some(hit.score);
-        let mut result = ResultRow { id, score, attributes: Vec::new() };
-        add_attributes(&mut result, hit, rows.get(index))?;
-        Ok(result)
-    });
-    results.collect()
+    let create_result = |(hit, id): (&Hit, _)| ResultRow {
+        id,
+        score: has_scores.then_some(hit.score),
+        attributes: Vec::new(),
+    };
+    let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
+    for projector in projectors {
+        projector.add_attributes(&mut results, hits, &rows)?;
+    }
+    Ok(results)
 }

@@ -72,7 +72,15 @@ async fn find_first_hits(
     let mut hits = match &query.ranking {
         Ranking::ApproximateNearest(vector) | Ranking::ExactNearest(vector) => {
             let is_exact = matches!(query.ranking, Ranking::ExactNearest(_));
-            let hits = find_neighbors(context, vector, filter, count, is_exact).await?;
+            // Every row has the same cosine distance from the zero vector, and no row is read.
+            let is_zero = vector.vector.iter().all(|&element| element == 0.0);
+            if is_zero {
+                hits::request_id_ranks(context);
+            }
+            let mut hits = find_neighbors(context, vector, filter, count, is_exact).await?;
+            if is_zero {
+                hits = hits::order_ties_by_id_rank(context, &hits, count).await?;
+            }
             hits::order_ties_by_id(context, &hits, IdSource::Rows, |group| group.len() > 1).await?
         }
         Ranking::Attributes(keys) => {

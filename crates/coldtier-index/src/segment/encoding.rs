@@ -163,10 +163,10 @@ impl PackedArray {
 /// Reads `bit_width` bits at `bit_offset`. Bits beyond the end of `bytes` are 0.
 #[inline]
 pub(super) fn read_bits(bytes: &[u8], bit_offset: u64, bit_width: u8) -> u64 {
-    let suffix = bytes.get((bit_offset / 8) as usize..).unwrap_or_default();
-    let word = match suffix.first_chunk() {
+    let start = (bit_offset / 8) as usize;
+    let word = match bytes.get(start..start + 8).and_then(<[u8]>::as_array) {
         Some(word) => u64::from_le_bytes(*word),
-        None => suffix.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        None => bytes.iter().skip(start).rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
     };
     (word >> (bit_offset % 8)) & ((1 << bit_width) - 1)
 }

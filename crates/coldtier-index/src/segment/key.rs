@@ -97,6 +97,8 @@ impl KeyRange {
 
     /// Reports whether `key` is in the range.
     pub fn contains(&self, key: &[u8]) -> bool {
-        *self.start <= *key && self.end.as_deref().is_none_or(|end| key < end)
+        // `memcmp` takes 100 ns or more on the dangling pointer of an empty vector.
+        (self.start.is_empty() || *self.start <= *key)
+            && self.end.as_deref().is_none_or(|end| key < end)
     }
 }

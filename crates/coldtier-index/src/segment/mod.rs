@@ -13,6 +13,7 @@
 mod build;
 mod column;
 mod compression;
+mod deleted_postings;
 mod encoding;
 mod field;
 mod key;

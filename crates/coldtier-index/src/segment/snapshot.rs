@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use super::{FieldTotals, Segment};
+use super::deleted_postings::{DeletedPostingCache, DeletedPostingCounter};
+use super::{FieldTotals, Segment, Term};
 use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
 
@@ -27,6 +28,7 @@ pub struct LiveSegment {
     /// The ordinals that are not live.
     pub deleted: Arc<RoaringBitmap>,
     cached_totals: Arc<Mutex<Vec<CachedTotals>>>,
+    deleted_postings: Arc<DeletedPostingCache>,
 }
 
 #[derive(Debug)]
@@ -40,7 +42,7 @@ struct CachedTotals {
 impl LiveSegment {
     /// Returns `segment` without the `deleted` ordinals.
     pub fn new(segment: Arc<Segment>, deleted: Arc<RoaringBitmap>) -> Self {
-        Self { segment, deleted, cached_totals: Arc::default() }
+        Self { segment, deleted, cached_totals: Arc::default(), deleted_postings: Arc::default() }
     }
 
     /// Returns the totals of a full-text attribute over the live rows. The first call reads the
@@ -72,6 +74,23 @@ impl LiveSegment {
             totals,
         });
         Ok(totals)
+    }
+
+    /// Returns the number of live rows that have each of `terms`, which are from the full-text
+    /// field of `attribute_id`.
+    pub fn count_live_postings(
+        &self,
+        attribute_id: AttributeId,
+        terms: &[Option<Term>],
+    ) -> Result<Vec<u32>> {
+        let row_count = self.segment.row_count();
+        let mut counter =
+            DeletedPostingCounter::new(&self.deleted, row_count, &self.deleted_postings);
+        let count_live = |term: &Option<Term>| {
+            let Some(term) = term else { return Ok(0) };
+            Ok(term.postings.document_count() - counter.count_postings(attribute_id, term)?)
+        };
+        terms.iter().map(count_live).collect()
     }
 
     fn get_cached_totals(&self, attribute_id: AttributeId) -> Option<FieldTotals> {

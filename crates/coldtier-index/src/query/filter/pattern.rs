@@ -8,22 +8,45 @@ use regex::bytes::{Regex, RegexBuilder};
 use crate::model::{IndexError, Result};
 use crate::segment::KeyRange;
 
-/// The strings in `range` that match `regex`.
+/// The strings in `range` that `matcher` accepts.
 pub(super) struct Pattern {
     pub(super) range: KeyRange,
     /// `None` if every string in `range` matches.
-    pub(super) regex: Option<Regex>,
+    pub(super) matcher: Option<Matcher>,
+}
+
+pub(super) enum Matcher {
+    /// The string ends with `suffix`, which does not overlap its first `prefix_length` bytes.
+    Suffix {
+        prefix_length: usize,
+        suffix: String,
+    },
+    Regex(Regex),
+}
+
+impl Matcher {
+    pub(super) fn matches_key(&self, key: &[u8]) -> bool {
+        match self {
+            Self::Suffix { prefix_length, suffix } => {
+                key.len() >= prefix_length + suffix.len() && key.ends_with(suffix.as_bytes())
+            }
+            Self::Regex(regex) => regex.is_match(key),
+        }
+    }
 }
 
 impl Pattern {
-    /// The literal prefix of the glob restricts the dictionary scan. `*` also matches `/`, so a
-    /// pattern such as `src/**` is only a key range and compiles no automaton.
+    /// The literal prefix of the glob restricts the dictionary scan. A glob with one wildcard, such
+    /// as `src/**` or `**/*.rs`, compiles no automaton.
     pub(super) fn from_glob(attribute: &str, glob: &str, case_insensitive: bool) -> Result<Self> {
         let is_special = |c: char| "*?[]{}\\".contains(c) || case_insensitive && c.is_alphabetic();
-        let (prefix, suffix) = glob.split_at(glob.find(is_special).unwrap_or(glob.len()));
+        let (prefix, remainder) = glob.split_at(glob.find(is_special).unwrap_or(glob.len()));
         let range = KeyRange::from_prefix(prefix.as_bytes());
-        if matches!(suffix, "*" | "**") {
-            return Ok(Self { range, regex: None });
+        if let Some(suffix) = strip_wildcard(prefix, remainder)
+            && !suffix.contains(is_special)
+        {
+            let matcher = Matcher::Suffix { prefix_length: prefix.len(), suffix: suffix.into() };
+            return Ok(Self { range, matcher: (!suffix.is_empty()).then_some(matcher) });
         }
         let parsed = GlobBuilder::new(glob)
             .case_insensitive(case_insensitive)
@@ -33,14 +56,22 @@ impl Pattern {
             .dot_matches_new_line(true)
             .build()
             .map_err(|error| create_pattern_error(attribute, glob, error))?;
-        Ok(Self { range, regex: Some(regex) })
+        Ok(Self { range, matcher: Some(Matcher::Regex(regex)) })
     }
 
     pub(super) fn from_regex(attribute: &str, pattern: &str) -> Result<Self> {
         let regex =
             Regex::new(pattern).map_err(|error| create_pattern_error(attribute, pattern, error))?;
-        Ok(Self { range: KeyRange::default(), regex: Some(regex) })
+        Ok(Self { range: KeyRange::default(), matcher: Some(Matcher::Regex(regex)) })
     }
+}
+
+/// Removes from `remainder` a leading wildcard that matches every string. `*` also matches `/`.
+fn strip_wildcard<'a>(prefix: &str, remainder: &'a str) -> Option<&'a str> {
+    let starts_component = prefix.is_empty() || prefix.ends_with('/');
+    (remainder.strip_prefix("**/*").filter(|_| starts_component))
+        .or_else(|| remainder.strip_prefix("**").filter(|suffix| !suffix.starts_with('/')))
+        .or_else(|| remainder.strip_prefix('*'))
 }
 
 fn create_pattern_error(attribute: &str, pattern: &str, cause: impl Display) -> IndexError {

@@ -83,7 +83,7 @@ pub(in crate::query) async fn read_prefix_rows(
     prefix: &str,
     row_count: u32,
 ) -> Result<RowSet> {
-    scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), |_| true, row_count).await
+    scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), None, row_count).await
 }
 
 async fn read_intersection(field: Field<'_>, tokens: &[String], row_count: u32) -> Result<RowSet> {

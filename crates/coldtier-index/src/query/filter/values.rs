@@ -1,17 +1,18 @@
 //! Conditions on attribute values. Each is a set of dictionary keys and a rule for missing values.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Range;
 
-use regex::bytes::Regex;
+use fixedbitset::FixedBitSet;
 
-use super::pattern::Pattern;
+use super::pattern::{Matcher, Pattern};
 use crate::model::{Comparison, Result, Value, ValueType};
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyRange, encode_key};
 
 /// A range is evaluated on the column unless its term blocks are this many times smaller, since
 /// decoding terms costs more per byte than scanning ranks.
-const TERM_SCAN_COST_FACTOR: u64 = 8;
+const TERM_SCAN_COST_FACTOR: u64 = 2;
 
 /// Matches a row if its value, or some array element, has one of `keys`.
 pub(in crate::query) struct ValueCondition {
@@ -22,17 +23,12 @@ pub(in crate::query) struct ValueCondition {
 enum KeySet {
     /// In ascending order.
     List(Vec<Vec<u8>>),
-    Range(KeyRange),
-    Matching(KeyRange, Regex),
+    Range(KeyRange, Option<Matcher>),
 }
 
 impl From<Pattern> for ValueCondition {
-    fn from(Pattern { range, regex }: Pattern) -> Self {
-        let keys = match regex {
-            Some(regex) => KeySet::Matching(range, regex),
-            None => KeySet::Range(range),
-        };
-        Self { keys, matches_missing: false }
+    fn from(Pattern { range, matcher }: Pattern) -> Self {
+        Self { keys: KeySet::Range(range, matcher), matches_missing: false }
     }
 }
 
@@ -40,7 +36,7 @@ impl ValueCondition {
     /// A missing value equals null, and null is less than every other value.
     pub(super) fn from_comparison(comparison: Comparison, operand: &Value) -> Self {
         use Comparison::{Eq, Gt, Gte, Lt, Lte};
-        let create_range = |lower, upper| KeySet::Range(KeyRange::from_bounds(lower, upper));
+        let create_range = |lower, upper| KeySet::Range(KeyRange::from_bounds(lower, upper), None);
         let key = encode_key(operand);
         let (keys, matches_missing) = match (comparison, key.as_deref()) {
             (Eq, Some(key)) => (KeySet::List(vec![key.to_vec()]), false),
@@ -49,7 +45,7 @@ impl ValueCondition {
             (Gt, Some(key)) => (create_range(Excluded(key), Unbounded), false),
             (Gte, Some(key)) => (create_range(Included(key), Unbounded), false),
             (Eq | Lt | Lte, None) => (KeySet::List(Vec::new()), comparison != Lt),
-            (Gt | Gte, None) => (KeySet::Range(KeyRange::default()), comparison == Gte),
+            (Gt | Gte, None) => (create_range(Unbounded, Unbounded), comparison == Gte),
         };
         Self { keys, matches_missing }
     }
@@ -71,8 +67,9 @@ impl ValueCondition {
             Value::Array(elements) => elements.iter().any(|element| self.matches_value(element)),
             scalar => encode_key(scalar).is_some_and(|key| match &self.keys {
                 KeySet::List(keys) => keys.binary_search(&key).is_ok(),
-                KeySet::Range(range) => range.contains(&key),
-                KeySet::Matching(_, regex) => regex.is_match(&key),
+                KeySet::Range(range, matcher) => {
+                    range.contains(&key) && matcher.as_ref().is_none_or(|m| m.matches_key(&key))
+                }
             }),
         }
     }
@@ -98,24 +95,40 @@ impl ValueCondition {
         value_type: ValueType,
         row_count: u32,
     ) -> Result<RowSet> {
+        let (range, matcher) = match &self.keys {
+            KeySet::List(keys) => return read_key_rows(field, keys, row_count).await,
+            KeySet::Range(range, matcher) => (range, matcher.as_ref()),
+        };
         let column = field.column();
-        match &self.keys {
-            KeySet::List(keys) => read_key_rows(field, keys, row_count).await,
-            KeySet::Range(range)
-                if matches!(value_type, ValueType::Scalar(_))
-                    && field.get_scan_size(range)? * TERM_SCAN_COST_FACTOR > column.get_size() =>
-            {
-                let (ranks, column) =
-                    futures::try_join!(field.find_ranks(range), column.read_all())?;
-                let is_in_range = |row| column.get(row).is_some_and(|rank| ranks.contains(&rank));
-                Ok(RowSet::from_predicate(row_count, is_in_range))
-            }
-            KeySet::Range(range) => scan_key_rows(field, range, |_| true, row_count).await,
-            KeySet::Matching(range, regex) => {
-                scan_key_rows(field, range, |key| regex.is_match(key), row_count).await
-            }
+        if matches!(value_type, ValueType::Array(_))
+            || field.get_scan_size(range)? * TERM_SCAN_COST_FACTOR <= column.get_size()
+        {
+            return scan_key_rows(field, range, matcher, row_count).await;
         }
+        let (ranks, column) =
+            futures::try_join!(read_matching_ranks(field, range, matcher), column.read_all())?;
+        let is_match = |row| column.get(row).is_some_and(|rank| ranks.contains(rank as usize));
+        Ok(RowSet::from_predicate(row_count, is_match))
     }
+}
+
+async fn read_matching_ranks(
+    field: Field<'_>,
+    range: &KeyRange,
+    matcher: Option<&Matcher>,
+) -> Result<FixedBitSet> {
+    let mut ranks = FixedBitSet::with_capacity(field.term_count() as usize);
+    let Some(matcher) = matcher else {
+        let Range { start, end } = field.find_ranks(range).await?;
+        ranks.insert_range(start as usize..end as usize);
+        return Ok(ranks);
+    };
+    let scan = field.scan_terms(range, |key, term| {
+        ranks.set(term.rank as usize, matcher.matches_key(key));
+        Ok(())
+    });
+    scan.await?;
+    Ok(ranks)
 }
 
 /// Returns the rows that lack the attribute of `field`.
@@ -139,18 +152,20 @@ pub(super) async fn read_key_rows<K: AsRef<[u8]> + Sync>(
     Ok(rows)
 }
 
-/// Returns the rows that have a key in `range` for which `is_selected` is true.
+/// Returns the rows that have a key in `range` that `matcher`, if there is one, accepts.
 pub(super) async fn scan_key_rows(
     field: Field<'_>,
     range: &KeyRange,
-    is_selected: impl Fn(&[u8]) -> bool + Sync,
+    matcher: Option<&Matcher>,
     row_count: u32,
 ) -> Result<RowSet> {
     let mut rows = RowSet::create_empty(row_count);
-    field
-        .scan_terms(range, |key, term| {
-            if is_selected(key) { rows.insert_postings(&term.postings) } else { Ok(()) }
-        })
-        .await?;
+    let scan = field.scan_terms(range, |key, term| {
+        if matcher.is_none_or(|matcher| matcher.matches_key(key)) {
+            rows.insert_postings(&term.postings)?;
+        }
+        Ok(())
+    });
+    scan.await?;
     Ok(rows)
 }

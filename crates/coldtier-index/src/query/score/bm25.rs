@@ -8,7 +8,7 @@ use crate::query::context::{AttributeRef, Context};
 use crate::query::filter::read_prefix_rows;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
-use crate::segment::{ColumnValues, END_ORDINAL, FieldTotals, LiveSegment, Postings, Term};
+use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Term};
 use crate::text::Tokenizer;
 
 /// What a BM25 query reads from one segment.
@@ -39,29 +39,23 @@ pub(super) async fn read_terms(
     let mean_length = totals.map(|t| t.token_count).sum::<u64>() as f64 / document_count;
     let (k1, b, k3) = (options.k1, options.b, options.k3);
 
-    let mut document_frequencies = vec![0.0; tokens.len()];
-    let mut clauses: Vec<_> =
-        tokens.iter().map(|_| Clause { weight: 0.0, sources: Vec::new() }).collect();
+    let mut clauses: Vec<_> = tokens.iter().map(|_| Clause::default()).collect();
     let mut prefix_matches = Vec::new();
     for (segment, live) in segments.into_iter().zip(&context.snapshot.segments) {
         let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
         let norms = Arc::new(LengthNorms { lengths: segment.lengths, intercept, slope });
-        for (index, term) in segment.terms.into_iter().enumerate() {
-            if let Some(term) = &term {
-                document_frequencies[index] +=
-                    f64::from(count_live_postings(live, &term.postings)?);
-            }
-            clauses[index]
-                .sources
-                .push(term.map(|term| Source::Term(term.postings, norms.clone())));
+        let live_counts =
+            live.count_live_postings(attribute.get_definition()?.id, &segment.terms)?;
+        for ((clause, term), count) in clauses.iter_mut().zip(segment.terms).zip(live_counts) {
+            clause.row_count += count as usize;
+            clause.sources.push(term.map(|term| Source::Term(term.postings, norms.clone())));
         }
-        prefix_matches.extend(segment.prefix_rows);
+        prefix_matches.extend(segment.prefix_rows.map(|rows| rows.without_deleted_rows(live)));
     }
-    for ((clause, df), qf) in clauses.iter_mut().zip(document_frequencies).zip(query_frequencies) {
-        if df > 0.0 {
-            let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
-            clause.weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
-        }
+    for (clause, qf) in clauses.iter_mut().zip(query_frequencies) {
+        let df = clause.row_count as f64;
+        let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
+        clause.weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
     }
     if prefix.is_some() {
         clauses.push(Clause::from_matches(prefix_matches));
@@ -89,21 +83,4 @@ async fn read_segment(
         prefix_rows,
     )?;
     Ok(SegmentTerms { terms, lengths, live_totals, prefix_rows })
-}
-
-/// Intersects `postings` with the deleted rows, skipping ahead in both.
-fn count_live_postings(live: &LiveSegment, postings: &Postings) -> Result<u32> {
-    let mut live_count = postings.document_count();
-    if live.deleted.is_empty() {
-        return Ok(live_count);
-    }
-    let (mut cursor, mut deleted) = (postings.open_cursor()?, live.deleted.iter());
-    while let Some(target) = deleted.next() {
-        match cursor.seek(target)? {
-            END_ORDINAL => break,
-            ordinal if ordinal == target => live_count -= 1,
-            ordinal => deleted.advance_to(ordinal),
-        }
-    }
-    Ok(live_count)
 }

@@ -1,15 +1,13 @@
 //! Exact top-k search of a [`WeightedSum`] with term-at-a-time MAXSCORE (Turtle and Flood, "Query
 //! evaluation: strategies and optimizations", 1995).
 //!
-//! Clauses are added by descending weight, so rare terms come first and raise the *threshold*, a
+//! Clauses are added by descending weight per row, so rare terms come first and raise the *threshold*, a
 //! lower bound of the k-th best score. Once the remaining weights cannot lift an unseen row to the
 //! threshold, the remaining clauses are looked up only for the rows that can still reach it.
 
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
-
-use super::weighted_sum::{ClauseCursor, WeightedSum};
+use super::weighted_sum::{BlockScorer, ClauseCursor, WeightedSum};
 use crate::model::Result;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::RowSet;
@@ -17,12 +15,15 @@ use crate::query::row_set::RowSet;
 /// Rows per window. It bounds the partial scores at 512 KiB, whatever the segment's size.
 const WINDOW_ROW_COUNT: u32 = 1 << 16;
 
+/// The number of partial scores that are tested for candidates at once.
+const GROUP_LENGTH: usize = 8;
+
 /// Inflates the remaining weight by more than the rounding error of any sum.
 const ROUNDING_MARGIN: f64 = 1.0 + 1e-9;
 
 /// Scanning continues until the remaining weight is below this fraction of the threshold. At 1,
 /// nearly every scored row is a candidate, and a lookup costs more than a scanned posting.
-const SCAN_END_FRACTION: f64 = 0.8;
+const SCAN_END_FRACTION: f64 = 0.6;
 
 /// Keeps the best `count` rows with positive scores, and those tied with the last.
 pub(super) struct Collector {
@@ -100,11 +101,10 @@ struct Window<'a> {
     threshold: f64,
     /// Partial scores by offset in the window. All are 0 between windows.
     scores: Vec<f64>,
-    /// The offsets with a partial score.
-    scored: FixedBitSet,
-    /// The offsets whose partial score exceeds `threshold`.
+    /// The offsets of the matching rows whose partial score exceeds `threshold`.
     leaders: Vec<usize>,
     selection_buffer: Vec<f64>,
+    block_scorer: BlockScorer<'a>,
 }
 
 impl<'a> Window<'a> {
@@ -115,8 +115,8 @@ impl<'a> Window<'a> {
             remaining_weights,
             count,
             threshold: 0.0,
-            scores: vec![0.0; length],
-            scored: FixedBitSet::with_capacity(length),
+            scores: vec![0.0; length.next_multiple_of(GROUP_LENGTH)],
+            block_scorer: BlockScorer::new(matches),
             leaders: Vec::new(),
             selection_buffer: Vec::new(),
         }
@@ -148,14 +148,21 @@ impl<'a> Window<'a> {
     }
 
     fn scan_clause(&mut self, cursor: &mut ClauseCursor<'_>, ordinals: Range<u32>) -> Result<()> {
-        let (start, threshold) = (ordinals.start, self.threshold);
-        cursor.scan_rows(ordinals, self.matches, |ordinal, score| {
-            let offset = (ordinal - start) as usize;
-            let previous = self.scores[offset];
-            self.scores[offset] = previous + score;
-            self.scored.insert(offset);
-            if previous + score > threshold && previous <= threshold {
-                self.leaders.push(offset);
+        let window_start = ordinals.start;
+        cursor.scan_rows(ordinals, &mut self.block_scorer, |ordinals, scores| {
+            // Locals stay in registers across the stores.
+            let (partial_scores, start, threshold) =
+                (&mut self.scores[..], window_start, self.threshold);
+            for (&ordinal, &score) in ordinals.iter().zip(scores) {
+                let offset = (ordinal - start) as usize;
+                let previous = partial_scores[offset];
+                partial_scores[offset] = previous + score;
+                if previous + score > threshold
+                    && previous <= threshold
+                    && self.matches.contains(ordinal)
+                {
+                    self.leaders.push(offset);
+                }
             }
         })?;
         self.selection_buffer.clear();
@@ -181,15 +188,18 @@ impl<'a> Window<'a> {
 
     /// Resets the partial scores, and returns those that can reach the threshold.
     fn take_candidates(&mut self, start: u32, index: usize) -> Vec<(u32, f64)> {
-        let min_score = self.get_min_partial_score(index);
+        let min_score = self.get_min_partial_score(index).max(f64::MIN_POSITIVE);
         let mut candidates = Vec::new();
-        for offset in self.scored.ones() {
-            let score = std::mem::take(&mut self.scores[offset]);
-            if score >= min_score {
-                candidates.push((start + offset as u32, score));
+        let (groups, _) = self.scores.as_chunks_mut::<GROUP_LENGTH>();
+        for (group, group_start) in groups.iter_mut().zip((start..).step_by(GROUP_LENGTH)) {
+            // `fold` has no early exit, so it vectorizes.
+            if group.iter().fold(false, |found, &score| found | (score >= min_score)) {
+                let rows =
+                    (group_start..).zip(*group).filter(|&(row, _)| self.matches.contains(row));
+                candidates.extend(rows.filter(|&(_, score)| score >= min_score));
             }
+            *group = [0.0; _];
         }
-        self.scored.clear();
         self.leaders.clear();
         candidates
     }

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use self::weighted_sum::WeightedSum;
 use super::context::Context;
 use super::filter::read_matches;
-use super::hits::{Hit, retain_best_hits};
+use super::hits::{Hit, SegmentBatches, retain_best_hits};
 use super::row_set::RowSet;
 use super::values::ValueColumn;
 use crate::model::{Curve, Result, Score, Value};
@@ -130,8 +130,15 @@ impl Scorer {
         Ok(hits)
     }
 
+    /// Returns the score of each of `hits`.
+    pub(super) fn score_hits(&self, hits: &[Hit]) -> Result<Vec<f64>> {
+        let segments = SegmentBatches::new(hits);
+        let scores = segments.batches.iter().map(|(index, rows)| self.score_rows(*index, rows));
+        Ok(segments.restore_order(scores.collect::<Result<_>>()?))
+    }
+
     /// Returns the finite, non-negative score of each of `ordinals`, which ascend.
-    pub(super) fn score_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+    fn score_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
         let scores = self.evaluate_rows(segment_index, ordinals)?;
         Ok(scores
             .into_iter()

@@ -1,21 +1,25 @@
 //! A sum of weighted clauses, each of which is a BM25 term or a set of rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::model::Result;
 use crate::query::row_set::RowSet;
-use crate::segment::{ColumnValues, PostingCursor, Postings};
+use crate::segment::{BLOCK_LENGTH, ColumnValues, PostingCursor, Postings};
 
-/// The clauses are in descending order of weight. Weights do not depend on the segment layout,
-/// and every scoring path adds clauses in this order, so a row's score has the same bits in every
-/// layout.
+/// The clauses are in descending order of weight per row, so the last ones are those that save the
+/// most work when skipped. The order depends only on the live rows, and every scoring path adds
+/// clauses in it, so a row's score has the same bits in every segment layout.
 pub(in crate::query) struct WeightedSum {
     pub(super) clauses: Vec<Clause>,
 }
 
 /// Adds between 0 and `weight` to the score of a row.
+#[derive(Default)]
 pub(super) struct Clause {
     pub(super) weight: f64,
+    /// The number of live rows that the clause applies to, in all segments.
+    pub(super) row_count: usize,
     /// For each segment, the rows that the clause applies to, if there are any.
     pub(super) sources: Vec<Option<Source>>,
 }
@@ -35,19 +39,78 @@ pub(super) struct LengthNorms {
 }
 
 impl LengthNorms {
+    #[inline]
+    fn get_length(&self, ordinal: u32) -> u32 {
+        self.lengths.get(ordinal).unwrap_or(0)
+    }
+
     /// Returns `frequency / (frequency + norm)`, which is at most 1.
     #[inline]
-    pub(super) fn saturate_frequency(&self, ordinal: u32, frequency: u32) -> f64 {
-        let length = f64::from(self.lengths.get(ordinal).unwrap_or(0));
-        let frequency = f64::from(frequency);
+    fn saturate_frequency(&self, frequency: u32, length: u32) -> f64 {
+        // Both are below 2^31, and SSE2 converts only signed integers.
+        let (frequency, length) =
+            (f64::from(frequency.cast_signed()), f64::from(length.cast_signed()));
         frequency / (frequency + (self.intercept + self.slope * length))
+    }
+}
+
+/// Scores a block of postings in separate passes, which keeps each loop free of branches and lets
+/// the divisions vectorize.
+pub(super) struct BlockScorer<'a> {
+    /// The rows to score, if so few match that removing the others first is faster.
+    filter: Option<&'a RowSet>,
+    ordinals: [u32; BLOCK_LENGTH],
+    frequencies: [u32; BLOCK_LENGTH],
+    lengths: [u32; BLOCK_LENGTH],
+    scores: [f64; BLOCK_LENGTH],
+}
+
+impl<'a> BlockScorer<'a> {
+    pub(super) fn new(matches: &'a RowSet) -> Self {
+        let is_selective = matches.count_rows() < matches.get_capacity() as usize / 2;
+        Self {
+            filter: is_selective.then_some(matches),
+            ordinals: [0; _],
+            frequencies: [0; _],
+            lengths: [0; _],
+            scores: [0.0; _],
+        }
+    }
+
+    /// Returns the ordinals and the scores of at least the matching postings.
+    fn score_postings<'b>(
+        &'b mut self,
+        (mut ordinals, mut frequencies): (&'b [u32], &'b [u32]),
+        weight: f64,
+        norms: &LengthNorms,
+    ) -> (&'b [u32], &'b [f64]) {
+        if let Some(filter) = self.filter {
+            let mut count = 0;
+            for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
+                self.ordinals[count % BLOCK_LENGTH] = ordinal;
+                self.frequencies[count % BLOCK_LENGTH] = frequency;
+                count += usize::from(filter.contains(ordinal));
+            }
+            (ordinals, frequencies) = (&self.ordinals[..count], &self.frequencies[..count]);
+        }
+        for (length, &ordinal) in self.lengths.iter_mut().zip(ordinals) {
+            *length = norms.get_length(ordinal);
+        }
+        let scores = &mut self.scores[..ordinals.len()];
+        for (score, (&frequency, &length)) in
+            scores.iter_mut().zip(frequencies.iter().zip(&self.lengths))
+        {
+            *score = weight * norms.saturate_frequency(frequency, length);
+        }
+        (ordinals, scores)
     }
 }
 
 impl WeightedSum {
     pub(super) fn new(mut clauses: Vec<Clause>) -> Self {
-        clauses.retain(|clause| clause.weight > 0.0);
-        clauses.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+        clauses.retain(|clause| clause.weight > 0.0 && clause.row_count > 0);
+        let compute_priority = |clause: &Clause| clause.weight / clause.row_count as f64;
+        clauses.sort_by(|a, b| compute_priority(b).total_cmp(&compute_priority(a)));
         Self { clauses }
     }
 
@@ -82,7 +145,12 @@ impl WeightedSum {
 
 impl Clause {
     pub(super) fn from_matches(matches: Vec<RowSet>) -> Self {
-        Self { weight: 1.0, sources: matches.into_iter().map(Source::Rows).map(Some).collect() }
+        let row_count = matches.iter().map(RowSet::count_rows).sum();
+        Self {
+            weight: 1.0,
+            row_count,
+            sources: matches.into_iter().map(Source::Rows).map(Some).collect(),
+        }
     }
 }
 
@@ -95,20 +163,19 @@ pub(super) struct ClauseCursor<'a> {
 }
 
 impl ClauseCursor<'_> {
-    /// Calls `visit` with the ordinal and the score of each row of `matches` in `ordinals`.
-    #[inline]
+    /// Calls `visit` with the ordinals and the scores of at least the matching rows in `ordinals`.
     pub(super) fn scan_rows(
         &mut self,
-        ordinals: std::ops::Range<u32>,
-        matches: &RowSet,
-        mut visit: impl FnMut(u32, f64),
+        ordinals: Range<u32>,
+        scorer: &mut BlockScorer<'_>,
+        mut visit: impl FnMut(&[u32], &[f64]),
     ) -> Result<()> {
         let weight = self.weight;
         let (cursor, norms) = match self.source {
             Source::Term(postings, norms) => (open_lazily(&mut self.postings, postings)?, norms),
             Source::Rows(rows) => {
-                let selected = ordinals.filter(|&row| rows.contains(row) && matches.contains(row));
-                selected.for_each(|ordinal| visit(ordinal, weight));
+                let selected = ordinals.filter(|&row| rows.contains(row));
+                selected.for_each(|ordinal| visit(&[ordinal], &[weight]));
                 return Ok(());
             }
         };
@@ -116,11 +183,9 @@ impl ClauseCursor<'_> {
         while cursor.ordinal() < ordinals.end {
             let (block, frequencies) = cursor.get_block();
             let length = block.partition_point(|&ordinal| ordinal < ordinals.end);
-            for (&ordinal, &frequency) in block[..length].iter().zip(frequencies) {
-                if matches.contains(ordinal) {
-                    visit(ordinal, weight * norms.saturate_frequency(ordinal, frequency));
-                }
-            }
+            let postings = (&block[..length], frequencies);
+            let (rows, scores) = scorer.score_postings(postings, weight, norms);
+            visit(rows, scores);
             cursor.advance_by(length)?;
         }
         Ok(())
@@ -134,8 +199,9 @@ impl ClauseCursor<'_> {
                 let cursor = open_lazily(&mut self.postings, postings)?;
                 for (ordinal, score) in rows {
                     if cursor.seek(*ordinal)? == *ordinal {
+                        let length = norms.get_length(*ordinal);
                         *score +=
-                            self.weight * norms.saturate_frequency(*ordinal, cursor.frequency());
+                            self.weight * norms.saturate_frequency(cursor.frequency(), length);
                     }
                 }
             }

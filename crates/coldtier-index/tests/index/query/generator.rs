@@ -11,20 +11,8 @@ use super::fixture::{DIMENSION_COUNT, Namespace, create_document, create_filter}
 const SCALARS: [&str; 6] = ["id", "path", "size", "weight", "public", "modified"];
 const COMPARISONS: [Comparison; 5] =
     [Comparison::Eq, Comparison::Lt, Comparison::Lte, Comparison::Gt, Comparison::Gte];
-const GLOBS: [&str; 12] = [
-    "src/**",
-    "src*",
-    "*",
-    "**/*.rs",
-    "SRC/**",
-    "docs/?.md",
-    "src/a/1.rs",
-    "{src,docs}/*1*",
-    "src/**/2.*",
-    "[a-d]*",
-    "src/\\a/*",
-    "é*",
-];
+const GLOBS: &str = r"src/** src* * **/*.rs SRC/** docs/?.md src/a/1.rs {src,docs}/*1* src/**/2.*
+    [a-d]* src/\a/* é* **.md src/**/*.rs src**/*.rs **/1.rs src/**/1.rs a*a src/*/1.md **/*";
 
 pub(super) struct Generator {
     pub(super) random: StdRng,
@@ -170,7 +158,8 @@ impl Generator {
             }
             5 => ("tags", Predicate::AnyCompare(comparison, self.generate_scalar("tags"))),
             6 => {
-                let (pattern, case_insensitive) = (self.choose_item(&GLOBS), self.random.random());
+                let pattern = GLOBS.split_whitespace().choose(&mut self.random).unwrap();
+                let case_insensitive = self.random.random_bool(0.3);
                 let predicate = Predicate::Glob { pattern: pattern.into(), case_insensitive };
                 (self.choose_item(&["path", "path", "tags"]), predicate)
             }

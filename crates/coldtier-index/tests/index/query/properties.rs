@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::fixture::{Namespace, create_bm25, create_query, create_request, create_schema};
 use super::generator::Generator;
-use super::reference::{Reference, normalize_results};
+use super::reference::{Reference, assert_results_match};
 
 const SEED_COUNT: u64 = 40;
 
@@ -29,10 +29,10 @@ fn results_equal_a_linear_scan_in_every_layout() {
         for _ in 0..100 {
             let request = generator.generate_request();
             let actual = namespace.run_request(&request).0.unwrap();
-            // This comparison is not rounded: scores have the same bits in both layouts.
+            // This comparison has no tolerance: scores have the same bits in both layouts.
             assert_eq!(actual, compacted.run_request(&request).0.unwrap(), "{seed}: {request:?}");
             let expected = reference.execute_request(&request);
-            assert_eq!(normalize_results(actual), expected, "seed {seed}: {request:?}");
+            assert_results_match(actual, expected, &format!("seed {seed}: {request:?}"));
         }
     }
 }

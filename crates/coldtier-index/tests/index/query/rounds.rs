@@ -7,7 +7,7 @@ use coldtier_index::plan::Round;
 
 use super::fixture::*;
 use super::generator::Generator;
-use super::reference::{Reference, normalize_results};
+use super::reference::{Reference, assert_results_match};
 
 fn create_generator(seed: u64) -> Generator {
     Generator::new(seed, create_schema(ScalarType::String), 20_000, 80)
@@ -103,6 +103,14 @@ fn vector_and_hybrid_queries_take_two_rounds() {
 }
 
 #[test]
+fn vector_query_with_a_limit_per_key_takes_two_rounds_when_keys_are_diverse() {
+    let nearest = Ranking::ApproximateNearest(create_generator(5).generate_vector_query());
+    let limit_per_key = Some(LimitPerKey { attributes: vec!["path".into()], limit: 1 });
+    let query = RowQuery { limit_per_key, ..add_attributes(create_query(nearest, None)) };
+    assert_round_count(&create_request(vec![query]), 2);
+}
+
+#[test]
 fn token_sequence_adds_one_round() {
     let predicate = Predicate::ContainsTokenSequence(create_text_query("w100 w1"));
     let query =
@@ -147,6 +155,6 @@ fn large_segments_equal_a_linear_scan() {
         let request = generator.generate_request();
         let actual = edited.run_request(&request).0.unwrap();
         assert_eq!(actual, settled.run_request(&request).0.unwrap(), "{request:?}");
-        assert_eq!(normalize_results(actual), reference.execute_request(&request), "{request:?}");
+        assert_results_match(actual, reference.execute_request(&request), &format!("{request:?}"));
     }
 }

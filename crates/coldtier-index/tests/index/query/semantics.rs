@@ -119,6 +119,40 @@ fn filter_far_from_the_query_vector_keeps_its_recall() {
 }
 
 #[test]
+fn zero_query_vector_ties_all_rows_under_cosine_distance() {
+    let mut schema = create_schema(ScalarType::Uint);
+    if let ValueType::Vector(vector) = &mut schema.attributes.get_mut("vector").unwrap().value_type
+    {
+        vector.metric = DistanceMetric::CosineDistance;
+    }
+    let mut generator = Generator::new(0, schema, 10, 3);
+    let documents: Vec<_> = (0..100).map(|number| generator.generate_document(number)).collect();
+    let vector = VectorQuery { attribute: "vector".into(), vector: vec![0.0; DIMENSION_COUNT] };
+    let query = RowQuery { limit: 3, ..create_query(Ranking::ApproximateNearest(vector), None) };
+    assert_ids(&generator.generate_layout(&documents), query, &[0, 1, 2]);
+}
+
+#[test]
+fn grouping_does_not_enumerate_the_product_of_long_arrays() {
+    let tags = Value::Array((0..1000).map(|tag| Value::String(tag.to_string())).collect());
+    let namespace = create_namespace(&create_documents("tags", [tags]), &[]);
+    let create_key = |index| GroupKey {
+        label: format!("key{index}"),
+        attribute: "tags".into(),
+        for_each_unique: true,
+    };
+    let query = AggregateQuery {
+        aggregates: vec![("count".into(), Aggregate::Count)],
+        filter: None,
+        group_by: (0..8).map(create_key).collect(),
+        limit: 5,
+    };
+    let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+    let results = namespace.run_request(&request).0.unwrap();
+    assert!(matches!(&results[0], QueryResult::Groups(groups) if groups.len() == 5), "{results:?}");
+}
+
+#[test]
 fn condition_compares_with_the_new_document() {
     let schema = create_schema(ScalarType::Uint);
     let [old, new] = &create_documents("size", [Value::Int(1), Value::Int(2)])[..] else {

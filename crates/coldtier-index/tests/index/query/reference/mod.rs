@@ -1,5 +1,8 @@
 //! A linear scan over documents. It shares only the tokenizer with the code under test.
 
+mod filter;
+mod score;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -37,17 +40,6 @@ fn convert_to_number(value: &Value) -> Option<f64> {
     }
 }
 
-fn evaluate_comparison(value: &Value, comparison: Comparison, operand: &Value) -> bool {
-    let ordering = compare_values(value, operand);
-    match comparison {
-        Comparison::Eq => ordering.is_eq(),
-        Comparison::Lt => ordering.is_lt(),
-        Comparison::Lte => ordering.is_le(),
-        Comparison::Gt => ordering.is_gt(),
-        Comparison::Gte => ordering.is_ge(),
-    }
-}
-
 fn list_elements(value: &Value) -> &[Value] {
     match value {
         Value::Null => &[],
@@ -57,7 +49,7 @@ fn list_elements(value: &Value) -> &[Value] {
 }
 
 /// Rounds away the error that depends on the order of additions, so that equal scores tie.
-pub(super) fn round_score(score: f64) -> f64 {
+fn round_score(score: f64) -> f64 {
     format!("{score:.10e}").parse().unwrap()
 }
 
@@ -89,156 +81,6 @@ impl Reference<'_> {
         let tokens = self.tokenize_value(name, &Value::String(text));
         let prefix_position = if query.last_as_prefix { tokens.len() } else { 0 };
         tokens.into_iter().zip(1..).map(|(token, n)| (token, n == prefix_position)).collect()
-    }
-
-    /// Returns, for each document, whether it matches.
-    pub(super) fn evaluate_filter(&self, filter: &Filter) -> Vec<bool> {
-        let count_matches = |filters: &[Filter]| {
-            let operands: Vec<_> = filters.iter().map(|f| self.evaluate_filter(f)).collect();
-            (0..self.documents.len()).map(move |row| operands.iter().filter(|m| m[row]).count())
-        };
-        match filter {
-            Filter::And(filters) => count_matches(filters).map(|n| n == filters.len()).collect(),
-            Filter::Or(filters) => count_matches(filters).map(|n| n > 0).collect(),
-            Filter::Not(filter) => self.evaluate_filter(filter).iter().map(|m| !m).collect(),
-            Filter::Attribute(name, predicate) => self.evaluate_predicate(name, predicate),
-        }
-    }
-
-    fn evaluate_predicate(&self, name: &str, predicate: &Predicate) -> Vec<bool> {
-        let match_elements = |is_match: &dyn Fn(&Value) -> bool| {
-            self.map_values(name, |value| list_elements(value).iter().any(is_match))
-        };
-        match predicate {
-            Predicate::Compare(comparison, operand) => {
-                self.map_values(name, |value| evaluate_comparison(value, *comparison, operand))
-            }
-            Predicate::In(operands) => self.map_values(name, |value| {
-                operands.contains(value)
-                    || list_elements(value).iter().any(|e| operands.contains(e))
-            }),
-            Predicate::AnyCompare(comparison, operand) => {
-                match_elements(&|element| evaluate_comparison(element, *comparison, operand))
-            }
-            Predicate::Glob { pattern, case_insensitive } => {
-                let mut builder = globset::GlobBuilder::new(pattern);
-                let glob = builder.case_insensitive(*case_insensitive).build().unwrap();
-                let matcher = glob.compile_matcher();
-                match_elements(&|e| matches!(e, Value::String(text) if matcher.is_match(text)))
-            }
-            Predicate::Regex(pattern) => {
-                let regex = regex::Regex::new(pattern).unwrap();
-                match_elements(&|e| matches!(e, Value::String(text) if regex.is_match(text)))
-            }
-            Predicate::ContainsAllTokens(query)
-            | Predicate::ContainsAnyToken(query)
-            | Predicate::ContainsTokenSequence(query) => {
-                let query = self.tokenize_query(name, query);
-                self.map_values(name, |value| self.match_tokens(name, value, predicate, &query))
-            }
-            Predicate::CompareWithNew(..) => unreachable!("only write conditions have $ref_new"),
-        }
-    }
-
-    fn match_tokens(
-        &self,
-        name: &str,
-        value: &Value,
-        predicate: &Predicate,
-        query: &[(String, bool)],
-    ) -> bool {
-        let is_match = |(expected, is_prefix): &(String, bool), token: &String| {
-            token == expected || *is_prefix && token.starts_with(expected)
-        };
-        let tokens = self.tokenize_value(name, value);
-        let is_present = |expected| tokens.iter().any(|token| is_match(expected, token));
-        match predicate {
-            Predicate::ContainsAnyToken(_) => query.iter().any(is_present),
-            _ if query.is_empty() => *value != Value::Null,
-            Predicate::ContainsAllTokens(_) => query.iter().all(is_present),
-            _ => list_elements(value).iter().any(|element| {
-                let tokens = self.tokenize_value(name, element);
-                let mut windows = tokens.windows(query.len());
-                windows.any(|window| query.iter().zip(window).all(|(q, t)| is_match(q, t)))
-            }),
-        }
-    }
-
-    fn compute_bm25(&self, name: &str, query: &TextQuery) -> Vec<f64> {
-        let &FullTextOptions { k1, b, k3, .. } =
-            self.schema.attributes[name].full_text.as_ref().unwrap();
-        let rows = self.map_values(name, |value| self.tokenize_value(name, value));
-        let count: f64 = self.map_values(name, |v| f64::from(*v != Value::Null)).iter().sum();
-        let mean_length = rows.iter().map(Vec::len).sum::<usize>() as f64 / count;
-        let mut query_frequencies = BTreeMap::new();
-        for token in self.tokenize_query(name, query) {
-            *query_frequencies.entry(token).or_insert(0.0) += 1.0;
-        }
-        let mut scores = vec![0.0; rows.len()];
-        for ((term, is_prefix), qf) in query_frequencies {
-            let df = rows.iter().filter(|tokens| tokens.contains(&term)).count() as f64;
-            let idf = (1.0 + (count - df + 0.5) / (df + 0.5)).ln();
-            for (score, tokens) in scores.iter_mut().zip(&rows) {
-                let tf = tokens.iter().filter(|token| **token == term).count() as f64;
-                if is_prefix {
-                    *score += f64::from(tokens.iter().any(|token| token.starts_with(&term)));
-                } else if tf > 0.0 {
-                    let norm = k1 * (1.0 - b + b * tokens.len() as f64 / mean_length);
-                    *score += idf * tf * (k1 + 1.0) / (tf + norm) * (k3 + 1.0) * qf / (k3 + qf);
-                }
-            }
-        }
-        scores
-    }
-
-    /// Returns the score of each document, or `None` if it depends on a missing value.
-    fn evaluate_score(&self, score: &Score) -> Vec<Option<f64>> {
-        let map_operand = |operand, function: &dyn Fn(f64) -> f64| {
-            self.evaluate_score(operand).into_iter().map(|x| x.map(function)).collect()
-        };
-        let fold_operands = |operands: &[Score], combine: fn(f64, f64) -> f64| {
-            let operands: Vec<_> = operands.iter().map(|s| self.evaluate_score(s)).collect();
-            let fold_row = |row: usize| operands.iter().filter_map(|s| s[row]).fold(0.0, combine);
-            (0..self.documents.len()).map(fold_row).map(Some).collect()
-        };
-        let compute_powers = |x: f64, curve: &Curve| {
-            (x.max(0.0).powf(curve.exponent), curve.midpoint.powf(curve.exponent))
-        };
-        match score {
-            Score::Bm25(name, query) => {
-                self.compute_bm25(name, query).into_iter().map(Some).collect()
-            }
-            Score::Filter(filter) => {
-                self.evaluate_filter(filter).into_iter().map(|m| Some(m.into())).collect()
-            }
-            Score::Attribute(name) => self.map_values(name, convert_to_number),
-            Score::Sum(operands) => fold_operands(operands, |a, b| a + b),
-            Score::Max(operands) => fold_operands(operands, f64::max),
-            Score::Product(weight, operand) => map_operand(operand, &|x| weight * x),
-            Score::Distance(operand, origin) => {
-                map_operand(operand, &|x| (x - convert_to_number(origin).unwrap()).abs())
-            }
-            Score::Saturate(operand, curve) => map_operand(operand, &|x| {
-                let (x, midpoint) = compute_powers(x, curve);
-                x / (x + midpoint)
-            }),
-            Score::Decay(operand, curve) => map_operand(operand, &|x| {
-                let (x, midpoint) = compute_powers(x, curve);
-                midpoint / (x + midpoint)
-            }),
-        }
-    }
-
-    fn compute_scores(&self, score: &Score) -> Vec<f64> {
-        let scores = self.evaluate_score(score).into_iter();
-        scores.map(|score| round_score(score.filter(|&x| x > 0.0).unwrap_or(0.0))).collect()
-    }
-
-    fn compute_distances(&self, query: &VectorQuery) -> Vec<f64> {
-        self.map_values(&query.attribute, |value| {
-            let Value::Vector(Vector::F32(vector)) = value else { panic!("{value:?}") };
-            vector.iter().zip(&query.vector).map(|(a, b)| f64::from(a - b).powi(2)).sum()
-        })
     }
 
     fn list_matches(&self, filter: &Option<Filter>) -> Vec<usize> {
@@ -381,19 +223,35 @@ impl Reference<'_> {
     }
 }
 
-/// Converts `results` to the form that [`Reference::execute_request`] returns.
-pub(super) fn normalize_results(mut results: Vec<QueryResult>) -> Vec<QueryResult> {
-    for result in &mut results {
-        let QueryResult::Rows(rows) = result else { continue };
-        for row in rows {
-            row.score = row.score.map(round_score);
-            row.attributes.sort_by(|a, b| a.0.cmp(&b.0));
-            for (_, value) in &mut row.attributes {
-                if let Value::Float(number) = value {
-                    *number = round_score(*number);
+/// Asserts that `actual` equals the output of [`Reference::execute_request`], except for the order
+/// of attributes and the error that [`round_score`] introduces.
+#[track_caller]
+pub(super) fn assert_results_match(
+    actual: Vec<QueryResult>,
+    expected: Vec<QueryResult>,
+    message: &str,
+) {
+    let align_score = |actual: &mut f64, expected: f64| {
+        if (*actual - expected).abs() <= 1e-10 * expected.abs() {
+            *actual = expected;
+        }
+    };
+    assert_eq!(actual.len(), expected.len(), "{message}");
+    for results in actual.into_iter().zip(expected) {
+        let (QueryResult::Rows(actual), QueryResult::Rows(expected)) = results else {
+            assert_eq!(results.0, results.1, "{message}");
+            continue;
+        };
+        assert_eq!(actual.len(), expected.len(), "{message}");
+        for (mut actual, expected) in actual.into_iter().zip(expected) {
+            actual.score.iter_mut().zip(expected.score).for_each(|(a, e)| align_score(a, e));
+            actual.attributes.sort_by(|a, b| a.0.cmp(&b.0));
+            for entries in actual.attributes.iter_mut().zip(&expected.attributes) {
+                if let ((_, Value::Float(actual)), (_, Value::Float(expected))) = entries {
+                    align_score(actual, *expected);
                 }
             }
+            assert_eq!(actual, expected, "{message}");
         }
     }
-    results
 }

@@ -1,0 +1,91 @@
+//! Filters, by linear scan.
+
+use coldtier_index::model::*;
+
+use super::{Reference, compare_values, list_elements};
+
+fn evaluate_comparison(value: &Value, comparison: Comparison, operand: &Value) -> bool {
+    let ordering = compare_values(value, operand);
+    match comparison {
+        Comparison::Eq => ordering.is_eq(),
+        Comparison::Lt => ordering.is_lt(),
+        Comparison::Lte => ordering.is_le(),
+        Comparison::Gt => ordering.is_gt(),
+        Comparison::Gte => ordering.is_ge(),
+    }
+}
+
+impl Reference<'_> {
+    /// Returns, for each document, whether it matches.
+    pub(in crate::query) fn evaluate_filter(&self, filter: &Filter) -> Vec<bool> {
+        let count_matches = |filters: &[Filter]| {
+            let operands: Vec<_> = filters.iter().map(|f| self.evaluate_filter(f)).collect();
+            (0..self.documents.len()).map(move |row| operands.iter().filter(|m| m[row]).count())
+        };
+        match filter {
+            Filter::And(filters) => count_matches(filters).map(|n| n == filters.len()).collect(),
+            Filter::Or(filters) => count_matches(filters).map(|n| n > 0).collect(),
+            Filter::Not(filter) => self.evaluate_filter(filter).iter().map(|m| !m).collect(),
+            Filter::Attribute(name, predicate) => self.evaluate_predicate(name, predicate),
+        }
+    }
+
+    fn evaluate_predicate(&self, name: &str, predicate: &Predicate) -> Vec<bool> {
+        let match_elements = |is_match: &dyn Fn(&Value) -> bool| {
+            self.map_values(name, |value| list_elements(value).iter().any(is_match))
+        };
+        match predicate {
+            Predicate::Compare(comparison, operand) => {
+                self.map_values(name, |value| evaluate_comparison(value, *comparison, operand))
+            }
+            Predicate::In(operands) => self.map_values(name, |value| {
+                operands.contains(value)
+                    || list_elements(value).iter().any(|e| operands.contains(e))
+            }),
+            Predicate::AnyCompare(comparison, operand) => {
+                match_elements(&|element| evaluate_comparison(element, *comparison, operand))
+            }
+            Predicate::Glob { pattern, case_insensitive } => {
+                let mut builder = globset::GlobBuilder::new(pattern);
+                let glob = builder.case_insensitive(*case_insensitive).build().unwrap();
+                let matcher = glob.compile_matcher();
+                match_elements(&|e| matches!(e, Value::String(text) if matcher.is_match(text)))
+            }
+            Predicate::Regex(pattern) => {
+                let regex = regex::Regex::new(pattern).unwrap();
+                match_elements(&|e| matches!(e, Value::String(text) if regex.is_match(text)))
+            }
+            Predicate::ContainsAllTokens(query)
+            | Predicate::ContainsAnyToken(query)
+            | Predicate::ContainsTokenSequence(query) => {
+                let query = self.tokenize_query(name, query);
+                self.map_values(name, |value| self.match_tokens(name, value, predicate, &query))
+            }
+            Predicate::CompareWithNew(..) => unreachable!("only write conditions have $ref_new"),
+        }
+    }
+
+    fn match_tokens(
+        &self,
+        name: &str,
+        value: &Value,
+        predicate: &Predicate,
+        query: &[(String, bool)],
+    ) -> bool {
+        let is_match = |(expected, is_prefix): &(String, bool), token: &String| {
+            token == expected || *is_prefix && token.starts_with(expected)
+        };
+        let tokens = self.tokenize_value(name, value);
+        let is_present = |expected| tokens.iter().any(|token| is_match(expected, token));
+        match predicate {
+            Predicate::ContainsAnyToken(_) => query.iter().any(is_present),
+            _ if query.is_empty() => *value != Value::Null,
+            Predicate::ContainsAllTokens(_) => query.iter().all(is_present),
+            _ => list_elements(value).iter().any(|element| {
+                let tokens = self.tokenize_value(name, element);
+                let mut windows = tokens.windows(query.len());
+                windows.any(|window| query.iter().zip(window).all(|(q, t)| is_match(q, t)))
+            }),
+        }
+    }
+}
