@@ -78,7 +78,7 @@ impl Engine {
 /// Reports whether `request` would delay the other tasks of the calling thread noticeably.
 fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
     let is_query_expensive = |query: &Query| match query {
-        Query::Rows(query) if query.limit + query.offset > INLINE_LIMIT_MAX => true,
+        Query::Rows(query) if query.limit.saturating_add(query.offset) > INLINE_LIMIT_MAX => true,
         Query::Rows(query) if query.filter.as_ref().is_some_and(scans_rows) => true,
         Query::Rows(query) if !matches!(query.ranking, Ranking::ExactNearest(_)) => {
             row_count > INLINE_ROW_COUNT_MAX

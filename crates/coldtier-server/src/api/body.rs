@@ -16,8 +16,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::{ApiError, ErrorKind, Result};
 
-/// The largest request body, before and after decompression. It is also the size of each budget.
+/// The largest body of a write, before and after decompression, and the budget for large bodies.
 pub const MAX_BODY_BYTES: usize = 256 << 20;
+/// The largest body of any other request.
+pub(super) const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
 /// Bodies up to this size have a budget of their own, so that queries never queue behind bulk
 /// writes. It holds 16 subqueries with vectors of 768 dimensions.
 const SMALL_BODY_BYTES: usize = 512 << 10;
@@ -25,6 +27,7 @@ const SMALL_BODY_BYTES: usize = 512 << 10;
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
 pub(super) const MIN_COMPRESSED_BYTES: usize = 1 << 10;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest wait for a budget, after which the request gets a 429.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time to receive a body; the SDKs give up after the same time.
@@ -58,22 +61,32 @@ impl BodyReader {
         Self { runtime, budgets: std::array::from_fn(|_| create_budgets().map(Arc::new)) }
     }
 
-    pub(super) async fn receive_body(&self, body: Body, stage: BodyStage) -> Result<BufferedBody> {
+    pub(super) async fn receive_body(
+        &self,
+        body: Body,
+        stage: BodyStage,
+        size_limit: usize,
+    ) -> Result<BufferedBody> {
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
         }
         let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
-        let received = self.runtime.run_until(deadline, self.collect_frames(body, stage)).await;
-        received.map_err(|_| {
+        let frames = self.collect_frames(body, stage, size_limit);
+        self.runtime.run_until(deadline, frames).await.map_err(|_| {
             let message = format!("the request body did not arrive within {RECEIVE_TIMEOUT:?}");
             ApiError::new(ErrorKind::BodyTimeout, message)
         })?
     }
 
-    async fn collect_frames(&self, mut body: Body, stage: BodyStage) -> Result<BufferedBody> {
+    async fn collect_frames(
+        &self,
+        mut body: Body,
+        stage: BodyStage,
+        size_limit: usize,
+    ) -> Result<BufferedBody> {
         let declared_size = body.size_hint().exact().map(|size| size as usize);
-        let mut reservation =
-            self.reserve_bytes(stage, declared_size.unwrap_or(SMALL_BODY_BYTES)).await?;
+        let initial_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
+        let mut reservation = self.reserve_bytes(stage, initial_size, size_limit).await?;
         let mut buffer = Vec::new();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
@@ -86,7 +99,7 @@ impl BodyReader {
             let size = buffer.len() + bytes.len();
             if size > reservation.num_permits() {
                 // A chunked body may have any size, and reserving it piecewise could deadlock.
-                reservation = self.reserve_bytes(stage, size.max(MAX_BODY_BYTES)).await?;
+                reservation = self.reserve_bytes(stage, size.max(size_limit), size_limit).await?;
             }
             buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
             buffer.extend_from_slice(&bytes);
@@ -99,6 +112,7 @@ impl BodyReader {
         &self,
         headers: &HeaderMap,
         bytes: Bytes,
+        size_limit: usize,
     ) -> Result<BufferedBody> {
         match headers.get(header::CONTENT_ENCODING) {
             Some(encoding) if encoding.as_bytes().eq_ignore_ascii_case(b"gzip") => {}
@@ -108,9 +122,12 @@ impl BodyReader {
             }
             _ => return Ok(BufferedBody { bytes, _reservation: None }),
         }
+        if !bytes.starts_with(&GZIP_MAGIC) {
+            return Err(ApiError::reject_value("invalid gzip body: it has no gzip header"));
+        }
         // The last four bytes of a gzip stream declare its decompressed size.
         let size = bytes.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize);
-        let reservation = self.reserve_bytes(BodyStage::Decompressed, size).await?;
+        let reservation = self.reserve_bytes(BodyStage::Decompressed, size, size_limit).await?;
         let work_bytes = size.max(bytes.len());
         let decompress = move || {
             let bytes = decompress_gzip(&bytes, size)?;
@@ -119,9 +136,14 @@ impl BodyReader {
         run_sized_work(&self.runtime, work_bytes, decompress).await
     }
 
-    async fn reserve_bytes(&self, stage: BodyStage, size: usize) -> Result<OwnedSemaphorePermit> {
-        if size > MAX_BODY_BYTES {
-            let message = format!("the body has {size} bytes, expected at most {MAX_BODY_BYTES}");
+    async fn reserve_bytes(
+        &self,
+        stage: BodyStage,
+        size: usize,
+        size_limit: usize,
+    ) -> Result<OwnedSemaphorePermit> {
+        if size > size_limit {
+            let message = format!("the body has {size} bytes, expected at most {size_limit}");
             return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
         }
         let budget = self.budgets[stage as usize][usize::from(size > SMALL_BODY_BYTES)].clone();

@@ -90,7 +90,7 @@ async fn admit_request(
             body
         }
     };
+    let buffered = api.bodies.receive_body(body, stage, route.get_body_limit()).await?;
     parts.extensions.insert(route);
-    let buffered = api.bodies.receive_body(body, stage).await?;
     Ok(next.run(Request::from_parts(parts, Body::from(buffered.bytes))).await)
 }

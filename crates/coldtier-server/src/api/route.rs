@@ -4,6 +4,7 @@ use coldtier_engine::NamespaceName;
 use http::Method;
 
 use super::auth::Permission;
+use super::body::{MAX_BODY_BYTES, MAX_QUERY_BODY_BYTES};
 use super::error::{ApiError, ErrorKind, Result};
 
 /// The operation that a request's method and path name.
@@ -80,6 +81,14 @@ impl Route {
     /// Reports whether the operation commits, which only the namespace's owner may do.
     pub fn is_write(&self) -> bool {
         self.get_required_permission() == Some(Permission::Write)
+    }
+
+    /// Returns the size of the largest body, before and after decompression.
+    pub(super) fn get_body_limit(&self) -> usize {
+        match self {
+            Self::Namespace(_, NamespaceOperation::Write) => MAX_BODY_BYTES,
+            _ => MAX_QUERY_BODY_BYTES,
+        }
     }
 
     /// Returns `None` for a route that needs no API key.

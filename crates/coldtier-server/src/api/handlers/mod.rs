@@ -25,15 +25,13 @@ use super::{Api, ApiState, MAX_BODY_BYTES, NamespaceOperation, Route};
 
 pub(super) use query::SlowQueryLog;
 
-/// The largest body of a route other than write.
-const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
 /// Compressing a byte takes about this many times as long as parsing one.
 const COMPRESSION_COST: usize = 4;
 
 /// A request with its decompressed body.
 struct RequestScope<'a> {
     api: &'a Api,
-    parts: Parts,
+    parts: &'a Parts,
     body: Bytes,
     started_at: Instant,
 }
@@ -45,14 +43,9 @@ pub(super) async fn handle_request(
     let started_at = api.runtime.now();
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(report_internal_error)?;
-    let body = api.bodies.decode_body(&parts.headers, body).await?;
-    let scope = RequestScope { api: &api, parts, body: body.bytes, started_at };
-    let route: &Route = scope.get_extension()?;
-    if !route.is_write() && scope.body.len() > MAX_QUERY_BODY_BYTES {
-        let size = scope.body.len();
-        let message = format!("the body has {size} bytes, expected at most {MAX_QUERY_BODY_BYTES}");
-        return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
-    }
+    let route: &Route = get_extension(&parts)?;
+    let body = api.bodies.decode_body(&parts.headers, body, route.get_body_limit()).await?;
+    let scope = RequestScope { api: &api, parts: &parts, body: body.bytes, started_at };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(&api),
         Route::GetHealth => node::get_health(),
@@ -88,16 +81,16 @@ fn dispatch_operation<'a>(
     }
 }
 
-impl RequestScope<'_> {
-    /// Returns an extension that an earlier layer must have inserted.
-    fn get_extension<T: Send + Sync + 'static>(&self) -> Result<&T> {
-        self.parts.extensions.get().ok_or_else(|| {
-            report_internal_error(format_args!("the request has no {}", std::any::type_name::<T>()))
-        })
-    }
+/// Returns an extension that an earlier layer must have inserted.
+fn get_extension<T: Send + Sync + 'static>(parts: &Parts) -> Result<&T> {
+    parts.extensions.get().ok_or_else(|| {
+        report_internal_error(format_args!("the request has no {}", std::any::type_name::<T>()))
+    })
+}
 
+impl RequestScope<'_> {
     fn get_grant(&self) -> Result<&Arc<Grant>> {
-        self.get_extension()
+        get_extension(self.parts)
     }
 
     /// Runs `parse` on the body, off the async threads when the body is large.

@@ -4,7 +4,7 @@ use coldtier_engine::{Idempotency, NamespaceName, WriteOptions};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{RequestScope, encode_json, namespace, report_internal_error};
+use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::IDEMPOTENCY_KEY_HEADER;
 use crate::api::auth::Permission;
 use crate::api::body::run_sized_work;
@@ -78,7 +78,7 @@ pub(super) async fn update_metadata(
 
 /// Adds the client's `Idempotency-Key` to the options from the routing layer.
 async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
-    let options = scope.get_extension::<WriteOptions>()?.clone();
+    let options = get_extension::<WriteOptions>(scope.parts)?.clone();
     let Some(key) = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned() else {
         return Ok(options);
     };

@@ -16,6 +16,7 @@ use crate::api::error::{ApiError, ErrorKind, Result};
 /// contents of strings and vectors. Without it, the two bytes `0,` would each take 32.
 const MAX_STRUCTURE_BYTES: usize = 256 << 20;
 const TOO_MANY_VALUES: &str = "the body has too many JSON values";
+const INVALID_NESTED_JSON: &str = "within the value";
 /// The parser's messages quote their input; longer ones are truncated.
 const MAX_MESSAGE_LENGTH: usize = 1024;
 
@@ -43,7 +44,9 @@ pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Resu
 
 fn classify_error(error: &serde_json::Error, message: String) -> ApiError {
     match error.to_string() {
-        _ if !error.is_data() => ApiError::reject_value(format_args!("invalid JSON: {message}")),
+        cause if !error.is_data() || cause.starts_with(INVALID_NESTED_JSON) => {
+            ApiError::reject_value(format_args!("invalid JSON: {message}"))
+        }
         cause if cause.starts_with("unknown field") => {
             ApiError::reject_value(format_args!("unsupported field: {message}"))
         }
@@ -52,6 +55,17 @@ fn classify_error(error: &serde_json::Error, message: String) -> ApiError {
         }
         _ => ApiError::reject_shape(message),
     }
+}
+
+/// Parses `text`, a value that the enclosing deserializer has delimited, and keeps the class of
+/// its error.
+pub(super) fn parse_nested_json<'a, T: Deserialize<'a>, E: de::Error>(
+    text: &'a str,
+) -> Result<T, E> {
+    serde_json::from_str(text).map_err(|error| match error.is_data() {
+        true => E::custom(error),
+        false => E::custom(format_args!("{INVALID_NESTED_JSON}: {error}")),
+    })
 }
 
 /// Appends `item` and counts it against [`MAX_STRUCTURE_BYTES`].

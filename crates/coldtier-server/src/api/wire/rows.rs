@@ -10,7 +10,7 @@ use coldtier_index::model::{
 use serde::de::{Deserialize, Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::json::{Json, List, push_counted};
+use super::json::{Json, List, parse_nested_json, push_counted};
 use super::vector::{VectorField, decode_vector_text};
 use crate::api::error::{ApiError, Result};
 
@@ -63,8 +63,7 @@ impl<'de> Deserialize<'de> for VectorColumn {
         if let Some(elements) = decode_vector_text(text) {
             return Ok(Self::Concatenated(elements));
         }
-        let List(vectors) = serde_json::from_str(text).map_err(D::Error::custom)?;
-        Ok(Self::ByRow(vectors))
+        parse_nested_json(text).map(|List(vectors)| Self::ByRow(vectors))
     }
 }
 

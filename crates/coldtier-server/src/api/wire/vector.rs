@@ -5,10 +5,10 @@
 
 use coldtier_index::model::bind::decode_base64_vector;
 use coldtier_index::model::{Value, Vector};
-use serde::de::{Deserialize, Deserializer, Error as _};
+use serde::de::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::json::Json;
+use super::json::{Json, parse_nested_json};
 
 /// A value that should be a vector. Any other value stays generic, for binding to reject.
 pub(super) struct VectorField(pub(super) Json);
@@ -18,7 +18,7 @@ impl<'de> Deserialize<'de> for VectorField {
         let text = <&RawValue>::deserialize(deserializer)?.get();
         match decode_vector_text(text) {
             Some(elements) => Ok(Self(Json::Scalar(Value::Vector(Vector::F32(elements))))),
-            None => serde_json::from_str(text).map(Self).map_err(D::Error::custom),
+            None => parse_nested_json(text).map(Self),
         }
     }
 }

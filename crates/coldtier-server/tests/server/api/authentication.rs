@@ -1,0 +1,151 @@
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_server::api::{ApiKeyArgs, ApiKeyError};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+
+use super::client::{Reply, TestNode, collect_ids};
+
+/// Each key is its own name.
+fn write_key_file(file: &NamedTempFile, keys: &[(&str, &[&str], &[&str])]) {
+    let keys = keys.iter().map(|(key, prefixes, permissions)| {
+        let sha256 = hex::encode(Sha256::digest(key));
+        json!({"name": key, "sha256": sha256, "namespace_prefixes": prefixes, "permissions": permissions})
+    });
+    std::fs::write(file, json!({"keys": keys.collect::<Vec<_>>()}).to_string()).unwrap();
+}
+
+/// Starts a node with the namespaces `acme-1`, `acme-2`, `other-1` and `shared-1`.
+async fn start_node() -> (TestNode, NamedTempFile) {
+    let file = NamedTempFile::new().unwrap();
+    write_key_file(
+        &file,
+        &[
+            ("root", &[""], &["read", "write", "admin"]),
+            ("acme", &["shared-", "acme-", "acme-1"], &["read", "write"]),
+            ("acme-reader", &["acme-"], &["read"]),
+            ("acme-writer", &["acme-"], &["write"]),
+        ],
+    );
+    let args = ApiKeyArgs { api_keys_file: Some(file.path().to_owned()) };
+    let load_keys =
+        |runtime: &Runtime| args.load_keys(Ipv4Addr::LOCALHOST.into(), runtime).unwrap();
+    let node = TestNode::start_with_keys(load_keys).await;
+    for name in ["acme-1", "acme-2", "other-1", "shared-1"] {
+        let (route, body) =
+            (format!("POST /v2/namespaces/{name}"), json!({"upsert_rows": [{"id": 1}]}));
+        send_with_key(&node, "root", &route, body).await.expect_json();
+    }
+    (node, file)
+}
+
+async fn send_with_key(node: &TestNode, key: &str, route: &str, body: Value) -> Reply {
+    let (method, path) = route.split_once(' ').unwrap();
+    let authorization = format!("Bearer {key}");
+    node.send_request(method, path, &[("authorization", &authorization)], body.to_string()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn checks_the_permission_and_scope_of_every_route() {
+    let (node, _file) = start_node().await;
+    for (route, permitted_key) in [
+        ("POST /v2/namespaces/NAME/query", "acme-reader"),
+        ("POST /region/v2/namespaces/NAME/query", "acme-reader"),
+        ("POST /v2/namespaces/NAME/explain_query", "acme-reader"),
+        ("POST /v1/namespaces/NAME/_debug/recall", "acme-reader"),
+        ("GET /v2/namespaces/NAME/metadata", "acme-reader"),
+        ("GET /v1/namespaces/NAME/schema", "acme-reader"),
+        ("GET /v1/namespaces/NAME/hint_cache_warm", "acme-reader"),
+        ("GET /v1/namespaces", "acme-reader"),
+        ("GET /admin/namespaces/NAME/inspect", "root"),
+        ("GET /admin/status", "root"),
+        ("POST /admin/drop-caches", "root"),
+        ("GET /metrics", "root"),
+        ("POST /v2/namespaces/NAME", "acme-writer"),
+        ("POST /v1/namespaces/NAME/schema", "acme-writer"),
+        ("PATCH /v1/namespaces/NAME/metadata", "acme-writer"),
+        ("DELETE /v2/namespaces/NAME", "acme-writer"),
+    ] {
+        let get_status = async |key, name| {
+            send_with_key(&node, key, &route.replace("NAME", name), json!({})).await.status
+        };
+        assert_eq!(get_status("", "acme-1").await, 401, "{route}");
+        assert_eq!(get_status("unknown", "acme-1").await, 401, "{route}");
+        assert!([200, 400].contains(&get_status(permitted_key, "acme-1").await), "{route}");
+        for key in ["acme-reader", "acme-writer"].into_iter().filter(|key| *key != permitted_key) {
+            assert_eq!(get_status(key, "acme-1").await, 403, "{route} with {key}");
+        }
+        if route.contains("NAME") {
+            assert_eq!(get_status("acme", "other-1").await, 403, "{route}");
+            assert_eq!(get_status("acme", "other-absent").await, 403, "{route}");
+        }
+    }
+    assert_eq!(node.get("/healthz").await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_requires_read_permission_for_its_source() {
+    let (node, _file) = start_node().await;
+    for (key, source, status) in [
+        ("acme", "other-1", 403),
+        ("acme", "other-absent", 403),
+        ("acme-writer", "acme-1", 403),
+        ("acme", "shared-1", 200),
+    ] {
+        let body = json!({"branch_from_namespace": source});
+        let reply = send_with_key(&node, key, "POST /v2/namespaces/acme-3", body).await;
+        assert_eq!(reply.status, status, "{source} with {key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_only_permitted_namespaces() {
+    let (node, _file) = start_node().await;
+    for (parameters, expected_names, expected_cursor) in [
+        ("", json!(["acme-1", "acme-2", "shared-1"]), json!(null)),
+        ("page_size=1", json!(["acme-1"]), json!("acme-1")),
+        ("page_size=2", json!(["acme-1", "acme-2"]), json!("acme-2")),
+        ("page_size=2&cursor=acme-2", json!(["shared-1"]), json!(null)),
+        ("prefix=s", json!(["shared-1"]), json!(null)),
+        ("prefix=acme-2", json!(["acme-2"]), json!(null)),
+        ("prefix=other", json!([]), json!(null)),
+    ] {
+        let route = format!("GET /v1/namespaces?{parameters}");
+        let page = send_with_key(&node, "acme", &route, json!({})).await.expect_json();
+        assert_eq!(collect_ids(&page["namespaces"]), expected_names, "{parameters}");
+        assert_eq!(page["next_cursor"], expected_cursor, "{parameters}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reloads_a_valid_key_file_and_ignores_an_invalid_one() {
+    let (node, file) = start_node().await;
+    let get_statuses_after_reload = async || {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let old = send_with_key(&node, "acme", "GET /v1/namespaces", json!({})).await;
+        let new = send_with_key(&node, "rotated", "GET /v1/namespaces", json!({})).await;
+        (old.status, new.status)
+    };
+    std::fs::write(&file, "{\"keys\": [").unwrap();
+    assert_eq!(get_statuses_after_reload().await, (200, 401));
+    write_key_file(&file, &[("rotated", &["acme-"], &["read"])]);
+    assert_eq!(get_statuses_after_reload().await, (401, 200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requires_a_valid_key_file_off_loopback() {
+    let runtime = Runtime::new(VirtualPlatform::new(1));
+    let args = ApiKeyArgs { api_keys_file: None };
+    assert!(args.load_keys(Ipv4Addr::LOCALHOST.into(), &runtime).is_ok());
+    let error = args.load_keys(Ipv4Addr::UNSPECIFIED.into(), &runtime).err();
+    assert!(matches!(error, Some(ApiKeyError::FileRequired(_))));
+
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, r#"{"keys": ["plain-secret"]}"#).unwrap();
+    let args = ApiKeyArgs { api_keys_file: Some(file.path().to_owned()) };
+    let message = args.load_keys(Ipv4Addr::LOCALHOST.into(), &runtime).err().unwrap().to_string();
+    assert!(message.contains("line 1") && !message.contains("plain-secret"), "{message}");
+}

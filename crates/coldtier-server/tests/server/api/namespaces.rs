@@ -1,0 +1,135 @@
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode, collect_ids};
+
+const SCHEMA_PATH: &str = "/v1/namespaces/documents/schema";
+
+#[tokio::test(start_paused = true)]
+async fn describes_the_schema_and_metadata() {
+    let node = TestNode::start_with_documents().await;
+    let schema = node.get(SCHEMA_PATH).await.expect_json();
+    assert_eq!(schema["id"], json!({"type": "uint", "filterable": null, "full_text_search": null}));
+    assert_eq!(
+        schema["size"],
+        json!({"type": "int", "filterable": true, "full_text_search": null})
+    );
+    let vector =
+        json!({"type": "[2]f32", "ann": true, "filterable": null, "full_text_search": null});
+    assert_eq!(schema["vector"], vector);
+    assert_eq!(schema["text"]["filterable"], false);
+    assert_eq!(schema["text"]["full_text_search"].as_object().unwrap().len(), 10);
+    assert_eq!(node.post(SCHEMA_PATH, schema.clone()).await.expect_json(), schema);
+
+    let metadata = node.get("/v2/namespaces/documents/metadata").await.expect_json();
+    assert_eq!(metadata["approx_row_count"], 4);
+    let vector = json!({"type": "[2]f32", "ann": {"distance_metric": "euclidean_squared"}});
+    assert_eq!(metadata["schema"]["vector"], vector);
+    let inspection = node.get("/admin/namespaces/documents/inspect").await.expect_json();
+    assert_eq!(inspection["segments"][0]["row_count"], 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_and_drops_attributes() {
+    let node = TestNode::start_with_documents().await;
+    let changes =
+        json!({"tags": {"type": "[]string", "full_text_search": true}, "size": {"drop": true}});
+    assert!(node.post(SCHEMA_PATH, changes).await.expect_json().get("size").is_none());
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let query = json!({"rank_by": ["tags", "BM25", "x"], "top_k": 10});
+    assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([1]));
+
+    // The name of a dropped attribute can be reused with another type, without its old values.
+    node.write(json!({"patch_rows": [{"id": 2, "size": "large"}]})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 2, "include_attributes": ["size"]});
+    assert_eq!(node.query(query).await["rows"], json!([{"id": 1}, {"id": 2, "size": "large"}]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn creates_deletes_and_recreates_a_namespace() {
+    let node = TestNode::start().await;
+    let rows = json!([{"id": 1}]);
+    for reply in [
+        node.get(SCHEMA_PATH).await,
+        node.post(SCHEMA_PATH, json!({"a": "int"})).await,
+        node.post(QUERY_PATH, json!({"rank_by": ["id", "asc"], "top_k": 1})).await,
+        node.post(NAMESPACE_PATH, json!({"upsert_rows": rows, "create_namespace": false})).await,
+        node.send_request("DELETE", NAMESPACE_PATH, &[], ()).await,
+    ] {
+        reply.assert_error(404, "documents");
+    }
+    let created = node.write(json!({"create_namespace": true, "schema": {"id": "string"}})).await;
+    assert_eq!(node.export_rows().await, json!([]));
+    let deleted = node.send_request("DELETE", NAMESPACE_PATH, &[], ()).await.expect_json();
+    let recreated = node.write(json!({"upsert_rows": rows})).await;
+    let versions = [created, deleted, recreated].map(|body| body["snapshot_version"].as_u64());
+    assert!(versions.is_sorted_by(|earlier, later| earlier < later), "{versions:?}");
+    assert_eq!(node.export_rows().await, rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_branches_and_lists_namespaces() {
+    let node = TestNode::start_with_documents().await;
+    let copy = json!({"copy_from_namespace": "documents"});
+    node.post("/v2/namespaces/copy-1", copy.clone()).await.expect_json();
+    node.post("/v2/namespaces/copy-1", copy).await.assert_error(400, "already exists");
+    let branch = json!({"branch_from_namespace": {"source_namespace": "copy-1"}});
+    node.post("/v2/namespaces/copy-2?stainless_overload=branchFrom", branch).await.expect_json();
+    let count = json!({"aggregate_by": {"count": ["Count"]}});
+    let response = node.post("/v2/namespaces/copy-2/query", count).await.expect_json();
+    assert_eq!(response["aggregations"]["count"], 4);
+
+    let first = node.get("/v1/namespaces?prefix=copy&page_size=1").await.expect_json();
+    assert_eq!(collect_ids(&first["namespaces"]), json!(["copy-1"]));
+    let path =
+        format!("/v1/namespaces?prefix=copy&cursor={}", first["next_cursor"].as_str().unwrap());
+    assert_eq!(node.get(&path).await.expect_json(), json!({"namespaces": [{"id": "copy-2"}]}));
+    node.get("/v1/namespaces?page_size=1001").await.assert_error(400, "page_size is 1001");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_only_namespace_rejects_writes() {
+    let node = TestNode::start_with_documents().await;
+    let set_read_only = async |read_only: bool| {
+        let body = json!({"read_only": read_only}).to_string();
+        node.send_request("PATCH", "/v1/namespaces/documents/metadata", &[], body)
+            .await
+            .expect_json()
+    };
+    assert_eq!(set_read_only(true).await["read_only"], true);
+    node.post(NAMESPACE_PATH, json!({"deletes": [1]})).await.assert_error(403, "read-only");
+    assert!(set_read_only(false).await.get("read_only").is_none());
+    assert_eq!(node.write(json!({"deletes": [1]})).await["rows_deleted"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_cold_query_after_the_caches_are_dropped() {
+    let node = TestNode::start_with_documents().await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1});
+    node.post("/admin/drop-caches", json!({})).await.expect_json();
+    let cold = node.query(query.clone()).await["performance"].take();
+    assert_eq!(
+        (&cold["cache_temperature"], &cold["storage_round_trips"]),
+        (&json!("cold"), &json!(1))
+    );
+
+    node.post("/admin/drop-caches", json!({})).await.expect_json();
+    let hint = node.get("/v1/namespaces/documents/hint_cache_warm").await.expect_json();
+    assert_eq!(hint["status"], "ACCEPTED");
+    assert_eq!(node.query(query).await["performance"]["cache_temperature"], "hot");
+
+    let metrics = String::from_utf8(node.get("/metrics").await.body.to_vec()).unwrap();
+    for line in [
+        "coldtier_query_duration_seconds_count{cache_temperature=\"cold\"} 1\n",
+        "coldtier_http_request_duration_seconds_count{route=\"query\",source=\"client\",status=\"200\"} 2\n",
+        "coldtier_storage_requests_total{operation=\"put\"} ",
+        "coldtier_storage_dollars_total ",
+        "coldtier_lease_age_seconds ",
+        "coldtier_compaction_backlog ",
+    ] {
+        assert!(metrics.contains(line), "{line:?} is not in {metrics}");
+    }
+    assert!(!metrics.contains("documents"));
+    assert_eq!(node.get("/admin/status").await.expect_json()["engine"]["cached_head_count"], 1);
+}

@@ -1,0 +1,119 @@
+use std::convert::Infallible;
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use coldtier_server::api::MAX_BODY_BYTES;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+
+use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
+
+const GZIP_HEADERS: [(&str, &str); 2] = [("content-encoding", "gzip"), ("accept-encoding", "gzip")];
+
+fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// Returns a body without a declared length.
+fn create_chunked_body(chunks: impl Iterator<Item = Bytes> + Send + 'static) -> Body {
+    Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>))
+}
+
+#[tokio::test(start_paused = true)]
+async fn supports_gzip_in_both_directions() {
+    let node = TestNode::start().await;
+    let rows = json!([{"id": 1, "text": "word ".repeat(500)}]);
+    let write = compress_bytes(json!({"upsert_rows": rows}).to_string().as_bytes());
+    node.send_request("POST", NAMESPACE_PATH, &GZIP_HEADERS, write).await.expect_json();
+
+    let query =
+        json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true}).to_string();
+    let reply = node.send_request("POST", QUERY_PATH, &GZIP_HEADERS[1..], query.clone()).await;
+    assert_eq!(reply.headers["content-encoding"], "gzip");
+    let mut text = String::new();
+    GzDecoder::new(&reply.body[..]).read_to_string(&mut text).unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["rows"], rows);
+
+    let refusal = [("accept-encoding", "br, gzip;q=0")];
+    assert_eq!(
+        node.send_request("POST", QUERY_PATH, &refusal, query).await.expect_json()["rows"],
+        rows
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_the_decompressed_size() {
+    let node = TestNode::start().await;
+    let send_body = |body: Vec<u8>| node.send_request("POST", NAMESPACE_PATH, &GZIP_HEADERS, body);
+    let declare_size = |size: usize| {
+        let mut body = compress_bytes(&[b' '; 100_000]);
+        *body.last_chunk_mut().unwrap() = (size as u32).to_le_bytes();
+        body
+    };
+    send_body(declare_size(MAX_BODY_BYTES + 1)).await.assert_error(413, "expected at most");
+    send_body(declare_size(10)).await.assert_error(400, "invalid gzip body");
+    send_body(compress_bytes(b"{}").repeat(2)).await.assert_error(400, "one gzip member");
+    send_body(b"{\"deletes\": []}".to_vec()).await.assert_error(400, "invalid gzip body");
+    let reply =
+        node.send_request("POST", NAMESPACE_PATH, &[("content-encoding", "br")], "{}").await;
+    reply.assert_error(400, "Content-Encoding");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_the_body_size_and_the_value_count() {
+    let node = TestNode::start().await;
+    let padding = Bytes::from(vec![b' '; 1 << 20]);
+    let write = Bytes::from(json!({"upsert_rows": [{"id": 1}]}).to_string());
+    let body = create_chunked_body([padding.clone(), write].into_iter());
+    node.send_request("POST", NAMESPACE_PATH, &[], body).await.expect_json();
+
+    let endless = create_chunked_body(std::iter::repeat(padding));
+    node.send_request("POST", NAMESPACE_PATH, &[], endless).await.assert_error(413, "at most");
+    let query = vec![b' '; 17 << 20];
+    node.send_request("POST", QUERY_PATH, &[], query).await.assert_error(413, "at most 16777216");
+    let subqueries = format!(r#"{{"queries": [{}{{}}]}}"#, "{},".repeat(2_000_000));
+    node.send_request("POST", QUERY_PATH, &[], subqueries).await.assert_error(413, "too many");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
+    let node = TestNode::start_with_documents().await;
+    let padding = Bytes::from(vec![b' '; 1 << 20]);
+    let chunks = stream::iter([Ok::<_, Infallible>(padding.clone())]).chain(stream::pending());
+    let stalled = node.send_request("POST", NAMESPACE_PATH, &[], Body::from_stream(chunks));
+    let others = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.export_rows().await.as_array().unwrap().len(), 4);
+        node.send_request("POST", NAMESPACE_PATH, &[], padding).await
+    };
+    let (stalled, large) = futures::join!(stalled, others);
+    stalled.assert_error(408, "did not arrive");
+    large.assert_error(429, "no memory");
+    assert!(large.headers.contains_key("retry-after"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ignores_one_region_segment() {
+    let node = TestNode::start_with_documents().await;
+    node.get("/gcp-us-central1/v1/namespaces/documents/schema").await.expect_json();
+    node.get("/v1/v1/namespaces").await.expect_json();
+    assert_eq!(node.get("/a/b/v1/namespaces/documents/schema").await.status, 404);
+}
+
+#[tokio::test(start_paused = true)]
+async fn returns_a_request_id() {
+    let node = TestNode::start().await;
+    let get_id = async |id| {
+        let reply = node.send_request("GET", "/unknown", &[("x-request-id", id)], ()).await;
+        reply.headers["x-request-id"].clone()
+    };
+    assert_eq!(get_id("trace-7").await, "trace-7");
+    assert_ne!(get_id("not \"safe\"").await, get_id("not \"safe\"").await);
+}
