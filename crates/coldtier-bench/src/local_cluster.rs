@@ -149,6 +149,11 @@ impl LocalCluster {
         self.restart_nodes(&Vec::from_iter(0..self.nodes.len()), disk).await
     }
 
+    /// Sends SIGKILL to the store, if it runs, and waits for it to exit.
+    pub fn kill_store(&mut self) {
+        self.store.kill_child();
+    }
+
     /// Kills the store if it runs, starts it again on its data and waits until it answers.
     pub async fn restart_store(&mut self) -> Result<()> {
         self.store.kill_child();

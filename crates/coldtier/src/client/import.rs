@@ -1,6 +1,6 @@
 //! `coldtier import`.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -45,7 +45,7 @@ struct Batch {
     /// The rows' JSON, separated by commas.
     json: String,
     numbers: Vec<u64>,
-    ids: HashSet<Value>,
+    numbers_by_id: HashMap<Value, u64>,
     progress: u64,
 }
 
@@ -152,7 +152,8 @@ fn group_rows(
 
 impl Batch {
     fn can_add_row(&self, row: &SourceRow, batch_bytes: u64) -> bool {
-        ((self.json.len() + row.json.len()) as u64) < batch_bytes && !self.ids.contains(&row.id)
+        ((self.json.len() + row.json.len()) as u64) < batch_bytes
+            && !self.numbers_by_id.contains_key(&row.id)
     }
 
     fn add_row(&mut self, row: SourceRow) {
@@ -161,16 +162,22 @@ impl Batch {
         }
         self.json.push_str(&row.json);
         self.numbers.push(row.number);
-        self.ids.insert(row.id);
+        self.numbers_by_id.insert(row.id, row.number);
         self.progress = row.progress;
     }
 
-    /// Names the row that the error refers to as `upsert_rows[index]`, or else the whole batch.
+    /// Names the row that the API's message refers to, by index or by id, or else the whole batch.
     fn locate_error(&self, error: &anyhow::Error, row_noun: &str) -> String {
-        let number = get_api_error(error).and_then(|error| {
-            let (_, suffix) = error.message.split_once("upsert_rows[")?;
-            self.numbers.get(suffix.split_once(']')?.0.parse::<usize>().ok()?)
-        });
+        let message = get_api_error(error).map_or("", |error| &error.message);
+        let find_by_index = || {
+            let (index, _) = message.strip_prefix("upsert_rows[")?.split_once(']')?;
+            self.numbers.get(index.parse::<usize>().ok()?)
+        };
+        let find_by_id = || {
+            let names_id = |id: &Value| message.contains(&format!("upsert of id {id}:"));
+            self.numbers_by_id.iter().find_map(|(id, number)| names_id(id).then_some(number))
+        };
+        let number = find_by_index().or_else(find_by_id);
         match (number, &self.numbers[..]) {
             (Some(number), _) | (None, [number]) => format!("{row_noun} {number}"),
             (None, [first, .., last]) => format!("{row_noun}s {first} to {last}"),

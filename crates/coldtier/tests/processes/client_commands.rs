@@ -1,0 +1,131 @@
+//! `import`, `export`, `query`, `inspect` and `status` against a running node.
+
+use std::process::{Command, Output};
+
+use coldtier_bench::LocalCluster;
+use serde_json::{Value, json};
+
+use crate::support::{EXECUTABLE, start_cluster};
+
+/// Runs commands in the cluster's temporary directory.
+struct Shell(LocalCluster);
+
+impl Shell {
+    async fn start_node() -> Self {
+        Self(start_cluster(1, "instant").await)
+    }
+
+    fn write_file(&self, name: &str, content: impl ToString) {
+        std::fs::write(self.0.get_data_directory().join(name), content.to_string()).unwrap();
+    }
+
+    fn run_command(&self, command_line: &str) -> Output {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(command_line.split(' ')).current_dir(self.0.get_data_directory());
+        command.env("COLDTIER_URL", &self.0.get_node_urls()[0]).env("NO_PROXY", "*");
+        command.output().unwrap()
+    }
+
+    fn get_output(&self, command_line: &str) -> String {
+        let output = self.run_command(command_line);
+        assert!(
+            output.status.success(),
+            "{command_line}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn get_error(&self, command_line: &str) -> String {
+        let output = self.run_command(command_line);
+        assert_eq!(output.status.code(), Some(1), "{command_line}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    fn export_rows(&self, namespace: &str) -> Vec<Value> {
+        let text = self.get_output(&format!("export {namespace}"));
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
+}
+
+#[tokio::test]
+async fn rows_of_every_type_survive_both_file_formats() {
+    let shell = Shell::start_node().await;
+    let mut rows =
+        Vec::from_iter((0..4500).map(|id| json!({"id": id, "vector": [0.7, 1.5], "tags": []})));
+    rows.push(json!({
+        "id": u64::MAX, "vector": [-0.1, 2.5], "tags": ["a", "b"], "text": "größe\n\"quoted\"",
+        "count": i64::MIN, "ratio": 0.1, "flags": [true, false], "blob": "AAEC",
+        "time": "1960-01-02T03:04:05.678000000Z", "uuid": "00000000-0000-4000-8000-000000000001",
+    }));
+    shell.write_file("rows.jsonl", String::from_iter(rows.iter().map(|row| format!("{row}\r\n"))));
+    let schema = json!({
+        "tags": "[]string", "ratio": "float", "time": "datetime", "uuid": "uuid", "blob": "bytes",
+        "text": {"type": "string", "full_text_search": {"tokenizer": "code"}},
+    });
+    shell.write_file("schema.json", schema);
+    shell.get_output("import first rows.jsonl --schema-file schema.json --batch-size 100KB --distance-metric euclidean_squared");
+    assert_eq!(shell.export_rows("first"), rows);
+
+    shell.get_output("export first copy.parquet");
+    shell.get_output("import second copy.parquet");
+    shell.get_output("export second copy.jsonl --schema-output copy.json");
+    shell.get_output("import third copy.jsonl --schema-file copy.json");
+    assert_eq!(shell.export_rows("third"), rows);
+    assert_contains(&shell.get_output("query third --text größe"), &u64::MAX.to_string());
+    assert_contains(&shell.get_output("inspect third"), "euclidean_squared");
+}
+
+#[tokio::test]
+async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
+    let shell = Shell::start_node().await;
+    shell.write_file("repeated.jsonl", "{\"id\":\"a\",\"size\":1}\n{\"id\":\"a\",\"size\":2}\n");
+    shell.get_output("import sizes repeated.jsonl");
+    assert_eq!(shell.export_rows("sizes"), [json!({"id": "a", "size": 2})]);
+
+    for (line, expected) in [
+        (r#"{"id":"c","size":"large"}"#, "after 0 rows: line 3: "),
+        (r#"{"id":"c","size":{"nested":1}}"#, "after 0 rows: line 3: "),
+        (r#"{"id":"c","size":"#, "after 1 rows: line 3, column "),
+    ] {
+        shell
+            .write_file("invalid.jsonl", format!("{{\"id\":\"b\"}}\n\n{line}\n{{\"id\":\"d\"}}\n"));
+        assert_contains(&shell.get_error("import sizes invalid.jsonl"), expected);
+    }
+    assert_contains(&shell.get_error("import sizes absent.jsonl"), "cannot read absent.jsonl");
+    assert_contains(&shell.get_error("import sizes invalid.jsonl --format parquet"), "cannot read");
+    assert_contains(&shell.get_error("export absent"), "status 404");
+}
+
+#[tokio::test]
+async fn query_and_status_print_tables_or_json() {
+    let shell = Shell::start_node().await;
+    let rows = [
+        json!({"id": 1, "vector": [1, 0], "text": "open file"}),
+        json!({"id": 2, "vector": [0, 1], "text": "close socket"}),
+    ];
+    shell.write_file("rows.jsonl", format!("{}\n{}", rows[0], rows[1]));
+    shell.get_output(
+        r#"import demo rows.jsonl --schema {"text":{"type":"string","full_text_search":true}}"#,
+    );
+
+    let table = shell.get_output("query demo --vector [0,1]");
+    assert_contains(&table, "id  $dist   text\n2   0.0000  close socket\n1   1.0000  open file\n");
+    assert_contains(
+        &shell.get_output(r#"query demo --filter ["id","Gt",1]"#),
+        "text\n2   close socket\n\n",
+    );
+    assert_contains(
+        &shell.get_output(r#"query demo --body {"aggregate_by":{"n":["Count"]}}"#),
+        "n\n2\n",
+    );
+    let hybrid = shell.get_output("query demo --text file --vector [1,0] --top-k 1 --json");
+    let hybrid: Value = serde_json::from_str(&hybrid).unwrap();
+    assert_eq!(hybrid["results"][0]["rows"][0]["text"], "open file");
+    assert_contains(&shell.get_output("status"), "node.members:");
+}

@@ -1,0 +1,144 @@
+//! The storage requests of first queries after every node was killed and every cache deleted.
+
+use coldtier_bench::Disk;
+use coldtier_bench::client::{Client, decode_rows, encode_write};
+use coldtier_bench::corpus::{QueryKind, Source, SyntheticSource};
+use coldtier_bench::model::{Filter, Query, Ranking, Write};
+use coldtier_bench::oracle::Oracle;
+use coldtier_simstore::{AdminClient, Fault, FaultKind, LogQuery, count_round_trips};
+
+use crate::support::{start_cluster, wait_until};
+
+struct Budget {
+    row_count: usize,
+    round_trip_count: usize,
+    request_count: usize,
+    hybrid_request_count: usize,
+    megabytes: f64,
+}
+
+/// One namespace of each layout: only a head, a segment read whole, and a segment read in ranges.
+const BUDGETS: [Budget; 3] = [
+    Budget {
+        row_count: 100,
+        round_trip_count: 1,
+        request_count: 1,
+        hybrid_request_count: 1,
+        megabytes: 0.5,
+    },
+    Budget {
+        row_count: 1000,
+        round_trip_count: 2,
+        request_count: 4,
+        hybrid_request_count: 4,
+        megabytes: 4.0,
+    },
+    Budget {
+        row_count: 20_000,
+        round_trip_count: 3,
+        request_count: 16,
+        hybrid_request_count: 24,
+        megabytes: 10.0,
+    },
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Search {
+    Vector,
+    Keyword,
+    Filtered,
+    Hybrid,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_queries_are_correct_and_within_their_storage_budget() {
+    let mut cluster = start_cluster(3, "instant").await;
+    let client = Client::new(&cluster.get_node_urls(), None).unwrap();
+    let store = cluster.create_store_client().unwrap();
+    let namespaces = BUDGETS.iter().map(|budget| Namespace::load_rows(&client, budget));
+    let namespaces = futures::future::join_all(namespaces).await;
+
+    // Long enough that the requests of one round overlap even on a busy machine.
+    let delay = Fault::new(FaultKind::Delay { delay_ms: 300 });
+    store.set_faults(&[Fault { key_contains: Some("/rows-".into()), ..delay }]).await.unwrap();
+    for search in [Search::Vector, Search::Keyword, Search::Filtered, Search::Hybrid] {
+        cluster.restart_all_nodes(Disk::Empty).await.unwrap();
+        for (node_index, namespace) in namespaces.iter().enumerate() {
+            namespace.check_cold_query(&client, node_index, &store, search).await;
+        }
+    }
+
+    for namespace in &namespaces {
+        let query = namespace.build_query(Search::Hybrid);
+        wait_until("a repeated query sends no storage request", async || {
+            let log_query = namespace.start_log_query(&store).await;
+            client.send_query(0, &namespace.name, &query).await.unwrap();
+            store.get_log(&log_query).await.unwrap().entries.is_empty()
+        })
+        .await;
+    }
+}
+
+struct Namespace {
+    name: String,
+    budget: &'static Budget,
+    source: SyntheticSource,
+    oracle: Oracle,
+}
+
+impl Namespace {
+    async fn load_rows(client: &Client, budget: &'static Budget) -> Self {
+        let name = format!("rows-{}", budget.row_count);
+        let source = SyntheticSource::new(1, budget.row_count);
+        let write =
+            Write { upserts: source.generate_documents(0..budget.row_count), ..Write::default() };
+        client.write_with_retries(&name, encode_write(&write).unwrap()).await.unwrap();
+        wait_until("compaction is done", async || client.is_settled(&name).await.unwrap()).await;
+        Self { name, budget, source, oracle: Oracle::new(write.upserts) }
+    }
+
+    fn build_query(&self, search: Search) -> Query {
+        let input = self.source.generate_query(QueryKind::Prose, search as u64);
+        let ranking = match search {
+            Search::Vector | Search::Filtered => Ranking::Vector(input.vector),
+            Search::Keyword => Ranking::Keyword(input.text),
+            Search::Hybrid => Ranking::Hybrid { vector: input.vector, text: input.text },
+        };
+        let language = self.source.generate_document(0, 0).language;
+        let filter = (search == Search::Filtered).then_some(Filter::LanguageEquals(language));
+        Query { ranking, filter, top_k: 10, ids_only: false }
+    }
+
+    /// Returns a query for this namespace's requests from now on.
+    async fn start_log_query(&self, store: &AdminClient) -> LogQuery {
+        let from_sequence = store.get_counters().await.unwrap().next_log_sequence;
+        LogQuery { from_sequence, key_contains: Some(format!("/{}/", self.name)), limit: None }
+    }
+
+    async fn check_cold_query(
+        &self,
+        client: &Client,
+        node_index: usize,
+        store: &AdminClient,
+        search: Search,
+    ) {
+        let query = self.build_query(search);
+        let log_query = self.start_log_query(store).await;
+        let response = client.send_query(node_index, &self.name, &query).await.unwrap();
+        let mut requests = store.get_log(&log_query).await.unwrap().entries;
+        requests.retain(|request| request.priority.as_deref() == Some("query"));
+
+        let context = format!("{search:?} query on {}: {requests:#?}", self.name);
+        let recall = self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap());
+        assert!(recall.unwrap() >= 0.9, "{context}");
+        let round_trip_count = count_round_trips(&requests);
+        assert!((1..=self.budget.round_trip_count).contains(&round_trip_count), "{context}");
+        let Budget { request_count, hybrid_request_count, megabytes, .. } = *self.budget;
+        let request_limit =
+            if search == Search::Hybrid { hybrid_request_count } else { request_count };
+        assert!(requests.len() <= request_limit, "{context}");
+        let byte_count: u64 = requests.iter().map(|request| request.response_bytes).sum();
+        assert!(byte_count as f64 <= megabytes * 1e6, "{context}");
+        assert_eq!(response.performance.storage_round_trips, round_trip_count as u64, "{context}");
+    }
+}

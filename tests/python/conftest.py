@@ -1,0 +1,58 @@
+"""Fixtures that run `coldtier dev`. COLDTIER_BINARY names the executable."""
+
+import os
+import subprocess
+import uuid
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from turbopuffer import Turbopuffer
+from turbopuffer.lib.namespace import Namespace
+
+REPOSITORY_ROOT = Path(__file__).parents[2]
+BINARY = Path(os.environ.get("COLDTIER_BINARY", REPOSITORY_ROOT / "target/debug/coldtier"))
+
+# Keeps AWS clients from asking the instance metadata service, and every client off proxies.
+os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_PROXY="127.0.0.1", no_proxy="127.0.0.1")
+
+
+@dataclass(frozen=True)
+class Cluster:
+    store_url: str
+    node_urls: list[str]
+
+    def create_client(self, node_index: int = 0, compression: bool = False) -> Turbopuffer:
+        url = self.node_urls[node_index]
+        return Turbopuffer(base_url=url, api_key="local", compression=compression)
+
+    def run_command(self, *arguments: str | Path) -> None:
+        subprocess.run([BINARY, *arguments, "--url", self.node_urls[0]], check=True, timeout=120)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    data_directory = tmp_path_factory.mktemp("cluster")
+    options = ["--listen=127.0.0.1:0", "--profile=instant", f"--data-dir={data_directory}"]
+    with subprocess.Popen([BINARY, "dev", *options], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            urls = []
+            for line in process.stdout:
+                match line.split():
+                    case [_, url, "pid", _]:
+                        urls.append(url)
+                    case ["The", "cluster", "is", "ready.", *_]:
+                        break
+            assert len(urls) == 4, f"coldtier dev printed the URLs {urls}, expected 4"
+            yield Cluster(store_url=urls[0], node_urls=urls[1:])
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def namespace(cluster: Cluster) -> Iterator[Namespace]:
+    """A namespace that does not exist yet."""
+    with cluster.create_client() as client:
+        yield client.namespace(f"test-{uuid.uuid4()}")
