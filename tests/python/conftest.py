@@ -52,7 +52,12 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def namespace(cluster: Cluster) -> Iterator[Namespace]:
+def namespace_name() -> str:
+    return f"test-{uuid.uuid4()}"
+
+
+@pytest.fixture
+def namespace(cluster: Cluster, namespace_name: str) -> Iterator[Namespace]:
     """A namespace that does not exist yet."""
     with cluster.create_client() as client:
-        yield client.namespace(f"test-{uuid.uuid4()}")
+        yield client.namespace(namespace_name)

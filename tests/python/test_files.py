@@ -8,10 +8,9 @@ from pathlib import Path
 import pyarrow
 import pyarrow.parquet
 from conftest import REPOSITORY_ROOT, Cluster
-from turbopuffer.lib.namespace import Namespace
 
 
-def test_parquet_round_trip(cluster: Cluster, namespace: Namespace, tmp_path: Path) -> None:
+def test_parquet_round_trip(cluster: Cluster, namespace_name: str, tmp_path: Path) -> None:
     columns = {
         "id": [1, 2, 3],
         "vector": pyarrow.array([[0.5, 1], [1, 0], [2, 3]], pyarrow.list_(pyarrow.float32(), 2)),
@@ -20,8 +19,10 @@ def test_parquet_round_trip(cluster: Cluster, namespace: Namespace, tmp_path: Pa
     }
     table = pyarrow.table(columns)
     pyarrow.parquet.write_table(table, tmp_path / "input.parquet", compression="zstd")
-    cluster.run_command("import", namespace.id, tmp_path / "input.parquet", '--schema={"time": "datetime"}')
-    cluster.run_command("export", namespace.id, tmp_path / "output.parquet")
+    cluster.run_command(
+        "import", namespace_name, tmp_path / "input.parquet", '--schema={"time": "datetime"}'
+    )
+    cluster.run_command("export", namespace_name, tmp_path / "output.parquet")
     expected = table.to_pydict() | {"time": ["2024-01-02T03:04:05.000000000Z", None, None]}
     assert pyarrow.parquet.read_table(tmp_path / "output.parquet").to_pydict() == expected
 
@@ -30,7 +31,9 @@ def test_readme_requests_work_as_written(cluster: Cluster) -> None:
     script = (REPOSITORY_ROOT / "crates/coldtier/src/dev/first_requests.sh").read_text()
     assert script in (REPOSITORY_ROOT / "README.md").read_text()
     script = script.replace("http://127.0.0.1:8080", cluster.node_urls[0])
-    output = subprocess.run(["sh", "-ec", script], check=True, capture_output=True, text=True).stdout
+    output = subprocess.run(
+        ["sh", "-ec", script], check=True, capture_output=True, text=True
+    ).stdout
     write_response, offset = json.JSONDecoder().raw_decode(output)
     assert write_response["rows_affected"] == 2
     assert [row["path"] for row in json.loads(output[offset:])["rows"]] == ["users.py"]

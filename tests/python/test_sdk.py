@@ -37,7 +37,9 @@ def list_ids(namespace: Namespace, **options: Any) -> list[Any]:
 
 
 def test_vector_query_returns_exact_distances_and_attributes(chunks: Namespace) -> None:
-    rows = chunks.query(rank_by=("vector", "ANN", [1, 0]), top_k=2, include_attributes=["path"]).rows
+    rows = chunks.query(
+        rank_by=("vector", "ANN", [1, 0]), top_k=2, include_attributes=["path"]
+    ).rows
     assert rows is not None
     assert [row["path"] for row in rows] == ["src/users.py", "src/http.py"]
     assert [row["$dist"] for row in rows] == pytest.approx([0.0, 0.2], abs=1e-6)
@@ -79,36 +81,42 @@ def test_aggregates(chunks: Namespace) -> None:
 
 
 def test_patch_delete_and_conditional_write(chunks: Namespace) -> None:
-    assert chunks.write(patch_rows=[{"id": 1, "line": 99}, {"id": 9, "line": 1}]).rows_patched == 1
+    patches: list[Any] = [{"id": 1, "line": 99}, {"id": 9, "line": 1}]
+    assert chunks.write(patch_rows=patches).rows_patched == 1
     assert list_ids(chunks, filters=("line", "Eq", 99)) == [1]
     assert chunks.write(upsert_rows=CHUNKS, upsert_condition=("id", "Eq", None)).rows_affected == 0
-    assert chunks.write(deletes=[3], delete_by_filter=("path", "Eq", "src/http.py")).rows_deleted == 2
+    assert (
+        chunks.write(deletes=[3], delete_by_filter=("path", "Eq", "src/http.py")).rows_deleted == 2
+    )
     assert list_ids(chunks) == [1]
 
 
 def test_column_write_with_declared_types(namespace: Namespace) -> None:
-    namespace.write(
-        upsert_columns={"id": ["a", "b"], "time": [datetime(2024, 1, 2), None], "tags": [["x"], []]},
-        schema={"time": "datetime"},
-    )
+    columns: Any = {"id": ["a", "b"], "time": [datetime(2024, 1, 2), None], "tags": [["x"], []]}
+    namespace.write(upsert_columns=columns, schema={"time": "datetime"})
     assert list_ids(namespace, filters=("time", "Gt", datetime(2024, 1, 1))) == ["a"]
     assert list_ids(namespace, filters=("tags", "NotContains", "x")) == ["b"]
 
 
-def test_every_node_sees_a_write_at_once(cluster: Cluster, chunks: Namespace) -> None:
-    replicas = [cluster.create_client(index).namespace(chunks.id) for index in range(3)]
+@pytest.mark.usefixtures("chunks")
+def test_every_node_sees_a_write_at_once(cluster: Cluster, namespace_name: str) -> None:
+    replicas = [cluster.create_client(index).namespace(namespace_name) for index in range(3)]
     for line, writer in enumerate(replicas * 3):
-        version = writer.write(patch_rows=[{"id": 1, "line": line}]).to_dict()["snapshot_version"]
+        patch: Any = {"id": 1, "line": line}
+        version = writer.write(patch_rows=[patch]).to_dict()["snapshot_version"]
         for reader in replicas:
             response = reader.query(rank_by=("id", "asc"), top_k=1, filters=("line", "Eq", line))
-            assert (get_ids(response.rows), response.to_dict()["snapshot_version"]) == ([1], version)
+            assert (get_ids(response.rows), response.to_dict()["snapshot_version"]) == (
+                [1],
+                version,
+            )
 
 
-def test_compressed_bulk_write_has_high_recall(cluster: Cluster, namespace: Namespace) -> None:
+def test_compressed_bulk_write_has_high_recall(cluster: Cluster, namespace_name: str) -> None:
     generator = random.Random(1)
     vectors = [[generator.gauss(0, 1) for _ in range(64)] for _ in range(5020)]
     vectors, queries = vectors[:5000], vectors[5000:]
-    namespace = cluster.create_client(compression=True).namespace(namespace.id)
+    namespace = cluster.create_client(compression=True).namespace(namespace_name)
     namespace.write(
         upsert_columns={"id": list(range(len(vectors))), "vector": vectors},
         distance_metric="euclidean_squared",
@@ -121,14 +129,15 @@ def test_compressed_bulk_write_has_high_recall(cluster: Cluster, namespace: Name
     assert hit_count >= 0.9 * 10 * len(queries)
 
 
-def test_namespace_life_cycle(cluster: Cluster, chunks: Namespace) -> None:
+def test_namespace_life_cycle(cluster: Cluster, chunks: Namespace, namespace_name: str) -> None:
     client = cluster.create_client()
     assert chunks.metadata().approx_row_count == 3
     assert chunks.schema()["vector"].type == "[2]f32"
     assert chunks.hint_cache_warm().status == "ACCEPTED"
-    copy = client.namespace(f"{chunks.id}-copy")
-    copy.write(copy_from_namespace=chunks.id)
-    assert [entry.id for entry in client.namespaces(prefix=chunks.id)] == [chunks.id, copy.id]
+    copy_name = f"{namespace_name}-copy"
+    copy = client.namespace(copy_name)
+    copy.write(copy_from_namespace=namespace_name)
+    assert [entry.id for entry in client.namespaces(prefix=namespace_name)] == [namespace_name, copy_name]
 
     chunks.delete_all()
     assert not chunks.exists()

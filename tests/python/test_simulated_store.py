@@ -13,7 +13,9 @@ from conftest import Cluster
 
 @pytest.fixture
 def bucket(cluster: Cluster) -> Any:
-    session = boto3.Session(aws_access_key_id="test", aws_secret_access_key="test", region_name="us-east-1")
+    session = boto3.Session(
+        aws_access_key_id="test", aws_secret_access_key="test", region_name="us-east-1"
+    )
     return session.resource("s3", endpoint_url=cluster.store_url).Bucket(str(uuid.uuid4()))
 
 

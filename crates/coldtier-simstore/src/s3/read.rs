@@ -50,7 +50,7 @@ pub(super) fn resolve_range(
 
 /// The conditional headers of a read. An ETag condition overrides its date counterpart.
 #[derive(Clone)]
-struct ReadConditions {
+pub(super) struct ReadConditions {
     if_match: Option<String>,
     if_none_match: Option<String>,
     if_modified_since: Option<HttpDate>,
@@ -58,14 +58,24 @@ struct ReadConditions {
 }
 
 impl ReadConditions {
-    fn from_request(request: &S3Request) -> Self {
-        let parse_date = |name| request.get_header(name)?.parse().ok();
+    /// Reads the headers whose names are `prefix` followed by the standard name.
+    pub(super) fn from_request(request: &S3Request, prefix: &str) -> Self {
+        let get_header = |name| request.get_header(&format!("{prefix}{name}"));
+        let parse_date = |name| get_header(name)?.parse().ok();
         Self {
-            if_match: request.get_header("if-match").map(str::to_owned),
-            if_none_match: request.get_header("if-none-match").map(str::to_owned),
+            if_match: get_header("if-match").map(str::to_owned),
+            if_none_match: get_header("if-none-match").map(str::to_owned),
             if_modified_since: parse_date("if-modified-since"),
             if_unmodified_since: parse_date("if-unmodified-since"),
         }
+    }
+
+    /// A copy fails where a GET would answer 412 or 304.
+    pub(super) fn check_copy_source(&self, record: &Record) -> Result<(), StoreError> {
+        if self.is_violated(record) || self.is_not_modified(record) {
+            return Err(StoreError::PreconditionFailed);
+        }
+        Ok(())
     }
 
     fn is_violated(&self, record: &Record) -> bool {
@@ -94,7 +104,7 @@ pub(super) async fn get_object(
     if request.get_parameter("uploadId").or(request.get_parameter("partNumber")).is_some() {
         return Err(S3Error::from_unsupported_feature("reading or listing parts"));
     }
-    let conditions = ReadConditions::from_request(request);
+    let conditions = ReadConditions::from_request(request, "");
     let range = request.get_header("range").and_then(ByteRange::parse_header);
     let is_head = request.operation == Operation::Head;
     let select_range = {

@@ -133,11 +133,6 @@ impl S3Request {
     }
 
     pub(super) fn get_copy_source(&self) -> Result<String, S3Error> {
-        if let Some(name) =
-            self.headers.keys().find(|name| name.as_str().starts_with("x-amz-copy-source-if"))
-        {
-            return Err(S3Error::from_unsupported_feature(name.as_str()));
-        }
         let source = decode_path(self.get_header(COPY_SOURCE).unwrap_or_default());
         match source.split_once('/') {
             Some((bucket, _)) if !bucket.is_empty() => Ok(source),

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use http::StatusCode;
 
-use super::read::{ByteRange, resolve_range};
+use super::read::{ByteRange, ReadConditions, resolve_range};
 use super::request::COPY_SOURCE;
 use super::{S3Error, S3Request, S3Response, xml};
 use crate::store::{Record, Store, StoreError};
 
 const DELETE_COUNT_MAX: usize = 1000;
 const PART_NUMBER_MAX: u16 = 10_000;
+const COPY_CONDITION_PREFIX: &str = "x-amz-copy-source-";
 
 type S3Result = Result<S3Response, S3Error>;
 
@@ -26,7 +27,9 @@ pub(super) async fn copy_object(store: &Arc<Store>, request: &S3Request) -> S3Re
     let headers = (request.get_header("x-amz-metadata-directive") == Some("REPLACE"))
         .then(|| request.get_stored_headers());
     let (source, precondition) = (request.get_copy_source()?, request.get_precondition()?);
-    let record = store.copy_object(source, request.get_path(), headers, precondition).await?;
+    let conditions = ReadConditions::from_request(request, COPY_CONDITION_PREFIX);
+    let check_source = move |record: &Record| conditions.check_copy_source(record);
+    let record = store.copy_object(source, check_source, request.get_path(), headers, precondition).await?;
     let last_modified = xml::format_time(record.modified);
     Ok(S3Response::from_xml(&xml::CopyObjectResult { e_tag: record.etag, last_modified }))
 }
@@ -99,7 +102,11 @@ pub(super) async fn abort_upload(store: &Arc<Store>, request: &S3Request) -> S3R
 
 async fn read_copy_source(store: &Arc<Store>, request: &S3Request) -> Result<Bytes, S3Error> {
     let range = request.get_header("x-amz-copy-source-range").and_then(ByteRange::parse_header);
-    let select_range = move |record: &Record| resolve_range(range, record.length);
+    let conditions = ReadConditions::from_request(request, COPY_CONDITION_PREFIX);
+    let select_range = move |record: &Record| {
+        conditions.check_copy_source(record)?;
+        resolve_range(range, record.length)
+    };
     let (_, mut reader) = store.read_object(request.get_copy_source()?, select_range).await?;
     let mut content = BytesMut::new();
     while (content.len() as u64) < reader.length {

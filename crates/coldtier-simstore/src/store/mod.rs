@@ -95,12 +95,14 @@ impl Store {
     pub(crate) async fn copy_object(
         self: &Arc<Self>,
         source_path: String,
+        check_source: impl Fn(&Record) -> Result<(), StoreError> + Send + 'static,
         path: String,
         headers: Option<StoredHeaders>,
         precondition: Precondition,
     ) -> Result<Record, StoreError> {
         let link_source = move |store: &Self| {
             store.access_record(&source_path, |source| {
+                check_source(&source)?;
                 let content = match &source.content {
                     Content::Inline(bytes) => Content::Inline(bytes.clone()),
                     Content::Blobs(blobs) => Content::Blobs(store.blobs.link_blobs(blobs)?),

@@ -21,7 +21,7 @@ pub(crate) enum ClientCommand {
     Export(export::ExportArgs),
     /// Run a keyword, vector, filtered or hybrid query.
     Query(query::QueryArgs),
-    /// Show a namespace's head, segments and cold cost.
+    /// Show a namespace's schema, head and segments.
     Inspect(report::InspectArgs),
     /// Show the members, slots, leases and caches.
     Status(report::StatusArgs),

@@ -50,6 +50,7 @@ fn collect_fields(path: &str, value: &Value, lines: &mut Vec<Vec<String>>, table
         Value::Array(objects) if objects.iter().any(Value::is_object) => {
             tables.push_str(&format!("\n{path}:\n{}", format_table(objects)));
         }
+        Value::Null => {}
         _ => lines.push(vec![path.to_owned(), format_cell(path, value)]),
     }
 }

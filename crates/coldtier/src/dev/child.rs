@@ -67,11 +67,7 @@ impl ChildProcess {
         let log = fs::read_to_string(&self.log_path).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let excerpt = lines[lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT)..].join("\n");
-        anyhow!(
-            "{} exited ({status}); {} ends with:\n{excerpt}",
-            self.name,
-            self.log_path.display()
-        )
+        anyhow!("{} exited ({status}); see {}\n{excerpt}", self.name, self.log_path.display())
     }
 
     /// Sends SIGKILL and waits for the exit. Every acknowledged write is already durable.

@@ -78,7 +78,9 @@ async fn rows_of_every_type_survive_both_file_formats() {
     shell.get_output("import third copy.jsonl --schema-file copy.json");
     assert_eq!(shell.export_rows("third"), rows);
     assert_contains(&shell.get_output("query third --text größe"), &u64::MAX.to_string());
-    assert_contains(&shell.get_output("inspect third"), "euclidean_squared");
+    let query = "query third --vector [0.7,3.5] --top-k 1 --attributes count";
+    assert_contains(&shell.get_output(query), &format!("1.6400  {}", i64::MIN));
+    assert_contains(&shell.get_output("inspect third"), "segments:");
 }
 
 #[tokio::test]

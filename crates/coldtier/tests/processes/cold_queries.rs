@@ -5,7 +5,7 @@ use coldtier_bench::client::{Client, decode_rows, encode_write};
 use coldtier_bench::corpus::{QueryKind, Source, SyntheticSource};
 use coldtier_bench::model::{Filter, Query, Ranking, Write};
 use coldtier_bench::oracle::Oracle;
-use coldtier_simstore::{AdminClient, Fault, FaultKind, LogQuery, count_round_trips};
+use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count_round_trips};
 
 use crate::support::{start_cluster, wait_until};
 
@@ -79,6 +79,20 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
     }
 }
 
+/// Leaves out prefetch, and the hedges that the injected delay provokes: a hedge repeats a read
+/// that is still in flight, and is cancelled, without a status or range, when that one ends.
+fn select_planned_reads(log: &[LogEntry]) -> Vec<LogEntry> {
+    let reads = log.iter().filter(|entry| entry.priority.as_deref() == Some("query"));
+    let is_hedge = |read: &LogEntry| {
+        reads.clone().any(|original| {
+            let is_same_read = read.key == original.key && read.range == original.range;
+            (is_same_read || read.status.is_none())
+                && (original.start_micros + 1..original.end_micros).contains(&read.start_micros)
+        })
+    };
+    reads.clone().filter(|read| !is_hedge(read)).cloned().collect()
+}
+
 struct Namespace {
     name: String,
     budget: &'static Budget,
@@ -125,8 +139,7 @@ impl Namespace {
         let query = self.build_query(search);
         let log_query = self.start_log_query(store).await;
         let response = client.send_query(node_index, &self.name, &query).await.unwrap();
-        let mut requests = store.get_log(&log_query).await.unwrap().entries;
-        requests.retain(|request| request.priority.as_deref() == Some("query"));
+        let requests = select_planned_reads(&store.get_log(&log_query).await.unwrap().entries);
 
         let context = format!("{search:?} query on {}: {requests:#?}", self.name);
         let recall = self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap());
