@@ -33,15 +33,19 @@ def build_clusters(vectors, rows):
 
 def plan_reads(ranges, request_cost, max_length):
     """Returns the GET lengths of the least-cost plan."""
-    ranges = sorted((start // PAGE_SIZE * PAGE_SIZE, -(-end // PAGE_SIZE) * PAGE_SIZE) for start, end in ranges)
+    ranges = sorted(
+        (start // PAGE_SIZE * PAGE_SIZE, -(-end // PAGE_SIZE) * PAGE_SIZE) for start, end in ranges
+    )
     plans = [(0, [])]
     for last, (_, end) in enumerate(ranges):
         spans = [(first, end - ranges[first][0]) for first in range(last + 1)]
-        plans.append(min(
-            (plans[first][0] + length + request_cost, plans[first][1] + [length])
-            for first, length in spans
-            if length <= max_length or first == last
-        ))
+        plans.append(
+            min(
+                (plans[first][0] + length + request_cost, plans[first][1] + [length])
+                for first, length in spans
+                if length <= max_length or first == last
+            )
+        )
     return plans[-1][1]
 
 
@@ -55,7 +59,9 @@ def summarize_round(rounds, request_cost, max_length):
 
 def main():
     directory = Path(sys.argv[1])
-    vectors, queries = (np.load(directory / name).astype(np.float32) for name in ("vectors.npy", "queries.npy"))
+    vectors, queries = (
+        np.load(directory / name).astype(np.float32) for name in ("vectors.npy", "queries.npy")
+    )
     clusters = build_clusters(vectors, np.arange(len(vectors)))
     centroids = np.stack([vectors[rows].mean(0) for rows in clusters])
     centroids /= np.linalg.norm(centroids, axis=1, keepdims=True)
@@ -65,10 +71,14 @@ def main():
     uniform = np.random.default_rng(0).integers(0, len(vectors), (len(queries), 30))
 
     def list_rows(ordinals, row_bytes):
-        return [[(row * row_bytes, (row + 1) * row_bytes) for row in rows] for rows in ordinals.tolist()]
+        return [
+            [(row * row_bytes, (row + 1) * row_bytes) for row in rows] for rows in ordinals.tolist()
+        ]
 
     workloads = {
-        "codes": [[(int(offsets[index]), int(offsets[index + 1])) for index in probe] for probe in probes],
+        "codes": [
+            [(int(offsets[index]), int(offsets[index + 1])) for index in probe] for probe in probes
+        ],
         "30 rows of 2 KB": list_rows(nearest[:, :30], 2000),
         "30 rows of 3.5 KB": list_rows(nearest[:, :30], 3500),
         "150 rows of 2 KB": list_rows(nearest[:100, :150], 2000),

@@ -40,7 +40,9 @@ def score_centroids(vectors: np.ndarray, centroids: np.ndarray) -> np.ndarray:
 
 def train_clusters(vectors: np.ndarray, cluster_size: int) -> tuple[np.ndarray, np.ndarray]:
     """Return the centroids and each vector's cluster, by Lloyd's algorithm."""
-    centroids = np.random.default_rng(0).choice(vectors, len(vectors) // cluster_size, replace=False)
+    centroids = np.random.default_rng(0).choice(
+        vectors, len(vectors) // cluster_size, replace=False
+    )
     for _ in range(ITERATION_COUNT):
         clusters = score_centroids(vectors, centroids).argmax(axis=1)
         for cluster in np.unique(clusters):
@@ -48,7 +50,9 @@ def train_clusters(vectors: np.ndarray, cluster_size: int) -> tuple[np.ndarray, 
     return centroids, score_centroids(vectors, centroids).argmax(axis=1)
 
 
-def measure_probe_recall(queries, neighbors, centroids, clusters) -> list[np.ndarray]:
+def measure_probe_recall(
+    queries: np.ndarray, neighbors: np.ndarray, centroids: np.ndarray, clusters: np.ndarray
+) -> list[np.ndarray]:
     """Return the recall when the nearest clusters are probed until they hold each share of rows."""
     order = np.argsort(-score_centroids(queries, centroids), axis=1)
     sizes = np.bincount(clusters, minlength=len(centroids))[order]
@@ -58,7 +62,13 @@ def measure_probe_recall(queries, neighbors, centroids, clusters) -> list[np.nda
     return [average_by_kind(depths < share) for share in PROBE_SHARES]
 
 
-def measure_rerank_recall(vectors, queries, neighbors, centroids, clusters) -> list[np.ndarray]:
+def measure_rerank_recall(
+    vectors: np.ndarray,
+    queries: np.ndarray,
+    neighbors: np.ndarray,
+    centroids: np.ndarray,
+    clusters: np.ndarray,
+) -> list[np.ndarray]:
     """Return the recall when the best rows by their RaBitQ estimate are reranked."""
     dimension_count = vectors.shape[1]
     normals = np.random.default_rng(0).standard_normal((dimension_count, dimension_count))
@@ -125,7 +135,9 @@ def main() -> None:
     print_row("cosine to the 1st row, the 10th row and a random row", cosines)
     directories = np.array([chunk["path"].rpartition("/")[0] for chunk in chunks])[neighbors]
     pair_counts = (directories[:, :, None] == directories[:, None, :]).sum(axis=(1, 2)) - TOP_K
-    print_row("neighbor pairs in one directory", [average_by_kind(pair_counts / (TOP_K**2 - TOP_K))])
+    print_row(
+        "neighbor pairs in one directory", [average_by_kind(pair_counts / (TOP_K**2 - TOP_K))]
+    )
     print_text_statistics(chunks, query_records)
 
 

@@ -137,7 +137,10 @@ def test_namespace_life_cycle(cluster: Cluster, chunks: Namespace, namespace_nam
     copy_name = f"{namespace_name}-copy"
     copy = client.namespace(copy_name)
     copy.write(copy_from_namespace=namespace_name)
-    assert [entry.id for entry in client.namespaces(prefix=namespace_name)] == [namespace_name, copy_name]
+    assert [entry.id for entry in client.namespaces(prefix=namespace_name)] == [
+        namespace_name,
+        copy_name,
+    ]
 
     chunks.delete_all()
     assert not chunks.exists()

@@ -29,7 +29,8 @@ pub(super) async fn copy_object(store: &Arc<Store>, request: &S3Request) -> S3Re
     let (source, precondition) = (request.get_copy_source()?, request.get_precondition()?);
     let conditions = ReadConditions::from_request(request, COPY_CONDITION_PREFIX);
     let check_source = move |record: &Record| conditions.check_copy_source(record);
-    let record = store.copy_object(source, check_source, request.get_path(), headers, precondition).await?;
+    let record =
+        store.copy_object(source, check_source, request.get_path(), headers, precondition).await?;
     let last_modified = xml::format_time(record.modified);
     Ok(S3Response::from_xml(&xml::CopyObjectResult { e_tag: record.etag, last_modified }))
 }

@@ -9,6 +9,8 @@ use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count
 
 use crate::support::{start_cluster, wait_until};
 
+const RECALL_QUERY_COUNT: u64 = 30;
+
 struct Budget {
     row_count: usize,
     round_trip_count: usize,
@@ -64,12 +66,18 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
     for search in [Search::Vector, Search::Keyword, Search::Filtered, Search::Hybrid] {
         cluster.restart_all_nodes(Disk::Empty).await.unwrap();
         for (node_index, namespace) in namespaces.iter().enumerate() {
-            namespace.check_cold_query(&client, node_index, &store, search).await;
+            let first_recall =
+                namespace.check_cold_query(&client, node_index, &store, search).await;
+            let recalls = namespace.measure_recalls(&client, search).await;
+            let mean = (first_recall + recalls.iter().sum::<f64>()) / RECALL_QUERY_COUNT as f64;
+            let context = format!("{search:?} queries on {}", namespace.name);
+            assert!(first_recall >= 0.9, "the first of the {context} has recall {first_recall}");
+            assert!(mean >= 0.9, "{context} have a mean recall of {mean}");
         }
     }
 
     for namespace in &namespaces {
-        let query = namespace.build_query(Search::Hybrid);
+        let query = namespace.build_query(Search::Hybrid, 0);
         wait_until("a repeated query sends no storage request", async || {
             let log_query = namespace.start_log_query(&store).await;
             client.send_query(0, &namespace.name, &query).await.unwrap();
@@ -111,8 +119,8 @@ impl Namespace {
         Self { name, budget, source, oracle: Oracle::new(write.upserts) }
     }
 
-    fn build_query(&self, search: Search) -> Query {
-        let input = self.source.generate_query(QueryKind::Prose, search as u64);
+    fn build_query(&self, search: Search, query_index: u64) -> Query {
+        let input = self.source.generate_query(QueryKind::Prose, 4 * query_index + search as u64);
         let ranking = match search {
             Search::Vector | Search::Filtered => Ranking::Vector(input.vector),
             Search::Keyword => Ranking::Keyword(input.text),
@@ -129,21 +137,20 @@ impl Namespace {
         LogQuery { from_sequence, key_contains: Some(format!("/{}/", self.name)), limit: None }
     }
 
+    /// Returns the recall.
     async fn check_cold_query(
         &self,
         client: &Client,
         node_index: usize,
         store: &AdminClient,
         search: Search,
-    ) {
-        let query = self.build_query(search);
+    ) -> f64 {
+        let query = self.build_query(search, 0);
         let log_query = self.start_log_query(store).await;
         let response = client.send_query(node_index, &self.name, &query).await.unwrap();
         let requests = select_planned_reads(&store.get_log(&log_query).await.unwrap().entries);
 
         let context = format!("{search:?} query on {}: {requests:#?}", self.name);
-        let recall = self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap());
-        assert!(recall.unwrap() >= 0.9, "{context}");
         let round_trip_count = count_round_trips(&requests);
         assert!((1..=self.budget.round_trip_count).contains(&round_trip_count), "{context}");
         let Budget { request_count, hybrid_request_count, megabytes, .. } = *self.budget;
@@ -153,5 +160,16 @@ impl Namespace {
         let byte_count: u64 = requests.iter().map(|request| request.response_bytes).sum();
         assert!(byte_count as f64 <= megabytes * 1e6, "{context}");
         assert_eq!(response.performance.storage_round_trips, round_trip_count as u64, "{context}");
+        self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap()
+    }
+
+    /// Returns the recalls of further queries, sent together while the caches are still filling.
+    async fn measure_recalls(&self, client: &Client, search: Search) -> Vec<f64> {
+        let recalls = (1..RECALL_QUERY_COUNT).map(async |query_index| {
+            let query = self.build_query(search, query_index);
+            let response = client.send_query(0, &self.name, &query).await.unwrap();
+            self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap()
+        });
+        futures::future::join_all(recalls).await
     }
 }
