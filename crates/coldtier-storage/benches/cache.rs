@@ -10,21 +10,30 @@ mod support;
 
 use std::hint::black_box;
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use coldtier_runtime::{Runtime, SystemPlatform};
 use coldtier_simstore::{Profile, SimulatedStore};
 use coldtier_storage::{CachedObject, Priority, Storage, StorageConfig, UploadSource};
 use support::{Client, KEY, MIB, create_s3_backend, generate_bytes, wait_for_prefetch};
+use tokio::runtime::Builder;
 
 const LENGTH: u64 = 100_000_000;
 const ROW_LENGTH: u64 = 2000;
 
-#[tokio::main(worker_threads = 4)]
-async fn main() {
+fn main() {
     let directory = tempfile::tempdir().unwrap();
-    let store =
-        SimulatedStore::start_local(&directory.path().join("store"), Profile::Brief).await.unwrap();
+    let build_executor =
+        || Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let (store_executor, store_directory) = (build_executor(), directory.path().join("store"));
+    let store = store_executor
+        .block_on(SimulatedStore::start_local(&store_directory, Profile::Brief))
+        .unwrap();
+    build_executor().block_on(measure_tiers(&store, directory.path()));
+}
+
+async fn measure_tiers(store: &SimulatedStore, directory: &Path) {
     let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
     let backend = create_s3_backend(&store.get_endpoint(), "bucket", "secret");
     let client = Client {
@@ -32,7 +41,7 @@ async fn main() {
         runtime,
     };
     let open_object = |memory_capacity, name| {
-        let path = directory.path().join(name);
+        let path = directory.join(name);
         client.create_cache(memory_capacity, Some((&path, 1024 * MIB))).open(KEY, LENGTH)
     };
 

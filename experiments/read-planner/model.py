@@ -1,6 +1,6 @@
 """Models the GETs of a cold vector query under several read-planner parameters.
 
-Usage: read_planner_model.py CORPUS_DIRECTORY (holds vectors.npy and queries.npy)
+Usage: model.py CORPUS_DIRECTORY (holds vectors.npy and queries.npy)
 """
 
 import sys
