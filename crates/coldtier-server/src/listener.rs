@@ -189,3 +189,64 @@ fn is_open(socket: &StdTcpStream) -> bool {
         Err(error) => matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::SocketAddr;
+
+    use axum::Extension;
+    use axum::routing::post;
+    use coldtier_runtime::SystemPlatform;
+
+    use super::*;
+
+    fn start_listener(runtime: &Runtime, router: Router) -> (Listener, SocketAddr) {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let address = socket.local_addr().unwrap();
+        let control_router = Router::new().route(CONTROL_PATH, post(async || "healthy"));
+        (Listener::start(socket, runtime, router, control_router), address)
+    }
+
+    fn send_request(address: SocketAddr, path: &str) -> StdTcpStream {
+        let mut stream = StdTcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let request = format!("POST {path} HTTP/1.1\r\nconnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        stream
+    }
+
+    #[tokio::test]
+    async fn control_request_is_answered_while_the_request_thread_blocks() {
+        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+        let (_listener, address) = start_listener(&runtime, Router::new());
+        let mut response = String::new();
+        send_request(address, CONTROL_PATH).read_to_string(&mut response).unwrap();
+        assert!(response.ends_with("healthy"), "{response}");
+    }
+
+    #[tokio::test]
+    async fn closed_connection_is_visible_before_the_server_reads_it() {
+        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+        let (sender, mut connections) = mpsc::unbounded_channel();
+        let handler = move |Extension(connection): Extension<ClientConnection>| {
+            sender.send(connection).unwrap();
+            std::future::pending::<()>()
+        };
+        let (mut listener, address) = start_listener(&runtime, Router::new().fallback(handler));
+        let stream = send_request(address, "/v2/namespaces/repository");
+        let mut connection = None;
+        listener.serve_until(async { connection = connections.recv().await }).await.unwrap();
+        let connection = connection.unwrap();
+        assert!(connection.is_open());
+
+        // This thread never yields again, so the server cannot read the end of the stream.
+        drop(stream);
+        let is_closed = (0..3000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            !connection.is_open()
+        });
+        assert!(is_closed);
+    }
+}

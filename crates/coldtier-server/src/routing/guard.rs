@@ -18,6 +18,10 @@ impl ClientConnection {
     pub fn new(is_open: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self(Arc::new(is_open))
     }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.0()
+    }
 }
 
 /// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
@@ -64,7 +68,7 @@ impl WriteGuard for ReplayGuard {
         if self.forwarder.is_some_and(|forwarder| !self.cluster.get_map().has_member(forwarder)) {
             return Err(create_error("the node that forwarded it is no longer a member"));
         }
-        if self.connection.as_ref().is_some_and(|ClientConnection(is_open)| !is_open()) {
+        if self.connection.as_ref().is_some_and(|connection| !connection.is_open()) {
             return Err(create_error("the client has closed its connection"));
         }
         Ok(())

@@ -10,7 +10,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
 use coldtier_cluster::{PeerTransport, TransportError};
-use coldtier_runtime::{BlockingClass, Instant, Platform, TaskClass, VirtualPlatform};
+use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
 use coldtier_storage::{Backend, BackendError, MemoryBackend, Priority, backend};
 use futures::future::{BoxFuture, FutureExt, pending};
@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use tower::ServiceExt;
 
 const NETWORK_DELAY: Duration = Duration::from_millis(1);
-/// Half of a storage round trip.
+/// The mean of half a storage round trip.
 const STORAGE_DELAY: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -136,6 +136,7 @@ pub(crate) struct Endpoint {
     pub(crate) environment: Arc<Environment>,
     pub(crate) process: Arc<Process>,
     pub(crate) address: String,
+    pub(crate) runtime: Runtime,
 }
 
 #[async_trait]
@@ -156,7 +157,7 @@ impl PeerTransport for Endpoint {
 #[async_trait]
 impl Backend for Endpoint {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
-        sleep(STORAGE_DELAY).await;
+        sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         if self.process.is_storage_unreachable.load(Ordering::Relaxed) {
             return Err(BackendError::NotSent("unreachable".into()));
         }
@@ -164,7 +165,7 @@ impl Backend for Endpoint {
             self.environment.data_request_count.fetch_add(1, Ordering::Relaxed);
         }
         let response = self.environment.store.apply_request(request);
-        sleep(STORAGE_DELAY).await;
+        sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         response
     }
 }

@@ -59,12 +59,14 @@ impl TestCluster {
         config.cluster.name = name.to_owned();
         config.cluster.slot_count = NonZeroU16::new(self.slot_count).unwrap();
         let platform = ProcessPlatform(VirtualPlatform::new(self.next_seed), process.clone());
+        let runtime = Runtime::new(platform);
         let endpoint = Arc::new(Endpoint {
+            runtime: runtime.clone(),
             environment: self.environment.clone(),
             process: process.clone(),
             address: address.clone(),
         });
-        let node = Node::start(config, Runtime::new(platform), endpoint.clone(), endpoint);
+        let node = Node::start(config, runtime, endpoint.clone(), endpoint);
         self.environment.listeners.lock().insert(address, (node.get_router(), process.clone()));
         self.nodes.insert(index, (node, process));
     }
@@ -112,7 +114,7 @@ impl TestCluster {
         RoutingMap::decode(&self.environment.store.get_object(MAP_KEY).unwrap()).unwrap()
     }
 
-    /// Returns the indexes of the nodes whose addresses are in the stored map, in ascending order.
+    /// Returns the indexes of the nodes that are in the stored map, in ascending order.
     pub(crate) fn list_members(&self) -> Vec<usize> {
         let map = self.read_map();
         let is_member = |&index: &usize| map.has_member(self.get_cluster(index).get_incarnation());

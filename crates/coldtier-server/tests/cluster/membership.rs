@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use coldtier_runtime::{Platform, VirtualPlatform};
+
 use crate::environment::ProcessState;
 use crate::harness::{TestCluster, format_address};
 
@@ -117,6 +119,9 @@ async fn storage_outage_or_pause_of_all_nodes_evicts_nobody() {
     let epoch = cluster.read_map().get_epoch();
     cluster.set_storage_unreachable(0..5, true);
     cluster.run_for(Duration::from_secs(10)).await;
+    // Nodes never recover at the same instant.
+    cluster.set_storage_unreachable(0..4, false);
+    cluster.run_for(Duration::from_secs(1)).await;
     cluster.set_storage_unreachable(0..5, false);
     assert_convergence(&cluster, 1).await;
     (0..5).for_each(|index| cluster.set_state(index, ProcessState::Paused));
@@ -146,6 +151,42 @@ async fn simultaneous_shutdown_leaves_an_empty_map() {
     (0..10).for_each(|index| cluster.kill_node(index));
     cluster.start_nodes(10..13);
     assert_convergence(&cluster, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_faults_never_give_a_slot_two_leases() {
+    for seed in 0..40 {
+        let generator = VirtualPlatform::new(seed);
+        let draw = |bound: usize| generator.generate_random() as usize % bound;
+        let (mut cluster, node_count) = (TestCluster::new(seed), 2 + draw(6));
+        cluster.start_nodes(0..node_count);
+        for _ in 0..20 {
+            let index = draw(node_count);
+            match draw(7) {
+                0 => {
+                    cluster.kill_node(index);
+                    cluster.start_nodes(index..index + 1);
+                }
+                1 => cluster.set_state(index, ProcessState::Paused),
+                2 => cluster.set_storage_unreachable(index..index + 1, true),
+                3 => cluster.break_links(0..index, index..node_count),
+                4 => cluster.partition_nodes(0..index, index..node_count),
+                _ => repair_all(&cluster, node_count),
+            }
+            cluster.run_for(Duration::from_millis(draw(4000) as u64)).await;
+        }
+        repair_all(&cluster, node_count);
+        // An eviction that was decided before the repair may still commit.
+        cluster.run_for(Duration::from_secs(2)).await;
+        assert_convergence(&cluster, 15).await;
+        (0..node_count).for_each(|index| cluster.kill_node(index));
+    }
+}
+
+fn repair_all(cluster: &TestCluster, node_count: usize) {
+    cluster.repair_links();
+    cluster.set_storage_unreachable(0..node_count, false);
+    (0..node_count).for_each(|index| cluster.set_state(index, ProcessState::Running));
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,3 +62,48 @@ async fn write_whose_client_disconnects_during_a_short_pause() {
     cluster.assert_stable(Duration::from_secs(3)).await;
     assert_eq!(other.read_value().await, Ok(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_held_by_a_node_that_is_evicted() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, other] = [0, 2].map(|index| cluster.create_client(index, &namespace));
+    cluster.partition_nodes(0..1, 1..3);
+    let delayed_write = tokio::spawn(async move { entry.write_value(1).await });
+    cluster.wait_for_members(vec![1, 2]).await;
+    other.write_value(2).await.unwrap();
+    cluster.repair_links();
+    assert_eq!(delayed_write.await.unwrap(), Err("unavailable".into()));
+    assert_eq!(other.read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_forwarder_is_evicted_while_the_owner_holds_it() {
+    let mut cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, other] = [0, 2].map(|index| cluster.create_client(index, &namespace));
+    // The restarted owner holds the write until its tenure activates.
+    cluster.kill_node(1);
+    cluster.start_nodes(1..2);
+    let incarnation = cluster.get_cluster(1).get_incarnation();
+    cluster.wait_until(|| cluster.get_cluster(0).get_map().has_member(incarnation)).await;
+    tokio::spawn(async move { entry.write_value(1).await });
+    sleep(Duration::from_millis(50)).await;
+    cluster.set_state(0, ProcessState::Paused);
+    cluster.wait_until_converged().await;
+    assert_eq!(other.read_value().await, Err("not_found".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_buffered_during_a_pause_that_ends_neither_lease_nor_membership() {
+    let cluster = TestCluster::start(2).await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, other] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    cluster.set_state(0, ProcessState::Paused);
+    let delayed_write = tokio::spawn(async move { entry.write_value(1).await });
+    sleep(Duration::from_secs(1)).await;
+    other.write_value(2).await.unwrap();
+    cluster.set_state(0, ProcessState::Running);
+    assert_eq!(delayed_write.await.unwrap(), Err("unavailable".into()));
+    assert_eq!(other.read_value().await, Ok(2));
+}
