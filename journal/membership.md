@@ -1,0 +1,96 @@
+# Membership and placement
+
+## Problem
+
+Up to 1,000 nodes must agree on the owner of each slot, with object storage as their only shared
+service. Writes must resume within 5 s of a failure, of which the activation of a tenure takes 2.5 s.
+A swap of the map takes 80 ms and a lost race 160 ms, so 100 nodes that each edit the map for
+themselves would need about 16 s to start. [Leases](lease.md) keep every membership error harmless
+to correctness, so the goals here are speed and stability.
+
+## Failure detection
+
+| Option | Verdict |
+|---|---|
+| Heartbeats as PUTs | 12.5 times the price of a read, and one more round trip to notice a failure. |
+| Every node probes every other | 4 million messages a second at 1,000 nodes. |
+| A gossip library (foca, chitchat) | Not tried. The member list already lives in the map, so only the detector would be used, behind adapters for the clock and the transport. |
+| **Four observers per member, on a ring in random order** | Chosen: 16 requests a second per node at any size. |
+
+An observer reports a member after 1 s without a healthy reply; a reply with an expired lease is not
+healthy. Reports go to the first healthy member of the map. That coordinator evicts a member on two
+reports, if it hears from a majority and the member does not answer it within 100 ms.
+
+The control thread accepts all connections and keeps those that start with a membership message, so
+a node whose request threads are saturated still answers heartbeats on the same port.
+
+Each rule against flapping was disabled in turn, to check that it is needed:
+
+| Disabled | Result |
+|---|---|
+| Eviction needs a majority | Only the test of losing many nodes fails. The partition tests were expected to fail but pass, because an evicted node rejoins only through a member that it can reach. |
+| A majority clears takeover requests | Both partition tests and the random-fault test fail. |
+| The coordinator probes a joiner before admitting it | The test of a node that can send but not receive fails. |
+| A node suspects nobody for 2 s after its own pause or storage failure | No test failed at first, because all simulated nodes recovered at the same instant. With one node 1 s late, the outage test fails. |
+
+The coordinator's 100 ms probe has no such test. It is there for a coordinator that reaches both
+sides of a partition and would otherwise evict both.
+
+## Placement
+
+| Option | Slots per node at 300 and 1,000 nodes | Moved by a join | A returning node regains |
+|---|---|---|---|
+| Rendezvous hashing alone (a uniform random draw, not built) | 38 to 75, 5 to 33 | Its share | All |
+| Quotas with arbitrary slots (not built) | 54 to 55, 16 to 17 | Its share | Almost nothing |
+| **Quotas, with slots chosen by rendezvous affinity** | 54 to 55, 16 to 17 | Its share | 95%, 91% |
+
+Recording the previous name in each slot would return all slots, but costs bytes and fails when two
+nodes restart at once. It was not built.
+
+Measured with 16,384 slots, after every node has left and rejoined once
+(`cargo test -p coldtier-cluster -- --ignored --nocapture`):
+
+| Nodes | Map size | Slots per node | Slots regained |
+|---|---|---|---|
+| 3 | 49 KB | 5,461 to 5,462 | 100% |
+| 10 | 50 KB | 1,638 to 1,639 | 99.8% |
+| 100 | 59 KB | 163 to 164 | 98.4% |
+| 300 | 85 KB | 54 to 55 | 95.2% |
+| 1,000 | 122 KB | 16 to 17 | 91.2% |
+
+Growing the map to 1,000 members in ten edits takes 73 ms of CPU in a debug build.
+
+## Convergence
+
+The time until all nodes are ready, share one balanced map, and every slot is leased. These are real
+nodes in virtual time, with storage round trips of 40 to 120 ms and peer round trips of 2 ms. CPU
+time, bandwidth and throttling are not modeled. Lost nodes are paused, so nothing refuses
+connections. Ranges cover three seeds, and two at 1,000 nodes
+(`cargo test -p coldtier-server --test cluster -- --ignored --nocapture`).
+
+| Nodes | Simultaneous start (map edits) | Full restart | 1 lost | 10% lost | Half lost |
+|---|---|---|---|---|---|
+| 3 | 0.60 to 0.80 s (4) | 3.00 to 3.10 s | 3.75 to 4.00 s | 3.80 to 4.05 s | 10.70 to 10.85 s |
+| 10 | 0.55 to 1.10 s (4) | 3.00 to 3.05 s | 3.85 to 4.00 s | 4.00 s | 10.95 to 11.00 s |
+| 100 | 0.60 to 1.65 s (5 to 8) | 3.10 s | 3.95 to 4.00 s | 4.00 to 4.60 s | 10.80 to 11.00 s |
+| 300 | 0.55 to 1.65 s (4 to 6) | 3.10 s | 4.00 to 4.05 s | 3.90 to 3.95 s | 10.90 s |
+| 1,000 | 1.15 s (6) | 3.10 s | 3.95 to 4.00 s | 3.90 s | 10.85 s |
+
+The first version of this table had constant storage latency and showed 0.45 s and two edits at every
+size: all nodes ran in lockstep and fell into one batch. The jitter was added for that reason.
+
+One run of 100 real processes (debug build, one 32-core machine with a load average near 75) was
+ready and balanced 3.0 s after the last process was started, in 9 edits, and 3.4 s after a restart
+that followed SIGKILL of all of them. Nobody was evicted.
+
+## Known limits
+
+- A cluster of two has no majority after one failure, so it fails over by takeover in about 11 s.
+  Letting exactly half of the members evict, with a tie-break, would fix half of those cases.
+- If only the link between two nodes is broken, there is one report about each and nobody is
+  evicted. Writes between the two fail, since a request is forwarded only once.
+- A dead member that has fewer than two live observers is evicted in a later round. This is the
+  likely cause of the 4.60 s above.
+- When 100 processes get SIGTERM together, they close their ports before they leave, so their
+  removals are not batched. The last exits took 5.7 s, which is the timeout, so some entries remain
+  and a restart under new names needs a takeover.
