@@ -34,6 +34,7 @@ fn code_tokenizer_emits_identifiers_and_their_parts() {
         ("parseHTTPResponse", "parsehttpresponse|parse|http|response"),
         ("base64Encode utf8", "base64encode|base64|encode|utf8"),
         ("__init__ _ User HTTP", "__init__|init|user|http"),
+        ("parseHTTP2Header", "parsehttp2header|parse|http2|header"),
         ("MAX_SIZE", "max_size|max|size"),
         ("größeÄndern→x", "größeändern|größe|ändern|x"),
         ("for x in y", "for|x|in|y"),
