@@ -163,11 +163,6 @@ impl LocalCluster {
         self.store.wait_until_ready(&self.http, "/_admin/settings").await
     }
 
-    /// Returns the CPU time of the running node processes. Needs Linux's `/proc`.
-    pub fn measure_node_cpu_time(&self) -> Option<Duration> {
-        self.nodes.iter().filter_map(|node| node.child.as_ref()).map(measure_cpu_time).sum()
-    }
-
     async fn restart_nodes(&mut self, node_indexes: &[usize], disk: Disk) -> Result<()> {
         node_indexes.iter().for_each(|&index| self.kill_node(index));
         for directory in node_indexes.iter().map(|&index| &self.nodes[index].directory) {
@@ -303,12 +298,4 @@ fn choose_port() -> Result<u16> {
     let port =
         PORTS.map(get_next_port).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
     port.with_context(|| format!("no port in {PORTS:?} is free on 127.0.0.1"))
-}
-
-fn measure_cpu_time(child: &Child) -> Option<Duration> {
-    let status = fs::read_to_string(format!("/proc/{}/stat", child.id())).ok()?;
-    // User and system time are the 12th and 13th fields after the command name.
-    let fields = status.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count: f64 = fields.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-    Some(Duration::from_secs_f64(tick_count / rustix::param::clock_ticks_per_second() as f64))
 }

@@ -12,8 +12,10 @@ use serde::Serialize;
 
 use crate::client::Client;
 use crate::local_cluster::{Disk, LocalCluster, LocalClusterConfig};
-use crate::stores::Stores;
+use crate::stores::{StoreUsage, Stores};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const BALANCE_TIMEOUT: Duration = Duration::from_secs(120);
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Selects the cluster under test.
@@ -48,6 +50,15 @@ pub struct TargetArgs {
     pub executable: Option<PathBuf>,
 }
 
+/// What the cluster has used.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// User and system time, summed over the nodes.
+    pub node_cpu_seconds: f64,
+    /// Absent if the store's endpoints are not known.
+    pub store_usage: Option<StoreUsage>,
+}
+
 /// Clients of the cluster under test, and its processes if they are local.
 pub struct Target {
     /// The nodes.
@@ -60,7 +71,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// Starts a local cluster, or checks that the given nodes are ready.
+    /// Starts a local cluster if there are no URLs, and waits until the nodes are balanced.
     pub async fn open(arguments: &TargetArgs) -> Result<Self> {
         let (mut node_urls, mut store_urls) = (arguments.url.clone(), arguments.store_url.clone());
         let mut local_cluster = None;
@@ -79,8 +90,13 @@ impl Target {
             "--profile needs --store-url"
         );
         let client = Client::new(&node_urls, arguments.api_key.as_deref())?;
-        for (node_index, url) in node_urls.iter().enumerate() {
-            ensure!(client.is_ready(node_index).await, "the node at {url} is not ready");
+        let deadline = Instant::now() + BALANCE_TIMEOUT;
+        while !client.is_balanced().await.context("reading the nodes' status")? {
+            ensure!(
+                Instant::now() < deadline,
+                "the nodes did not form a balanced cluster within {BALANCE_TIMEOUT:?}"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let stores = Stores::new(&store_urls)?;
         Ok(Self { client, stores, local_cluster, arguments: arguments.clone() })
@@ -98,12 +114,25 @@ impl Target {
         self.stores.set_profile(profile, node_count).await
     }
 
-    /// Returns the CPU time that the nodes have used, if it can be measured.
-    pub async fn measure_node_cpu_time(&self) -> Option<Duration> {
-        match &self.local_cluster {
-            Some(cluster) => cluster.measure_node_cpu_time(),
-            None => self.client.get_node_cpu_time().await,
-        }
+    /// Returns the CPU time and storage requests since the processes started.
+    pub async fn measure_resources(&self) -> Result<Resources> {
+        Ok(Resources {
+            node_cpu_seconds: self
+                .client
+                .get_node_cpu_seconds()
+                .await
+                .context("reading metrics")?,
+            store_usage: self.stores.get_usage().await?,
+        })
+    }
+
+    /// Returns the CPU time and storage requests since an `earlier` reading.
+    pub async fn measure_resources_since(&self, earlier: Resources) -> Result<Resources> {
+        let Resources { node_cpu_seconds, store_usage } = self.measure_resources().await?;
+        Ok(Resources {
+            node_cpu_seconds: node_cpu_seconds - earlier.node_cpu_seconds,
+            store_usage: store_usage.zip(earlier.store_usage).map(|(a, b)| a.subtract_usage(b)),
+        })
     }
 
     /// Kills all nodes and restarts them with empty disks. For remote nodes, waits until the
@@ -124,7 +153,7 @@ impl Target {
                 deadline.checked_duration_since(Instant::now()).with_context(|| {
                     format!("node {node_index} was not restarted within {OPERATOR_TIMEOUT:?}")
                 })?;
-                tokio::time::sleep(Duration::from_millis(20)).await;
+                tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
         Ok(())

@@ -154,7 +154,10 @@ impl NodeMonitor for Monitor {
         };
         let RoutingMetrics { forward_count, read_fallback_count, unknown_outcome_count } =
             &*self.metrics;
+        let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
         vec![
+            Metric::new_counter("process_cpu_seconds", "User and system CPU time", cpu_seconds),
             Metric::new_gauge("lease_age_seconds", "Time since the last map read", lease_age),
             Metric::new_gauge("map_epoch", "Version of the routing map", map.get_epoch() as f64),
             Metric::new_gauge("members", "Members of the cluster", map.get_members().len() as f64),

@@ -20,6 +20,7 @@ use crate::random::Random;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const CPU_METRIC: &str = "coldtier_process_cpu_seconds_total";
 
 /// A failed request.
 #[derive(Debug, thiserror::Error)]
@@ -157,14 +158,27 @@ impl Client {
         self.send_request(node_index, Method::GET, "/readyz", Bytes::new()).await.is_ok()
     }
 
-    /// Returns the sum over nodes of `process_cpu_seconds_total`, if all of them export it.
-    pub async fn get_node_cpu_time(&self) -> Option<Duration> {
+    /// Reports whether every node is ready and sees the slots spread evenly over all of them.
+    pub async fn is_balanced(&self) -> Result<bool, RequestError> {
+        for body in self.send_to_all_nodes(Method::GET, "/admin/status").await? {
+            let node = &serde_json::from_slice::<serde_json::Value>(&body)?["node"];
+            let member_count = node["members"].as_array().map_or(0, Vec::len);
+            let is_complete = member_count >= self.get_node_count();
+            if !(is_complete && node["is_ready"] == true && node["is_balanced"] == true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the CPU time of all node processes, or NaN if one does not export it.
+    pub async fn get_node_cpu_seconds(&self) -> Result<f64, RequestError> {
         let parse_metric = |body: &Bytes| {
             let mut lines = str::from_utf8(body).ok()?.lines();
-            let value = lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total "))?;
-            Duration::try_from_secs_f64(value.parse().ok()?).ok()
+            lines.find_map(|line| line.strip_prefix(CPU_METRIC))?.trim().parse().ok()
         };
-        self.send_to_all_nodes(Method::GET, "/metrics").await.ok()?.iter().map(parse_metric).sum()
+        let bodies = self.send_to_all_nodes(Method::GET, "/metrics").await?;
+        Ok(bodies.iter().map(|body| parse_metric(body).unwrap_or(f64::NAN)).sum())
     }
 
     async fn send_to_all_nodes(

@@ -177,7 +177,7 @@ fn build_time_series(
         Latency::new(queries.iter().map(|query| query.get_latency_ms()))
     };
     let build_interval = |&(start, store_usage): &(Duration, _)| Interval {
-        second: start.as_secs_f64() - loss_time.as_secs_f64(),
+        second: (start.as_millis() as f64 - loss_time.as_millis() as f64) / 1e3,
         queries: summarize_second(&queries, start),
         first_queries: summarize_second(&first_queries, start),
         store_usage,

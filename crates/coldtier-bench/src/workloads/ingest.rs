@@ -13,6 +13,7 @@ use crate::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use crate::random::Random;
 use crate::summary::QuerySummary;
 use crate::table;
+use crate::target::Resources;
 
 /// The namespaces that are queried afterwards. A BM25 score depends on every row's text, so a
 /// keyword query also detects a missing batch.
@@ -33,16 +34,14 @@ pub(super) async fn measure_ingest(run: &mut Run, arguments: &IngestArgs) -> Res
     let Run { target, corpus, .. } = &*run;
     delete_corpus(&target.client, corpus).await?;
     target.apply_profile().await?;
-    let (start_cpu_time, start_usage) =
-        (target.measure_node_cpu_time().await, target.stores.get_usage().await?);
+    let start_resources = target.measure_resources().await?;
     let start = Instant::now();
     write_corpus(&target.client, corpus, &arguments.common.loader).await?;
     let write_seconds = start.elapsed().as_secs_f64();
     wait_until_settled(&target.client, corpus).await?;
     let total_seconds = start.elapsed().as_secs_f64();
-    let cpu_times = target.measure_node_cpu_time().await.zip(start_cpu_time);
-    let cpu_seconds = cpu_times.map(|(end, start)| end.saturating_sub(start).as_secs_f64());
-    let usage = target.stores.get_usage_since(start_usage).await?;
+    let Resources { node_cpu_seconds: cpu_seconds, store_usage: usage } =
+        target.measure_resources_since(start_resources).await?;
 
     send_check_queries(run, &arguments.queries).await?;
     run.check_answers().await;
@@ -51,7 +50,7 @@ pub(super) async fn measure_ingest(run: &mut Run, arguments: &IngestArgs) -> Res
     table::print_queries("queries afterwards", &queries);
 
     let row_count = run.corpus.count_shard_rows() as f64;
-    let row_rate_per_core = cpu_seconds.map(|seconds| row_count / seconds);
+    let row_rate_per_core = row_count / cpu_seconds;
     let written_bytes_per_row = usage.map(|usage| usage.written_bytes as f64 / row_count);
     let writes_per_million_rows = usage.map(|usage| usage.write_count as f64 / row_count * 1e6);
     println!(
@@ -59,7 +58,7 @@ pub(super) async fn measure_ingest(run: &mut Run, arguments: &IngestArgs) -> Res
     );
     println!(
         "{:.0} rows/s per core; {:.0} bytes written per row; {:.0} store writes per million rows",
-        row_rate_per_core.unwrap_or(f64::NAN),
+        row_rate_per_core,
         written_bytes_per_row.unwrap_or(f64::NAN),
         writes_per_million_rows.unwrap_or(f64::NAN)
     );

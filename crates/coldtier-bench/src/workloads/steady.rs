@@ -3,18 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::value_parser;
 use serde::Serialize;
 use serde_json::json;
 
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::select_first_queries;
-use crate::stores::StoreUsage;
 use crate::summary::{
     Latency, QuerySummary, WriteSummary, build_histogram, summarize_by_class, summarize_by_size,
 };
 use crate::table;
+use crate::target::Resources;
 use crate::traffic::{Traffic, TrafficArgs};
 
 /// Only spaces the oracle's samples in a saturation run.
@@ -35,12 +35,6 @@ pub(crate) struct SteadyArgs {
     traffic: TrafficArgs,
 }
 
-/// What the cluster used during the measurement.
-struct Resources {
-    store_usage: Option<StoreUsage>,
-    node_cpu_seconds: Option<f64>,
-}
-
 pub(super) async fn measure_steady(run: &mut Run, arguments: &SteadyArgs) -> Result<Measurement> {
     run.prepare_corpus(&arguments.common).await?;
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
@@ -57,20 +51,14 @@ pub(super) async fn measure_steady(run: &mut Run, arguments: &SteadyArgs) -> Res
     };
     let ((), resources) = tokio::join!(send_traffic, measure_resources(run, &window));
     run.check_answers().await;
-    report_steady(run, &traffic, &window, resources?, arguments.saturate)
+    Ok(report_steady(run, &traffic, &window, resources?, arguments.saturate))
 }
 
 async fn measure_resources(run: &Run, window: &Range<Duration>) -> Result<Resources> {
-    let target = &run.target;
     run.driver.sleep_until(window.start).await;
-    let (start_cpu_time, start_usage) =
-        (target.measure_node_cpu_time().await, target.stores.get_usage().await?);
+    let start_resources = run.target.measure_resources().await?;
     run.driver.sleep_until(window.end).await;
-    let cpu_times = target.measure_node_cpu_time().await.zip(start_cpu_time);
-    Ok(Resources {
-        store_usage: target.stores.get_usage_since(start_usage).await?,
-        node_cpu_seconds: cpu_times.map(|(end, start)| end.saturating_sub(start).as_secs_f64()),
-    })
+    run.target.measure_resources_since(start_resources).await
 }
 
 fn report_steady(
@@ -79,7 +67,7 @@ fn report_steady(
     window: &Range<Duration>,
     resources: Resources,
     is_saturated: bool,
-) -> Result<Measurement> {
+) -> Measurement {
     let (queries, writes) = (run.history.get_queries(window), run.history.get_writes(window));
     let (warm_queries, untouched_queries): (Vec<_>, Vec<_>) =
         queries.iter().partition(|query| traffic.is_active(query.namespace_index));
@@ -104,7 +92,7 @@ fn report_steady(
 
     let answer_count = (all.latency.count - all.latency.failure_count) as f64;
     let query_rate = answer_count / (window.end - window.start).as_secs_f64();
-    let query_rate_per_core = resources.node_cpu_seconds.map(|seconds| answer_count / seconds);
+    let query_rate_per_core = answer_count / resources.node_cpu_seconds;
     let reads_per_query = resources.store_usage.map(|usage| usage.read_count as f64 / answer_count);
     let send_delays =
         queries.iter().map(|query| query.timing.sent.saturating_sub(query.timing.scheduled));
@@ -116,7 +104,7 @@ fn report_steady(
     );
 
     let headline = if is_saturated {
-        let value = query_rate_per_core.context("the nodes do not report their CPU time")?;
+        let value = query_rate_per_core;
         Headline { name: "saturated throughput", value, unit: "queries/s per core" }
     } else {
         Headline { name: "warm query p99", value: warm.latency.p99_ms, unit: "ms" }
@@ -137,5 +125,5 @@ fn report_steady(
         "warm_writes": warm_writes,
         "cold_writes": cold_writes,
     });
-    Ok(Measurement { results, headline })
+    Measurement { results, headline }
 }
