@@ -60,7 +60,7 @@ sees it arrive only after the pause, with a fresh deadline.
 
 The guards overlap, so each was disabled in turn to see whether a test notices:
 
-| Disabled | Failing tests of 29 |
+| Disabled | Failing tests |
 |---|---|
 | Activation delay | 16 |
 | Release | 7 |

@@ -28,7 +28,7 @@ Each rule against flapping was disabled in turn, to check that it is needed:
 
 | Disabled | Result |
 |---|---|
-| Eviction needs a majority | Only the test of losing many nodes fails. The partition tests were expected to fail but pass, because an evicted node rejoins only through a member that it can reach. |
+| Eviction needs a majority | Only the test of losing many nodes fails. The partition tests were expected to fail but pass, probably because an evicted node rejoins only through a member that it can reach. |
 | A majority clears takeover requests | Both partition tests and the random-fault test fail. |
 | The coordinator probes a joiner before admitting it | The test of a node that can send but not receive fails. |
 | A node suspects nobody for 2 s after its own pause or storage failure | No test failed at first, because all simulated nodes recovered at the same instant. With one node 1 s late, the outage test fails. |
@@ -65,7 +65,7 @@ Growing the map to 1,000 members in ten edits takes 73 ms of CPU in a debug buil
 The time until all nodes are ready, share one balanced map, and every slot is leased. These are real
 nodes in virtual time, with storage round trips of 40 to 120 ms and peer round trips of 2 ms. CPU
 time, bandwidth and throttling are not modeled. Lost nodes are paused, so nothing refuses
-connections. Ranges cover three seeds, and two at 1,000 nodes
+connections. Ranges cover three seeds
 (`cargo test -p coldtier-server --test cluster -- --ignored --nocapture`).
 
 | Nodes | Simultaneous start (map edits) | Full restart | 1 lost | 10% lost | Half lost |
@@ -74,7 +74,7 @@ connections. Ranges cover three seeds, and two at 1,000 nodes
 | 10 | 0.55 to 1.10 s (4) | 3.00 to 3.05 s | 3.85 to 4.00 s | 4.00 s | 10.95 to 11.00 s |
 | 100 | 0.60 to 1.65 s (5 to 8) | 3.10 s | 3.95 to 4.00 s | 4.00 to 4.60 s | 10.80 to 11.00 s |
 | 300 | 0.55 to 1.65 s (4 to 6) | 3.10 s | 4.00 to 4.05 s | 3.90 to 3.95 s | 10.90 s |
-| 1,000 | 1.15 s (6) | 3.10 s | 3.95 to 4.00 s | 3.90 s | 10.85 s |
+| 1,000 | 0.60 to 1.15 s (5 to 6) | 3.10 s | 3.95 to 4.00 s | 3.90 to 3.95 s | 10.85 to 11.80 s |
 
 The first version of this table had constant storage latency and showed 0.45 s and two edits at every
 size: all nodes ran in lockstep and fell into one batch. The jitter was added for that reason.
