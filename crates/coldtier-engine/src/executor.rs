@@ -124,12 +124,15 @@ impl Executor {
     }
 
     async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
-        let earlier_request_count = self.context.counters.get_request_count();
+        let counters = &self.context.counters;
+        let count_storage_waits =
+            || counters.get_request_count() + counters.get_shared_read_count();
+        let earlier_wait_count = count_storage_waits();
         let fetches = round
             .iter()
             .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));
         let results = try_join_all(fetches).await?;
-        if self.context.counters.get_request_count() > earlier_request_count {
+        if count_storage_waits() > earlier_wait_count {
             self.round_trip_count += 1;
         }
         for ((&name, ranges), blocks) in round.iter().zip(results) {
