@@ -1,0 +1,44 @@
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::support::{EXECUTABLE, start_cluster};
+
+/// Runs `coldtier bench run` and returns its report. A wrong or stale answer fails the command.
+async fn run_workload(options: &str) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["bench", "run"]).args(options.split_whitespace()).arg("--output=report.json");
+    let output = command.current_dir(&directory).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    let last_line = str::from_utf8(&output.stdout).unwrap().lines().last().unwrap();
+    assert!(last_line.starts_with(report["headline"]["name"].as_str().unwrap()), "{last_line}");
+    report
+}
+
+#[tokio::test]
+async fn cold_workload_counts_one_read_for_a_small_edited_namespace() {
+    let report =
+        run_workload("cold --nodes 1 --rows 50 --namespaces 26 --samples 1 --edits 2").await;
+    assert_eq!(report["check"]["oracle_count"], 52);
+    let results = &report["results"]["all"];
+    assert_eq!(results["store_log"]["query"]["mean_requests"], 1.0);
+    assert_eq!(results["cold"]["cache_hit_count"], 0);
+}
+
+#[tokio::test]
+async fn workloads_leave_the_corpus_as_loaded() {
+    let cluster = start_cluster(1, "instant").await;
+    let (node_url, store_url) = (&cluster.get_node_urls()[0], cluster.get_store_url());
+    let target = format!("--url {node_url} --store-url {store_url} --rows 50 --namespaces 4");
+    let traffic = "--skip-load --warmup 0s --duration 1s --rate 200 --write-ratio 0.2";
+    assert_eq!(run_workload(&format!("ingest {target}")).await["results"]["row_count"], 200.0);
+
+    let report = run_workload(&format!("steady {target} {traffic}")).await;
+    assert!(report["results"]["warm_writes"]["file_saves"]["count"].as_u64() > Some(0));
+    // These answers match the oracle only if the previous run restored the files that it edited.
+    let report = run_workload(&format!("cache-loss {target} {traffic} --traffic-seed 1")).await;
+    assert!(report["check"]["oracle_count"].as_u64() > Some(0));
+    assert_eq!(report["results"]["time_series"].as_array().unwrap().len(), 1);
+}
