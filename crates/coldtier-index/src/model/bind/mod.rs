@@ -13,6 +13,8 @@ mod expression;
 mod inference;
 mod query;
 mod schema;
+#[cfg(test)]
+mod tests;
 mod value;
 mod vector;
 mod write;

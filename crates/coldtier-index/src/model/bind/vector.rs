@@ -54,7 +54,7 @@ pub(super) fn check_elements(elements: &[f32], vector_type: VectorType) -> Resul
 fn check_magnitudes(elements: &[f32], maximum: f32) -> Result<()> {
     match find_invalid_element(elements, |element| element.abs() <= maximum) {
         Some((index, element)) => {
-            reject!("vector element {index} is {element:?}, expected -{maximum:?} to {maximum:?}")
+            reject!("vector element {index} is {element:?}, expected -{maximum:e} to {maximum:e}")
         }
         None => Ok(()),
     }

@@ -14,6 +14,7 @@ use super::filter::parse_filter_field;
 use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::ranking::{Expression, parse_computed_attribute, parse_ranking};
 use super::response::VectorEncoding;
+use super::vector::rewrite_query_vectors;
 use crate::api::error::{ApiError, Result};
 
 const DEFAULT_STALENESS_SECONDS: u64 = 60;
@@ -86,6 +87,21 @@ enum ConsistencyLevel {
 }
 
 pub(in crate::api) fn parse_query(body: &[u8]) -> Result<ParsedQuery> {
+    // An error must refer to the client's own text, so it comes from the original body.
+    parse_rewritten_query(body).map_or_else(|| parse_query_body(body), Ok)
+}
+
+fn parse_rewritten_query(body: &[u8]) -> Option<ParsedQuery> {
+    let (rewritten, vector_count) = rewrite_query_vectors(body)?;
+    let parsed = parse_query_body(&rewritten).ok()?;
+    let ann_queries = parsed.request.queries.iter().filter(|query| {
+        matches!(query, Query::Rows(RowQuery { ranking: Ranking::ApproximateNearest(_), .. }))
+    });
+    // Otherwise an array that is not a query vector has become a string.
+    (ann_queries.count() == vector_count).then_some(parsed)
+}
+
+fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {
     let mut root: QueryBody = parse_json(body)?;
     let consistency = parse_consistency(root.consistency.take().unwrap_or_default())?;
     let vector_encoding = root.vector_encoding.take().unwrap_or_default();

@@ -11,6 +11,7 @@ use coldtier_index::model::{
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::vector::encode_base64_vector;
 use super::write::WriteSummary;
 
 /// The form of vectors in a response. Base64 holds little-endian `f32` for every element type.
@@ -53,9 +54,7 @@ impl Serialize for WireValue<'_> {
                 (VectorEncoding::Float, Vector::I8(elements)) => elements.serialize(serializer),
                 (VectorEncoding::Float, _) => vector.to_f32().serialize(serializer),
                 (VectorEncoding::Base64, _) => {
-                    let elements = vector.to_f32();
-                    let bytes: Vec<u8> = elements.iter().flat_map(|x| x.to_le_bytes()).collect();
-                    BASE64_STANDARD.encode(bytes).serialize(serializer)
+                    encode_base64_vector(&vector.to_f32()).serialize(serializer)
                 }
             },
         }

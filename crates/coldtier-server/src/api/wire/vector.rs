@@ -1,8 +1,9 @@
 //! Vectors, which are most of the bytes of queries and writes.
 //!
-//! The JSON parser only delimits a vector, and the code here decodes its text straight to `f32`.
-//! See `journal/wire-parsing.md`.
+//! The code here decodes their text straight to `f32`. See `journal/wire-parsing.md`.
 
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
 use coldtier_index::model::bind::decode_base64_vector;
 use coldtier_index::model::{Value, Vector};
 use serde::de::{Deserialize, Deserializer};
@@ -27,23 +28,57 @@ impl<'de> Deserialize<'de> for VectorField {
 pub(super) fn decode_vector_text(text: &str) -> Option<Vec<f32>> {
     match text.strip_prefix('"') {
         Some(string) => decode_base64_vector(string.strip_suffix('"')?).ok(),
-        None => parse_number_array(text.as_bytes()),
+        None => parse_number_array(text.as_bytes()).map(|(elements, _)| elements),
     }
 }
 
-fn parse_number_array(text: &[u8]) -> Option<Vec<f32>> {
+/// Returns the array of finite numbers at the start of `text`, and the text after it.
+fn parse_number_array(text: &[u8]) -> Option<(Vec<f32>, &[u8])> {
     let mut remaining = text.strip_prefix(b"[")?;
-    // A printed element has at least about ten characters.
-    let mut elements = Vec::with_capacity(text.len() / 10);
+    let mut elements = Vec::new();
     loop {
         remaining = remaining.trim_ascii_start();
         let (element, length) = fast_float2::parse_partial::<f32, _>(remaining).ok()?;
         elements.push(Some(element).filter(|element| element.is_finite())?);
         match remaining[length..].trim_ascii_start().split_first()? {
             (b',', rest) => remaining = rest,
-            _ => return Some(elements),
+            (b']', rest) => return Some((elements, rest)),
+            _ => return None,
         }
     }
+}
+
+pub(super) fn encode_base64_vector(elements: &[f32]) -> String {
+    let bytes: Vec<[u8; 4]> = elements.iter().map(|element| element.to_le_bytes()).collect();
+    BASE64_STANDARD.encode(bytes.as_flattened())
+}
+
+/// Returns the query `body` with each number array after `"ANN",` replaced by the equivalent
+/// base64 string, which the JSON parser scans many times faster, and the number of replacements.
+/// Returns `None` unless every `"ANN"` is followed by such an array.
+///
+/// The last quote of `"ANN"` is unescaped and follows a letter, so in valid JSON it ends a string,
+/// and no text inside a string is replaced.
+pub(super) fn rewrite_query_vectors(body: &[u8]) -> Option<(Vec<u8>, usize)> {
+    const OPERATOR: &[u8] = b"\"ANN\"";
+    let mut rewritten = Vec::new();
+    let mut vector_count = 0;
+    let mut remaining = body;
+    while let Some(start) = memchr::memmem::find(remaining, OPERATOR) {
+        let (before, after) = remaining.split_at(start + OPERATOR.len());
+        let operand = after.trim_ascii_start().strip_prefix(b",")?.trim_ascii_start();
+        let (elements, rest) = parse_number_array(operand)?;
+        for part in [before, b",\"", encode_base64_vector(&elements).as_bytes(), b"\""] {
+            rewritten.extend_from_slice(part);
+        }
+        vector_count += 1;
+        remaining = rest;
+    }
+    if vector_count == 0 {
+        return None;
+    }
+    rewritten.extend_from_slice(remaining);
+    Some((rewritten, vector_count))
 }
 
 #[cfg(test)]
@@ -61,6 +96,18 @@ mod tests {
             for text in [serde_json::to_string(&elements)?, serde_json::to_string_pretty(&widened)?] {
                 prop_assert_eq!(decode_vector_text(&text), Some(elements.clone()));
             }
+        }
+    }
+
+    #[test]
+    fn rewrites_only_number_arrays_after_the_operator() {
+        let rewritten = rewrite_query_vectors(br#"[["a", "ANN" , [ 1 ]], ["b","ANN",[0]], [2]]"#);
+        assert_eq!(
+            rewritten.unwrap().0,
+            br#"[["a", "ANN","AACAPw=="], ["b","ANN","AAAAAA=="], [2]]"#
+        );
+        for body in [r#"["\"ANN\",[1]"]"#, r#"["ANN","In",[1]]"#, r#"["a","ANN",[1}]"#, "[1]"] {
+            assert_eq!(rewrite_query_vectors(body.as_bytes()), None, "{body}");
         }
     }
 

@@ -121,6 +121,7 @@ async fn rejects_invalid_queries() {
         [{"filters": {"size": 1}}, 422, "invalid type: map, expected a sequence"],
         [{"filters": ["size", "Like", 1]}, 422, "unknown operator \"Like\""],
         [{"filters": ["size", "Eq", "1"]}, 400, "filter on \"size\": value is \"1\""],
+        [{"filters": ["tags", "In", ["ANN", [1]]]}, 400, "value is an array"],
         [{"filters": ["text", "Eq", "a"]}, 400, "not filterable"],
         [{"filters": ["path", "Glob", "["]}, 400, "invalid pattern"],
         [{"filters": deep_filter}, 400, "depth is 33"],
