@@ -36,11 +36,14 @@ impl Corpus {
 }
 
 fn compute_distance(left: &[f32], right: &[f32]) -> f32 {
+    let (left_chunks, left_rest) = left.as_chunks::<32>();
+    let (right_chunks, right_rest) = right.as_chunks::<32>();
     let mut sums = [0.0; 32];
-    for (left, right) in left.chunks(32).zip(right.chunks(32)) {
-        sums.iter_mut().zip(left.iter().zip(right)).for_each(|(sum, (x, y))| *sum += x * y);
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
+        (0..32).for_each(|lane| sums[lane] += left[lane] * right[lane]);
     }
-    1.0 - sums.iter().sum::<f32>()
+    let rest = left_rest.iter().zip(right_rest).map(|(x, y)| x * y);
+    1.0 - sums.into_iter().chain(rest).sum::<f32>()
 }
 
 /// Loads a two-dimensional little-endian `f32` array in version 1 of the NumPy format.

@@ -1,4 +1,8 @@
 //! Measures the probe depth of a segment with sample queries, during the encoding pass.
+//!
+//! A row is too easy a query: its neighbors are its near duplicates, and real prose needed 1.3 to
+//! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and predicted
+//! that depth within a factor of 1.5. See `journal/vector-index.md`.
 
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
@@ -7,23 +11,28 @@ use crate::vector::codes::LookupTables;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{Directory, pack_key};
 use crate::vector::simd::Simd;
+use crate::vector::space::add_scaled;
 
 const QUERY_COUNT: usize = 256;
+const TERMS_PER_QUERY: usize = 4;
 const NEIGHBOR_COUNT_MAX: usize = NEIGHBOR_COUNTS[NEIGHBOR_COUNTS.len() - 1];
 
 /// The fraction of the sample queries' neighbors that the measured depth covers.
 const COVERED_FRACTION: f32 = 0.98;
 
-/// Queries that differ in kind from the rows need more depth. For prose against code, recall@10 is
-/// 0.96 with a factor of 2 and 0.98 with this one; see `journal/vector-index.md`.
-const DEPTH_FACTOR: f32 = 3.5;
+/// The margin for queries that are harder than the sample.
+const DEPTH_FACTOR: f32 = 1.4;
+
+/// The least growth of the depth when the neighbor count doubles. This is the growth that prose
+/// needs; that of the sample queries is slower.
+const DEPTH_GROWTH_MIN: f32 = 1.19;
 
 /// A sample query's index, and the key of a vector's distance and position.
 pub(super) type Match = (usize, u64);
 
 struct SampleQuery {
-    /// The position of the vector that serves as the query, which is not its own neighbor.
-    position: u32,
+    /// The positions of the vectors that sum to the query, which do not count as its neighbors.
+    term_positions: [u32; TERMS_PER_QUERY],
     tables: LookupTables,
     /// Keys that include those of the nearest neighbors so far.
     neighbor_keys: Vec<u64>,
@@ -54,17 +63,29 @@ impl Calibrator {
         center: &[f32],
     ) -> Result<Self> {
         let query_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
-        let positions = select_sample(&Vec::from_iter(0..clustered.len() as u32), query_count);
-        let indexes: Vec<u32> = positions.iter().map(|&p| clustered[p as usize]).collect();
-        let vectors = loader.load_rotated(&indexes, center)?;
-        let create_query = |(vector, position)| SampleQuery {
-            position,
-            tables: LookupTables::new(vector),
-            neighbor_keys: Vec::new(),
-            key_max: u64::MAX,
-        };
-        let queries = vectors.chunks(loader.bit_count).zip(positions).map(create_query).collect();
-        Ok(Self { queries, points: Points::from_vectors(&vectors, loader.bit_count) })
+        let all_positions = Vec::from_iter(0..clustered.len() as u32);
+        let positions = select_sample(&all_positions, query_count * TERMS_PER_QUERY);
+        let mut queries = Vec::with_capacity(query_count);
+        let mut points = Points::with_capacity(loader.bit_count, query_count);
+        for query_index in 0..query_count {
+            let term_positions =
+                std::array::from_fn(|term| positions[term * query_count + query_index]);
+            let indexes = term_positions.map(|position| clustered[position as usize]);
+            let mut vector = vec![0.0; loader.bit_count];
+            for term in loader.load_rotated(&indexes, center)?.chunks(loader.bit_count) {
+                // This weight keeps the expected distance from the center.
+                add_scaled(&mut vector, (TERMS_PER_QUERY as f32).sqrt().recip(), term);
+            }
+            points.add_vector(&vector);
+            let tables = LookupTables::new(&vector);
+            queries.push(SampleQuery {
+                term_positions,
+                tables,
+                neighbor_keys: Vec::new(),
+                key_max: u64::MAX,
+            });
+        }
+        Ok(Self { queries, points })
     }
 
     /// Returns the possible neighbors among the rotated `vectors`, which start at `first_position`.
@@ -79,7 +100,7 @@ impl Calibrator {
             let query_point = self.points.get_point(query_index as u32);
             for (point, position) in points.iterate_points().zip(first_position..) {
                 let key = pack_key(point.compute_distance(query_point, simd), position);
-                if key < query.key_max && position != query.position {
+                if key < query.key_max && !query.term_positions.contains(&position) {
                     matches.push((query_index, key));
                 }
             }
@@ -110,14 +131,15 @@ impl Calibrator {
         }
         let measure_query = |query| measure_neighbor_depths(query, directory, cluster_sizes);
         let depths_by_query: Vec<Vec<u32>> = self.queries.into_iter().map(measure_query).collect();
-        let mut depth = DEPTH_MIN;
+        let mut depth_min = DEPTH_MIN as f32;
         Some(ProbeDepths(NEIGHBOR_COUNTS.map(|neighbor_count| {
             let nearest = depths_by_query.iter().flat_map(|all| all.iter().take(neighbor_count));
             let mut depths: Vec<u32> = nearest.copied().collect();
             let rank = (depths.len() as f32 * COVERED_FRACTION) as usize;
             let measured = *depths.select_nth_unstable(rank).1;
-            depth = depth.max((measured as f32 * DEPTH_FACTOR) as u32);
-            depth
+            let depth = depth_min.max(measured as f32 * DEPTH_FACTOR);
+            depth_min = depth * DEPTH_GROWTH_MIN;
+            depth as u32
         })))
     }
 }

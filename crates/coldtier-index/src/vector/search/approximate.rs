@@ -55,10 +55,11 @@ pub(super) async fn search_approximately(
     let (positions, threshold) = select_candidates(rows, query, &pass).await?;
     let candidate_count: usize = positions.iter().map(Vec::len).sum();
     let neighbors = score_positions(rows, positions, search).await?;
-    let last_distance = neighbors
-        .last()
-        .map_or(0.0, |last| convert_to_squared_distance(search.metric, last.distance));
-    if last_distance <= threshold
+    let get_squared_distance = |rank: usize| {
+        neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
+    };
+    // Chance alone puts the last neighbor beyond the threshold, but rarely a quarter of them.
+    if get_squared_distance(neighbors.len() * 3 / 4) <= threshold
         || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
     {
         return Ok(neighbors);
@@ -67,7 +68,7 @@ pub(super) async fn search_approximately(
     let pass = Pass {
         neighbor_count: neighbor_count.max(SECOND_PASS_NEIGHBOR_COUNT),
         error_count: SECOND_PASS_ERROR_COUNT,
-        threshold: last_distance,
+        threshold: get_squared_distance(neighbors.len().saturating_sub(1)),
     };
     let (positions, _) = select_candidates(rows, query, &pass).await?;
     let mut merged = score_positions(rows, positions, search).await?;

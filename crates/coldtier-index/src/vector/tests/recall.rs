@@ -39,7 +39,8 @@ fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>]
 
 #[test]
 fn recall_holds_for_any_distribution_and_top_k() {
-    let generators: [(&str, fn(u64, usize) -> Vec<Vec<f32>>); 5] = [
+    type Generator = fn(u64, usize) -> Vec<Vec<f32>>;
+    let generators: [(&str, Generator); 5] = [
         ("overlapping topics", |seed, count| generate_topical(seed, count, 1.0)),
         ("separated topics", |seed, count| generate_topical(seed, count, 30.0)),
         ("no structure", |seed, count| generate_uniform(seed, count, 200)),
