@@ -80,6 +80,11 @@ impl ProbeProgress {
         }
     }
 
+    /// Reports whether the nearest clusters had fewer matches than chance explains.
+    pub(super) fn is_opposed(&self) -> bool {
+        self.excluded_count > 0.0
+    }
+
     /// Reports whether the recorded clusters, of which some has a match, suffice.
     pub(super) fn is_deep_enough(&self) -> bool {
         let unfiltered_count = self.neighbor_count * self.probed_count / self.match_count;

@@ -33,6 +33,16 @@ struct Pass {
     threshold: f32,
 }
 
+/// The outcome of one selection of candidates.
+struct Candidates {
+    /// The positions to score exactly in each segment.
+    positions: Vec<Vec<u32>>,
+    /// The estimated upper bound of the squared distance of the last neighbor.
+    threshold: f32,
+    /// Whether the filter excludes rows near the query in particular.
+    is_opposed: bool,
+}
+
 /// Returns the nearest rows to the normalized `query`, zero vectors excepted.
 ///
 /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
@@ -52,14 +62,16 @@ pub(super) async fn search_approximately(
 
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
-    let (positions, threshold) = select_candidates(rows, query, &pass).await?;
+    let Candidates { positions, threshold, is_opposed } =
+        select_candidates(rows, query, &pass).await?;
     let candidate_count: usize = positions.iter().map(Vec::len).sum();
     let neighbors = score_positions(rows, positions, search).await?;
     let get_squared_distance = |rank: usize| {
         neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
     };
-    // Chance alone puts the last neighbor beyond the threshold, but rarely a quarter of them.
-    if get_squared_distance(neighbors.len() * 3 / 4) <= threshold
+    // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
+    let last_rank = neighbors.len().saturating_sub(1);
+    if get_squared_distance(if is_opposed { last_rank } else { last_rank / 2 }) <= threshold
         || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
     {
         return Ok(neighbors);
@@ -68,9 +80,9 @@ pub(super) async fn search_approximately(
     let pass = Pass {
         neighbor_count: neighbor_count.max(SECOND_PASS_NEIGHBOR_COUNT),
         error_count: SECOND_PASS_ERROR_COUNT,
-        threshold: get_squared_distance(neighbors.len().saturating_sub(1)),
+        threshold: get_squared_distance(last_rank),
     };
-    let (positions, _) = select_candidates(rows, query, &pass).await?;
+    let positions = select_candidates(rows, query, &pass).await?.positions;
     let mut merged = score_positions(rows, positions, search).await?;
     // The second pass may reject a row of the first, whose distance is the threshold itself.
     merged.extend(neighbors);
@@ -79,12 +91,12 @@ pub(super) async fn search_approximately(
     Ok(merged)
 }
 
-/// Returns the positions to score exactly in each segment, and the threshold that all share.
+/// Scans all segments against one threshold.
 async fn select_candidates(
     rows: &[MatchingRows<'_>],
     query: &[f32],
     pass: &Pass,
-) -> Result<(Vec<Vec<u32>>, f32)> {
+) -> Result<Candidates> {
     let probes = try_join_all(rows.iter().map(|rows| async move {
         if rows.is_direct_scoring_cheaper() {
             return Ok(None);
@@ -93,6 +105,7 @@ async fn select_candidates(
     }))
     .await?;
 
+    let is_opposed = probes.iter().flatten().any(|probe| probe.is_opposed);
     let mut collector = CandidateCollector::new(pass.neighbor_count, pass.threshold);
     let mut positions = Vec::with_capacity(rows.len());
     for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
@@ -106,5 +119,5 @@ async fn select_candidates(
     for candidate in collector.trim_candidates() {
         positions[candidate.column_index as usize].push(candidate.position);
     }
-    Ok((positions, collector.get_threshold()))
+    Ok(Candidates { positions, threshold: collector.get_threshold(), is_opposed })
 }

@@ -28,6 +28,8 @@ pub(super) struct Probe {
     tables: LookupTables,
     positions: Vec<Range<u32>>,
     clusters: Vec<Bytes>,
+    /// Whether the filter excludes rows near the query in particular.
+    pub(super) is_opposed: bool,
 }
 
 /// Reads the clusters that hold the `neighbor_count` matches nearest to the normalized `query`.
@@ -47,12 +49,18 @@ pub(super) async fn probe_clusters(
     rotate_vector(&mut rotated, &mut vec![0.0; bit_count]);
     let tables = LookupTables::new(&rotated);
 
-    let (positions, ranges) = select_clusters(rows, &directory, &tables, neighbor_count)?;
-    Ok(Probe { query: rotated, tables, positions, clusters: data.read_ranges(&ranges).await? })
+    let Selection { positions, ranges, is_opposed } =
+        select_clusters(rows, &directory, &tables, neighbor_count)?;
+    let clusters = data.read_ranges(&ranges).await?;
+    Ok(Probe { query: rotated, tables, positions, clusters, is_opposed })
 }
 
-/// The positions and the byte ranges of some clusters.
-type ClusterRanges = (Vec<Range<u32>>, Vec<Range<u64>>);
+/// The positions and byte ranges of the clusters to probe.
+struct Selection {
+    positions: Vec<Range<u32>>,
+    ranges: Vec<Range<u64>>,
+    is_opposed: bool,
+}
 
 /// Takes clusters in rank order until their rows reach the calibrated depth. Clusters without a
 /// match are neither read nor counted toward the depth.
@@ -61,7 +69,7 @@ fn select_clusters(
     directory: &Directory<'_>,
     tables: &LookupTables,
     neighbor_count: usize,
-) -> Result<ClusterRanges> {
+) -> Result<Selection> {
     let index = rows.column.index;
     let header = &index.header;
     let selectivity = rows.count_clustered_matches() as f32 / header.clustered_count as f32;
@@ -80,7 +88,7 @@ fn select_clusters(
             }
         }
     }
-    Ok((all_positions, ranges))
+    Ok(Selection { positions: all_positions, ranges, is_opposed: progress.is_opposed() })
 }
 
 impl Probe {
