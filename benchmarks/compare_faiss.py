@@ -24,9 +24,21 @@ PASS_COUNT = 5
 RECALL_MIN = 0.95
 TIE_TOLERANCE = 1e-6
 REPOSITORY = Path(__file__).resolve().parent.parent
-BENCHMARK_COMMAND = "cargo run -q --release -p coldtier-index --example vector_benchmark --".split()
+BENCHMARK_COMMAND = [
+    "cargo",
+    "run",
+    "-q",
+    "--release",
+    "-p",
+    "coldtier-index",
+    "--example",
+    "vector_benchmark",
+    "--",
+]
 
-HNSW_SETTINGS = [f"efSearch={depth}" for depth in (16, 20, 24, 28, 32, 40, 48, 56, 64, 80, 96, 128, 192)]
+HNSW_SETTINGS = [
+    f"efSearch={depth}" for depth in (16, 20, 24, 28, 32, 40, 48, 56, 64, 80, 96, 128, 192)
+]
 IVF_SETTINGS = [
     f"nprobe={probe_count},k_factor_rf={rerank_factor}"
     for probe_count in (24, 32, 40, 48, 64, 80, 96, 128, 192)
@@ -50,13 +62,21 @@ class Result:
 
 def measure_coldtier(corpus_directory: Path) -> tuple[tuple[float, float], float]:
     """Return the prose and code recalls and the microseconds per query."""
-    options = [str(corpus_directory.resolve()), "--class", "unfiltered", "--pass-count", str(PASS_COUNT)]
+    options = [
+        str(corpus_directory.resolve()),
+        "--class",
+        "unfiltered",
+        "--pass-count",
+        str(PASS_COUNT),
+    ]
     output = subprocess.check_output(BENCHMARK_COMMAND + options, cwd=REPOSITORY, text=True)
     columns = output.splitlines()[-1].split()
     return (float(columns[1]), float(columns[2])), float(columns[-1])
 
 
-def measure_recalls(index: faiss.Index, queries: np.ndarray, similarities: np.ndarray) -> tuple[float, float]:
+def measure_recalls(
+    index: faiss.Index, queries: np.ndarray, similarities: np.ndarray
+) -> tuple[float, float]:
     """Return the prose and code recalls. A result that ties with a true neighbor counts as one."""
     rows = index.search(queries, TOP_K)[1]
     bounds = np.partition(similarities, -TOP_K)[:, -TOP_K, None] - TIE_TOLERANCE
@@ -99,7 +119,9 @@ def main() -> None:
     coldtier = Result("coldtier", "default", measure_coldtier(arguments.corpus_directory)[0])
     indexes, results = {}, []
     for name in INDEX_SETTINGS:
-        index = indexes[name] = faiss.index_factory(vectors.shape[1], name, faiss.METRIC_INNER_PRODUCT)
+        index = indexes[name] = faiss.index_factory(
+            vectors.shape[1], name, faiss.METRIC_INNER_PRODUCT
+        )
         index.train(vectors)
         index.add(vectors)
         for recall_min in (RECALL_MIN, statistics.mean(coldtier.recalls)):
@@ -110,7 +132,9 @@ def main() -> None:
         coldtier.query_microseconds.append(measure_coldtier(arguments.corpus_directory)[1])
         for result in results:
             faiss.ParameterSpace().set_index_parameters(indexes[result.name], result.setting)
-            result.query_microseconds.append(measure_query_microseconds(indexes[result.name], queries))
+            result.query_microseconds.append(
+                measure_query_microseconds(indexes[result.name], queries)
+            )
 
     print(f"faiss {faiss.__version__}; microseconds per query in each run")
     for result in [*results, coldtier]:
