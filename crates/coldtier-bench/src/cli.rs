@@ -1,6 +1,6 @@
 //! The `coldtier bench` command.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,6 +9,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::corpus::{Corpus, CorpusArgs, export_source};
 use crate::loader::{LoaderArgs, load_corpus};
 use crate::progress::create_progress_bar;
+use crate::promises::check::check_record;
+use crate::promises::record::read_record;
 use crate::target::{Target, TargetArgs};
 use crate::workloads::{Workload, run_workload};
 
@@ -29,6 +31,11 @@ enum Command {
     Run {
         #[command(subcommand)]
         workload: Box<Workload>,
+    },
+    /// Verifies a record of `run node-loss` against each promise.
+    Check {
+        /// The record's file.
+        record: PathBuf,
     },
 }
 
@@ -68,7 +75,17 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Generate(arguments) => generate_corpus(&arguments).await,
         Command::Load(arguments) => load_cluster(&arguments).await,
         Command::Run { workload } => run_workload(&workload).await,
+        Command::Check { record } => crate::run_blocking(move || check_file(&record)).await,
     }
+}
+
+fn check_file(path: &Path) -> Result<()> {
+    let report = check_record(&read_record(path)?);
+    println!("{report}");
+    let violation_count = report.count_violations();
+    ensure!(violation_count == 0, "{} has {violation_count} violations", path.display());
+    ensure!(report.checked_count > 0, "{} has no operations", path.display());
+    Ok(())
 }
 
 async fn generate_corpus(arguments: &GenerateArgs) -> Result<()> {

@@ -18,6 +18,7 @@ mod local_cluster;
 pub mod model;
 pub mod oracle;
 pub mod progress;
+pub mod promises;
 pub mod queries;
 pub mod random;
 pub mod stores;

@@ -12,7 +12,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 
-pub use self::wire::{Performance, QueryResponse, decode_rows, encode_write};
+pub use self::wire::{Performance, QueryResponse, decode_rows, encode_query, encode_write};
 use crate::model::Query;
 use crate::random::Random;
 
@@ -116,6 +116,22 @@ impl Client {
         Ok(serde_json::from_slice::<WriteResponse>(&body)?.snapshot_version)
     }
 
+    /// Sends a POST once, and closes its connection after `timeout`.
+    pub async fn send_post(
+        &self,
+        node_index: usize,
+        route: &str,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Bytes, RequestError> {
+        let mut request = self.build_request(node_index, Method::POST, route, body);
+        if let Some(key) = idempotency_key {
+            request = request.header("Idempotency-Key", key);
+        }
+        read_response(request.timeout(timeout).send().await?).await
+    }
+
     /// Sends an idempotent write to random nodes until one acknowledges it.
     pub async fn write_with_retries(
         &self,
@@ -214,18 +230,31 @@ impl Client {
         route: &str,
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
+        read_response(self.build_request(node_index, method, route, body).send().await?).await
+    }
+
+    fn build_request(
+        &self,
+        node_index: usize,
+        method: Method,
+        route: &str,
+        body: Bytes,
+    ) -> reqwest::RequestBuilder {
         let mut request =
             self.http.request(method, format!("{}{route}", self.node_urls[node_index]));
         if let Some(api_key) = &self.api_key {
             request = request.bearer_auth(api_key);
         }
-        let response = request.header(CONTENT_TYPE, "application/json").body(body).send().await?;
-        let status = response.status();
-        let body = response.bytes().await?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        let message = String::from_utf8_lossy(&body).into_owned();
-        Err(RequestError::Status { status: status.as_u16(), message })
+        request.header(CONTENT_TYPE, "application/json").body(body)
     }
+}
+
+async fn read_response(response: reqwest::Response) -> Result<Bytes, RequestError> {
+    let status = response.status();
+    let body = response.bytes().await?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    let message = String::from_utf8_lossy(&body).into_owned();
+    Err(RequestError::Status { status: status.as_u16(), message })
 }

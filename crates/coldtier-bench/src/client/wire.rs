@@ -115,7 +115,8 @@ enum QueryBody<'a> {
     },
 }
 
-pub(super) fn encode_query(query: &Query) -> Result<Bytes, RequestError> {
+/// Encodes a strong query.
+pub fn encode_query(query: &Query) -> Result<Bytes, RequestError> {
     let build_single = |rank_by| QueryBody::Single {
         rank_by,
         top_k: query.top_k,

@@ -55,6 +55,11 @@ impl Oracle {
         self.rows.values().map(|row| &row.document)
     }
 
+    /// Returns the live document with `id`.
+    pub fn get_document(&self, id: u64) -> Option<&Document> {
+        self.rows.get(&id).map(|row| &row.document)
+    }
+
     /// Returns the exact answer to `query`.
     pub fn execute_query(&self, query: &Query) -> Vec<ResultRow> {
         let top_rows = select_top_rows(&self.score_rows(query), query.top_k);

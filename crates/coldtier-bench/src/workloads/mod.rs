@@ -3,6 +3,7 @@
 mod cache_loss;
 mod cold;
 mod ingest;
+mod node_loss;
 mod steady;
 
 use std::path::PathBuf;
@@ -35,6 +36,8 @@ pub(crate) enum Workload {
     Steady(steady::SteadyArgs),
     /// The mix while every cache is emptied.
     CacheLoss(cache_loss::CacheLossArgs),
+    /// The mix and a recorded history while nodes and the store fail.
+    NodeLoss(node_loss::NodeLossArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
 }
@@ -77,6 +80,8 @@ struct Run {
     driver: Arc<Driver>,
     history: History,
     check: CheckReport,
+    /// Lines that precede the headline.
+    headline_details: Vec<String>,
 }
 
 impl Run {
@@ -121,6 +126,7 @@ impl Workload {
             Self::Cold(arguments) => ("cold", &arguments.common),
             Self::Steady(arguments) => ("steady", &arguments.common),
             Self::CacheLoss(arguments) => ("cache-loss", &arguments.common),
+            Self::NodeLoss(arguments) => ("node-loss", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
         }
     }
@@ -132,14 +138,21 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     let corpus = Arc::new(Corpus::open(&arguments.corpus)?);
     let target = Target::open(&arguments.target).await?;
     let driver = Arc::new(Driver::new(target.client.clone(), Arc::clone(&corpus)));
-    let mut run =
-        Run { target, corpus, driver, history: History::default(), check: CheckReport::default() };
+    let mut run = Run {
+        target,
+        corpus,
+        driver,
+        history: History::default(),
+        check: CheckReport::default(),
+        headline_details: Vec::new(),
+    };
     let Measurement { results, headline } = match workload {
         Workload::Cold(arguments) => cold::measure_cold(&mut run, arguments).await?,
         Workload::Steady(arguments) => steady::measure_steady(&mut run, arguments).await?,
         Workload::CacheLoss(arguments) => {
             cache_loss::measure_cache_loss(&mut run, arguments).await?
         }
+        Workload::NodeLoss(arguments) => node_loss::measure_node_loss(&mut run, arguments).await?,
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
     };
 
@@ -169,6 +182,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         path.display()
     );
     ensure!(violation_count == 0, "{violation_count} responses were stale or wrong");
+    run.headline_details.iter().for_each(|line| println!("{line}"));
     println!("{}: {:.1} {}", headline.name, headline.value, headline.unit);
     Ok(())
 }

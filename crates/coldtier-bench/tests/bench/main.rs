@@ -3,6 +3,7 @@
 mod checker;
 mod corpus;
 mod oracle;
+mod promises;
 mod traffic;
 
 use clap::Parser;

@@ -1,0 +1,102 @@
+//! The `node-loss` workload: the mix and a recorded history while nodes and the store fail.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+
+use super::{CommonArgs, Headline, Measurement, Run};
+use crate::cli::parse_positive;
+use crate::promises::check::check_record;
+use crate::promises::failover::measure_failovers;
+use crate::promises::faults::{Injector, SINGLE_FAULTS_DURATION};
+use crate::promises::monitor::monitor_processes;
+use crate::promises::record::write_record;
+use crate::promises::recorder::Recorder;
+use crate::random::Random;
+use crate::traffic::TrafficArgs;
+
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct NodeLossArgs {
+    /// File for the record, which `coldtier bench check` reads.
+    #[arg(long, env = "COLDTIER_RECORD", default_value = "bench-node-loss.jsonl")]
+    record: PathBuf,
+    /// Recorded events per second, besides --rate; 2% are groups of concurrent writes.
+    #[arg(long, env = "COLDTIER_RECORD_RATE", default_value_t = 1000.0)]
+    #[arg(value_parser = parse_positive)]
+    record_rate: f64,
+    #[command(flatten)]
+    pub common: CommonArgs,
+    #[command(flatten)]
+    traffic: TrafficArgs,
+}
+
+pub(super) async fn measure_node_loss(
+    run: &mut Run,
+    arguments: &NodeLossArgs,
+) -> Result<Measurement> {
+    run.prepare_corpus(&arguments.common).await?;
+    let recorder = Recorder::start(Arc::clone(&run.driver)).await?;
+    let mut outcome = run_traffic_with_faults(run, &recorder, arguments).await;
+    if outcome.is_ok() {
+        outcome = recorder.read_back().await;
+    }
+    // The record is also the evidence of a cluster that did not recover.
+    let entries = recorder.take_entries();
+    write_record(&arguments.record, &entries)?;
+    outcome?;
+
+    run.check_answers().await;
+    let failovers = measure_failovers(&entries, &run.history.queries);
+    let report = crate::run_blocking(move || check_record(&entries)).await;
+    println!("{report}");
+    let violation_count = report.count_violations();
+    ensure!(
+        violation_count == 0,
+        "{} has {violation_count} violations",
+        arguments.record.display()
+    );
+    recorder.delete_namespaces().await?;
+
+    run.headline_details = failovers.iter().map(ToString::to_string).collect();
+    let value = failovers.iter().map(|failover| failover.queries.max_ms).fold(f64::NAN, f64::max);
+    let headline = Headline { name: "slowest query through live nodes", value, unit: "ms" };
+    Ok(Measurement { results: json!({"failovers": failovers, "record": report}), headline })
+}
+
+/// A local cluster gets a single kill, a single pause and then random faults for `--duration`.
+async fn run_traffic_with_faults(
+    run: &mut Run,
+    recorder: &Arc<Recorder>,
+    arguments: &NodeLossArgs,
+) -> Result<()> {
+    let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let start = traffic.wait_for_start().await?;
+    let (TrafficArgs { warmup, duration, .. }, target) = (&arguments.traffic, &mut run.target);
+    let seed = arguments.traffic.queries.traffic_seed;
+    let is_local = target.local_cluster.is_some();
+    let end = start
+        + *warmup
+        + *duration
+        + if is_local { SINGLE_FAULTS_DURATION } else { Duration::ZERO };
+    let faults = async {
+        let Some(cluster) = &mut target.local_cluster else {
+            eprintln!("Inject faults now, and end them within {:?}.", end - start);
+            let urls = &arguments.common.target;
+            return monitor_processes(recorder, &urls.url, &urls.store_url, end).await;
+        };
+        tokio::time::sleep(*warmup).await;
+        let mut injector = Injector { cluster, recorder, random: Random::new(seed, 1) };
+        injector.inject_single_faults().await?;
+        injector.inject_random_faults(end).await
+    };
+    let ((), (), outcome) = tokio::join!(
+        traffic.run_open_loop(start..end),
+        recorder.run_traffic(arguments.record_rate, seed, end),
+        faults,
+    );
+    outcome
+}
