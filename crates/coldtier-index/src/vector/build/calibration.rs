@@ -1,8 +1,8 @@
 //! Measures the probe depth of a segment with sample queries, during the encoding pass.
 //!
 //! A row is too easy a query: its neighbors are its near duplicates, and real prose needed 1.3 to
-//! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and predicted
-//! that depth within a factor of 1.5. See `journal/vector-index.md`.
+//! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and prose needed
+//! 0.7 to 1.5 times its depth. See `journal/vector-index.md`.
 
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;

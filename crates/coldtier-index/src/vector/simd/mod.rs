@@ -146,15 +146,11 @@ impl Simd {
                         sums[lane] += compute_term(left[lane], right[lane]);
                     }
                 }
-                for ((sum, &left), &right) in sums.iter_mut().zip(left_rest).zip(right_rest) {
-                    *sum += compute_term(left, right);
-                }
-                for width in [32, 16, 8, 4, 2, 1] {
-                    for lane in 0..width {
-                        sums[lane] += sums[lane + width];
-                    }
-                }
-                sums[0]
+                // Indexing `sums` by a variable count would keep it in memory in the loop above.
+                let rest = left_rest.iter().zip(right_rest).map(|(&x, &y)| compute_term(x, y));
+                let sums = add_halves::<16>(&add_halves::<32>(&sums));
+                let [a, b, c, d] = add_halves::<4>(&add_halves::<8>(&sums));
+                (a + c) + (b + d) + rest.sum::<f32>()
             },
         )
     }
@@ -163,6 +159,12 @@ impl Simd {
     pub(super) fn compute_dot_product(self, left: &[f32], right: &[f32]) -> f32 {
         self.sum_terms(left, right, |x, y| x * y)
     }
+}
+
+/// Adds the two halves of `values`, which has `2 * LENGTH` elements.
+#[inline(always)]
+fn add_halves<const LENGTH: usize>(values: &[f32]) -> [f32; LENGTH] {
+    std::array::from_fn(|lane| values[lane] + values[lane + LENGTH])
 }
 
 /// Starts loading `bytes` into the processor's cache.
