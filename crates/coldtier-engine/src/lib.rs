@@ -32,6 +32,7 @@ mod write;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, Result};
+pub use head::HeadSummary;
 pub use name::NamespaceName;
 pub use ownership::{CommitPermit, Ownership, OwnershipError, WriteGuard};
 pub use types::*;

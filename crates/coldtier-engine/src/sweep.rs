@@ -3,6 +3,7 @@
 //!
 //! An orphan is deleted only after a swap has raised the head's upload generation above the
 //! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
+//! The incarnation does the same for listing markers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,7 +74,7 @@ impl Engine {
     async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
-        mut segments: Vec<SegmentName>,
+        segments: Vec<SegmentName>,
     ) -> CommitResult<()> {
         // Bypasses the registry, so that idle namespaces do not evict active ones.
         let (key, context) = (keys::get_head_key(name.as_str()), self.create_sweep_context());
@@ -85,17 +86,30 @@ impl Engine {
             self.resume_maintenance(name);
         }
 
-        segments.retain(|&segment| !head.references_object(segment));
-        if segments.is_empty() {
+        let mut orphans: Vec<_> = segments.into_iter().map(ObjectName::Segment).collect();
+        if head.contents.is_none() || head.log.incarnation > 0 {
+            orphans.extend(self.list_markers(name, &context).await?);
+        }
+        orphans.retain(|&object| !head.references_object(object));
+        if orphans.is_empty() {
             return Ok(());
         }
         let namespace = self.registry.open_namespace(name);
-        let head = self.commit(&namespace, Arc::new(GenerationIncrement), None).await?.head;
-        segments.retain(|&segment| {
-            segment.generation < head.log.upload_generation && !head.references_object(segment)
-        });
-        let orphans = segments.into_iter().map(ObjectName::Segment).collect();
+        let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+        orphans.retain(|&object| is_fenced(&head, object) && !head.references_object(object));
         Ok(self.delete_objects(name, orphans, &self.create_sweep_context()).await?)
+    }
+
+    /// A failed write leaves its marker behind, and a delayed PUT can restore a collected one.
+    async fn list_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<Vec<ObjectName>> {
+        let prefix = keys::get_marker_key(name.as_str(), "");
+        let entries = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
+        let parse_entry = |entry: &ObjectEntry| keys::parse_marker_key(&entry.key)?.1.parse().ok();
+        Ok(entries.iter().filter_map(parse_entry).map(ObjectName::Marker).collect())
     }
 
     fn create_sweep_context(&self) -> RequestContext {
@@ -113,13 +127,23 @@ fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, Vec<Segmen
     objects.chunk_by(|left, right| left.0 == right.0).filter_map(parse_group).collect()
 }
 
-/// Raises the upload generation. Where there is no head, this creates a tombstone.
-struct GenerationIncrement;
+/// Reports whether no successor of `head` can add a reference to `object`.
+fn is_fenced(head: &Head, object: ObjectName) -> bool {
+    match object {
+        ObjectName::Segment(segment) => segment.generation < head.log.upload_generation,
+        ObjectName::Marker(incarnation) => incarnation < head.log.incarnation,
+    }
+}
+
+/// Raises the upload generation, and the incarnation of a tombstone. Where there is no head, this
+/// creates a tombstone.
+struct OrphanFence;
 
 #[async_trait]
-impl Mutation for GenerationIncrement {
+impl Mutation for OrphanFence {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         head.log.upload_generation += 1;
+        head.log.incarnation += u64::from(head.contents.is_none());
         Ok(WriteOutcome::default())
     }
 }

@@ -2,6 +2,7 @@
 
 mod codec;
 mod contents;
+mod summary;
 
 use std::collections::VecDeque;
 
@@ -10,6 +11,7 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::{Contents, HeadSegment};
+pub use summary::HeadSummary;
 
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
@@ -37,7 +39,7 @@ pub(crate) struct Log {
     pub(crate) snapshot_version: u64,
     /// No commit adds a segment object of a lower generation. Raised by the sweep.
     pub(crate) upload_generation: u64,
-    /// The number of times that the namespace was deleted.
+    /// Names the listing marker. Raised by a deletion, and by the sweep of a tombstone.
     pub(crate) incarnation: u64,
     /// The random ids of the latest swaps. The last one produced `sequence`.
     swap_ids: VecDeque<u64>,
@@ -116,10 +118,17 @@ impl Head {
         }
     }
 
-    /// Reports whether the object `name` is live or within its grace period.
-    pub(crate) fn references_object(&self, name: SegmentName) -> bool {
-        self.get_segments().iter().any(|segment| segment.get_name() == Some(name))
-            || self.log.garbage.iter().any(|garbage| garbage.object == ObjectName::Segment(name))
+    /// Returns the segment objects and, unless this is a tombstone, the listing marker.
+    pub(crate) fn list_live_objects(&self) -> impl Iterator<Item = ObjectName> {
+        let segments = self.get_segments().iter().filter_map(HeadSegment::get_name);
+        let marker = self.contents.as_ref().map(|_| ObjectName::Marker(self.log.incarnation));
+        segments.map(ObjectName::Segment).chain(marker)
+    }
+
+    /// Reports whether `object` is live or within its grace period.
+    pub(crate) fn references_object(&self, object: ObjectName) -> bool {
+        let garbage = self.log.garbage.iter().map(|garbage| garbage.object);
+        self.list_live_objects().chain(garbage).any(|referenced| referenced == object)
     }
 }
 

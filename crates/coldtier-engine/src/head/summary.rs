@@ -1,0 +1,42 @@
+//! Describes a stored head to code that audits a store without running an engine.
+
+use super::Head;
+use crate::{EngineError, NamespaceName, Result, RowCounts};
+
+/// The counters, objects and latest writes of one head.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HeadSummary {
+    /// The number of swaps.
+    pub sequence: u64,
+    /// The number of swaps that carried a client's write.
+    pub snapshot_version: u64,
+    /// The lowest generation of a segment object that a commit may add.
+    pub upload_generation: u64,
+    /// The keys of the segment objects and, unless the head is a tombstone, of the listing marker.
+    pub live_keys: Vec<String>,
+    /// The keys of the objects that await deletion.
+    pub garbage_keys: Vec<String>,
+    /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
+    /// hash of its `Idempotency-Key`, or else its commit id. Either kind is in commit order.
+    pub latest_writes: Vec<(u128, RowCounts)>,
+}
+
+impl HeadSummary {
+    /// Decodes `bytes`, the head object of namespace `name`.
+    pub fn decode(name: &NamespaceName, bytes: &[u8]) -> Result<Self> {
+        let head = Head::decode(bytes, &[]).map_err(|error| EngineError::CorruptHead {
+            key: coldtier_storage::keys::get_head_key(name.as_str()),
+            reason: error.to_string(),
+        })?;
+        let log = &head.log;
+        let receipts = log.receipts.iter().filter(|r| r.snapshot_version == log.snapshot_version);
+        Ok(Self {
+            sequence: log.sequence,
+            snapshot_version: log.snapshot_version,
+            upload_generation: log.upload_generation,
+            live_keys: head.list_live_objects().map(|object| object.get_key(name)).collect(),
+            garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
+            latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
+        })
+    }
+}
