@@ -51,6 +51,7 @@ impl NodeConfig {
 /// A running node. Its tasks stop when it and all clones of its router are dropped.
 pub struct Node {
     cluster: Cluster,
+    engine: Arc<Engine>,
     router: Router,
 }
 
@@ -78,7 +79,7 @@ impl Node {
         let metrics = Arc::<RoutingMetrics>::default();
         let api_state = ApiState::new(ApiConfig {
             runtime: runtime.clone(),
-            engine,
+            engine: engine.clone(),
             storage,
             block_cache,
             api_keys: config.api_keys,
@@ -86,7 +87,7 @@ impl Node {
         });
         let handlers = api::build_router(api_state.clone());
         let routing = Routing { runtime, cluster: cluster.clone(), transport, metrics, handlers };
-        Self { cluster, router: routing::build_router(routing, api_state) }
+        Self { cluster, engine, router: routing::build_router(routing, api_state) }
     }
 
     /// Returns the service for all requests of clients and peers. A caller that has connections
@@ -98,6 +99,11 @@ impl Node {
     /// Returns the node's membership and leases.
     pub fn get_cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// Returns the node's namespaces.
+    pub fn get_engine(&self) -> &Arc<Engine> {
+        &self.engine
     }
 
     /// Hands the node's slots to the other members. The node goes on serving and forwarding.

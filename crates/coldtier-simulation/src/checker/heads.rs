@@ -1,0 +1,119 @@
+//! Checks that each stored head follows from its predecessor.
+
+use coldtier_engine::{HeadSummary, RowCounts};
+
+use super::writes::Commit;
+use super::{Checker, Snapshot};
+use crate::model::{Contents, Write};
+use crate::violation::{Check, ViolationKind};
+
+/// The index of a write, and the counts in its receipt.
+type Receipt = (usize, RowCounts);
+
+impl Checker {
+    pub(crate) fn check_deletion(&self, key: &str) -> Check {
+        if self.namespaces.iter().flat_map(|history| &history.head.live_keys).any(|k| k == key) {
+            return ViolationKind::MissingObject.fail(format!("{key} was deleted while live"));
+        }
+        Ok(())
+    }
+
+    /// Checks a `head` that has just been stored, and whose rows are `contents`.
+    pub(crate) fn check_head(
+        &mut self,
+        namespace_index: usize,
+        head: HeadSummary,
+        contents: Contents,
+    ) -> Check {
+        let history = &mut self.namespaces[namespace_index];
+        let old_head = std::mem::replace(&mut history.head, head.clone());
+        let old_contents = history.snapshots[old_head.snapshot_version as usize].contents.clone();
+        let version_step = head.snapshot_version.wrapping_sub(old_head.snapshot_version);
+        if head.sequence != old_head.sequence + 1
+            || version_step > 1
+            || head.upload_generation < old_head.upload_generation
+        {
+            return ViolationKind::InvalidHead.fail(format!("{head:?} replaced {old_head:?}"));
+        }
+
+        let latest_writes = if version_step == 0 { &[][..] } else { &head.latest_writes };
+        let receipts = latest_writes.iter().map(|&(key, counts)| {
+            let index = self.write_indexes.get(&(key as u64)).copied();
+            let index =
+                index.filter(|&index| self.writes[index].namespace_index == namespace_index);
+            Ok((index.map_or_else(|| create_unknown_write_error(key), Ok)?, counts))
+        });
+        let receipts: Vec<Receipt> = receipts.collect::<Check<_>>()?;
+        let (keyed, unkeyed): (Vec<_>, Vec<_>) =
+            receipts.iter().partition(|(index, _)| self.writes[*index].has_key);
+        let Some(order) = self.find_order(&old_contents, [&keyed, &unkeyed], &contents) else {
+            let writes: Vec<_> = receipts.iter().map(|r| (&self.writes[r.0].write, r.1)).collect();
+            return ViolationKind::InvalidHead.fail(format!(
+                "no order of {writes:?} turns {old_contents:?} into {contents:?} in {head:?}"
+            ));
+        };
+
+        for &(index, counts) in &order {
+            let rows_affected = counts.upserted + counts.patched + counts.deleted;
+            self.check_commit(
+                index,
+                Commit { snapshot_version: head.snapshot_version, rows_affected },
+            )?;
+        }
+        if version_step == 1 {
+            let is_deletion =
+                |r: &Receipt| matches!(self.writes[r.0].write, Write::DeleteNamespace);
+            let was_absent = order.iter().any(is_deletion);
+            self.namespaces[namespace_index].snapshots.push(Snapshot { contents, was_absent });
+        }
+        Ok(())
+    }
+
+    /// Returns an interleaving of the two `queues` that turns `contents` into `expected`.
+    fn find_order(
+        &self,
+        contents: &Contents,
+        queues: [&[Receipt]; 2],
+        expected: &Contents,
+    ) -> Option<Vec<Receipt>> {
+        if queues.iter().all(|queue| queue.is_empty()) {
+            return (contents == expected).then(Vec::new);
+        }
+        (0..queues.len()).find_map(|queue_index| {
+            let (&first, mut rest) = (queues[queue_index].first()?, queues);
+            rest[queue_index] = &queues[queue_index][1..];
+            let results = self.list_results(first, contents);
+            let mut order =
+                results.iter().find_map(|next| self.find_order(next, rest, expected))?;
+            order.insert(0, first);
+            Some(order)
+        })
+    }
+
+    /// Returns the contents that the write of a receipt can produce from `contents`.
+    fn list_results(&self, (index, counts): Receipt, contents: &Contents) -> Vec<Contents> {
+        let record = &self.writes[index];
+        match &record.write {
+            Write::Rows(write) => (write.apply_to(contents).into_iter())
+                .filter(|(_, expected_counts)| *expected_counts == counts)
+                .map(|(rows, _)| Some(rows))
+                .collect(),
+            Write::DeleteNamespace if contents.is_some() => vec![None],
+            Write::CopyNamespace { source_index }
+                if contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
+            {
+                let source = &self.namespaces[*source_index];
+                (source.get_snapshots_since(record.get_first_send_time()).iter())
+                    .filter_map(|snapshot| snapshot.contents.clone())
+                    .filter(|rows| rows.len() as u64 == counts.upserted)
+                    .map(Some)
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn create_unknown_write_error<T>(key: u128) -> Check<T> {
+    ViolationKind::InvalidHead.fail(format!("no client sent a write with receipt key {key:x}"))
+}

@@ -1,0 +1,101 @@
+//! Checks each head that reaches the store and each response that reaches a client.
+//!
+//! The store fixes the order of commits, and a head's receipts name its writes, so no search over
+//! histories is needed. Receipts are only a witness: the model must reproduce the stored rows.
+
+mod heads;
+mod reads;
+mod writes;
+
+use std::collections::BTreeMap;
+
+use coldtier_cluster::Incarnation;
+use coldtier_engine::HeadSummary;
+
+pub(crate) use writes::AttemptId;
+
+use self::writes::WriteRecord;
+use crate::environment::executor::Time;
+use crate::model::{Contents, ErrorBody};
+use crate::violation::{Check, ViolationKind};
+
+#[derive(Default)]
+pub(crate) struct Checker {
+    namespaces: Vec<NamespaceHistory>,
+    writes: Vec<WriteRecord>,
+    /// The index in `writes`, by the low half of a receipt's key.
+    write_indexes: BTreeMap<u64, usize>,
+    /// The members of the stored map.
+    members: Vec<Incarnation>,
+    eviction_times: BTreeMap<Incarnation, Time>,
+    /// Since when no request has reached the store.
+    outage_start: Option<Time>,
+    has_corrupt_reads: bool,
+}
+
+struct NamespaceHistory {
+    head: HeadSummary,
+    /// Indexed by `snapshot_version`.
+    snapshots: Vec<Snapshot>,
+    /// The time and the `snapshot_version` of each acknowledgement.
+    acknowledgements: Vec<(Time, u64)>,
+    /// The latest time at which a committed write was first sent.
+    newest_write_sent_at: Time,
+}
+
+struct Snapshot {
+    contents: Contents,
+    /// The namespace did not exist at this version, or between two writes of its group commit.
+    was_absent: bool,
+}
+
+impl Checker {
+    pub(crate) fn new(namespace_count: usize) -> Self {
+        let create_history = |_| NamespaceHistory {
+            head: HeadSummary::default(),
+            snapshots: vec![Snapshot { contents: None, was_absent: true }],
+            acknowledgements: Vec::new(),
+            newest_write_sent_at: Time::ZERO,
+        };
+        Self { namespaces: (0..namespace_count).map(create_history).collect(), ..Self::default() }
+    }
+
+    pub(crate) fn get_head(&self, namespace_index: usize) -> &HeadSummary {
+        &self.namespaces[namespace_index].head
+    }
+
+    pub(crate) fn set_outage_start(&mut self, start: Option<Time>) {
+        self.outage_start = start;
+    }
+
+    pub(crate) fn is_storage_down(&self) -> bool {
+        self.outage_start.is_some()
+    }
+
+    /// Records that a node received a corrupt body, which may cause a 500.
+    pub(crate) fn allow_internal_errors(&mut self) {
+        self.has_corrupt_reads = true;
+    }
+
+    /// Fails unless a fault explains `error`.
+    fn check_transient_error(&self, error: &ErrorBody) -> Check {
+        match error.code.as_str() {
+            "unavailable" | "overloaded" => Ok(()),
+            "internal" if self.has_corrupt_reads => Ok(()),
+            code => ViolationKind::UnexpectedError.fail(format!("{code}: {}", error.message)),
+        }
+    }
+}
+
+impl NamespaceHistory {
+    /// Returns the highest `snapshot_version` that was acknowledged before `time`.
+    fn get_acknowledged_version(&self, time: Time) -> u64 {
+        let earlier = self.acknowledgements.iter().take_while(|&&(at, _)| at < time);
+        earlier.map(|&(_, version)| version).max().unwrap_or(0)
+    }
+
+    /// Returns the snapshots that a strongly consistent request sent at `time` may see.
+    fn get_snapshots_since(&self, time: Time) -> &[Snapshot] {
+        &self.snapshots[self.get_acknowledged_version(time) as usize..]
+    }
+}

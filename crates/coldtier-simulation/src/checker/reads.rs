@@ -1,0 +1,66 @@
+//! Checks the freshness and the exactness of query responses.
+
+use std::time::Duration;
+
+use coldtier_engine::STALENESS_MAX;
+
+use super::Checker;
+use crate::environment::executor::Time;
+use crate::model::{Read, Reply};
+use crate::violation::{Check, ViolationKind};
+
+/// One lease on the slowest clock.
+const STRONG_OUTAGE_TOLERANCE: Duration = Duration::from_millis(2100);
+
+impl Checker {
+    /// Checks the `reply` to a `read` that was sent at `sent_at`.
+    pub(crate) fn check_read(
+        &self,
+        namespace_index: usize,
+        read: &Read,
+        sent_at: Time,
+        reply: &Reply,
+    ) -> Check {
+        let history = &self.namespaces[namespace_index];
+        let staleness = read.max_staleness.unwrap_or_default().min(STALENESS_MAX);
+        let acknowledged = history.get_acknowledged_version(sent_at.saturating_sub(staleness));
+        let required = acknowledged.max(read.min_snapshot_version);
+        let body = match reply {
+            Reply::Success(body) => body,
+            Reply::Error(error) if error.code != "not_found" => {
+                return self.check_transient_error(error);
+            }
+            Reply::Error(_) => {
+                let snapshots = &history.snapshots[required as usize..];
+                if snapshots.iter().all(|snapshot| snapshot.contents.is_some()) {
+                    return ViolationKind::StaleRead.fail(format!(
+                        "{read:?} got a 404, but the namespace exists since version {required}"
+                    ));
+                }
+                return self.check_outage(read, sent_at, staleness);
+            }
+        };
+        let version = body.snapshot_version;
+        if version < required {
+            return ViolationKind::StaleRead
+                .fail(format!("{read:?} got version {version}, expected at least {required}"));
+        }
+        let rows = history.snapshots.get(version as usize).and_then(|s| s.contents.as_ref());
+        if !rows.is_some_and(|rows| read.query.is_answered_by(rows, &body.rows)) {
+            return ViolationKind::WrongResult
+                .fail(format!("{read:?} got {body:?}, but that version has {rows:?}"));
+        }
+        self.check_outage(read, sent_at, staleness)
+    }
+
+    /// Fails if `read` was answered although no node can have confirmed a head recently enough. A
+    /// lease confirms a head until it expires.
+    fn check_outage(&self, read: &Read, sent_at: Time, staleness: Duration) -> Check {
+        let outage_age = sent_at.saturating_sub(self.outage_start.unwrap_or(sent_at));
+        if outage_age > STRONG_OUTAGE_TOLERANCE + staleness {
+            return ViolationKind::AnswerDuringOutage
+                .fail(format!("{read:?} was answered {outage_age:?} after the outage began"));
+        }
+        Ok(())
+    }
+}

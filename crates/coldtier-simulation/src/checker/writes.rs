@@ -1,0 +1,247 @@
+//! Tracks each write from its first attempt to its commit and its responses.
+
+use std::fmt;
+use std::time::Duration;
+
+use coldtier_cluster::{Incarnation, RoutingMap};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Checker;
+use crate::environment::executor::Time;
+use crate::model::{ErrorBody, Reply, SuccessBody, Write};
+use crate::violation::{Check, ViolationKind};
+
+/// Half of the SDKs' timeout. No write may overtake one that was sent this much later.
+const WRITE_LIFETIME: Duration = Duration::from_secs(30);
+
+/// An owner that holds a lease has seen every eviction older than this.
+const EVICTION_VISIBILITY_DELAY: Duration = Duration::from_millis(2100);
+
+/// Identifies one HTTP request of a write.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AttemptId {
+    write_index: usize,
+    attempt_index: usize,
+}
+
+impl AttemptId {
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (write_index, attempt_index) = text.strip_prefix("write-")?.split_once('-')?;
+        Some(Self {
+            write_index: write_index.parse().ok()?,
+            attempt_index: attempt_index.parse().ok()?,
+        })
+    }
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "write-{}-{}", self.write_index, self.attempt_index)
+    }
+}
+
+/// What may apply once: one request, or all requests with one `Idempotency-Key`.
+#[derive(Debug)]
+pub(super) struct WriteRecord {
+    pub(super) namespace_index: usize,
+    pub(super) write: Write,
+    pub(super) has_key: bool,
+    attempts: Vec<Attempt>,
+    commit: Option<Commit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Commit {
+    pub(super) snapshot_version: u64,
+    pub(super) rows_affected: u64,
+}
+
+#[derive(Debug, Default)]
+struct Attempt {
+    sent_at: Time,
+    /// The node that received the request from the client.
+    entry: Option<Incarnation>,
+    /// The connections that carry the request and that their receivers see as open.
+    open_connection_count: usize,
+    last_closed_at: Time,
+    state: AttemptState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum AttemptState {
+    #[default]
+    Pending,
+    /// The client knows that the request was not applied.
+    Refused,
+    /// A node answered, with success or with an unknown outcome.
+    Answered(Time),
+    /// The client timed out or lost its connection.
+    Abandoned(Time),
+}
+
+impl WriteRecord {
+    pub(super) fn get_first_send_time(&self) -> Time {
+        self.attempts[0].sent_at
+    }
+}
+
+impl Checker {
+    /// Records a request for `write`. With `idempotency_key`, it may repeat an earlier one.
+    pub(crate) fn record_attempt(
+        &mut self,
+        namespace_index: usize,
+        write: &Write,
+        idempotency_key: Option<&str>,
+        sent_at: Time,
+    ) -> AttemptId {
+        let mut write_index = self.writes.len();
+        if let Some(key) = idempotency_key {
+            let key_hash = xxh3_128(key.as_bytes()) as u64;
+            write_index = *self.write_indexes.entry(key_hash).or_insert(write_index);
+        }
+        if write_index == self.writes.len() {
+            let (write, has_key) = (write.clone(), idempotency_key.is_some());
+            let (attempts, commit) = (Vec::new(), None);
+            self.writes.push(WriteRecord { namespace_index, write, has_key, attempts, commit });
+        }
+        let attempts = &mut self.writes[write_index].attempts;
+        attempts.push(Attempt { sent_at, ..Attempt::default() });
+        AttemptId { write_index, attempt_index: attempts.len() - 1 }
+    }
+
+    fn get_attempt(&mut self, id: AttemptId) -> &mut Attempt {
+        &mut self.writes[id.write_index].attempts[id.attempt_index]
+    }
+
+    pub(crate) fn record_connection_open(&mut self, id: AttemptId) {
+        self.get_attempt(id).open_connection_count += 1;
+    }
+
+    pub(crate) fn record_connection_close(&mut self, id: AttemptId, now: Time) {
+        let attempt = self.get_attempt(id);
+        attempt.open_connection_count -= 1;
+        attempt.last_closed_at = now;
+    }
+
+    pub(crate) fn record_arrival(&mut self, id: AttemptId, entry: Incarnation) {
+        self.get_attempt(id).entry = Some(entry);
+    }
+
+    /// Records a random `number` that the entry node generated while it handled the attempt.
+    pub(crate) fn record_commit_id_candidate(&mut self, id: AttemptId, number: u64) {
+        self.write_indexes.insert(number, id.write_index);
+    }
+
+    pub(crate) fn record_map(&mut self, map: &RoutingMap, now: Time) {
+        let evicted = self.members.iter().filter(|&&member| !map.has_member(member));
+        self.eviction_times.extend(evicted.map(|&member| (member, now)));
+        self.members = map.get_members().iter().map(|member| member.incarnation).collect();
+    }
+
+    pub(crate) fn record_abandonment(&mut self, id: AttemptId, now: Time) {
+        self.get_attempt(id).state = AttemptState::Abandoned(now);
+    }
+
+    pub(crate) fn check_refusal(&mut self, id: AttemptId) -> Check {
+        self.get_attempt(id).state = AttemptState::Refused;
+        self.check_not_refused(id.write_index)
+    }
+
+    pub(crate) fn check_write_reply(&mut self, id: AttemptId, reply: &Reply, now: Time) -> Check {
+        self.get_attempt(id).state = AttemptState::Answered(now);
+        match reply {
+            Reply::Success(body) => self.check_acknowledgement(id, body, now),
+            Reply::Error(error) if error.code == "unknown_outcome" => Ok(()),
+            Reply::Error(error) => {
+                self.check_write_error(id, error)?;
+                self.check_refusal(id)
+            }
+        }
+    }
+
+    fn check_acknowledgement(&mut self, id: AttemptId, body: &SuccessBody, now: Time) -> Check {
+        let record = &self.writes[id.write_index];
+        let is_committed = record.commit.is_some_and(|commit| {
+            commit.snapshot_version == body.snapshot_version
+                && body.rows_affected.is_none_or(|count| count == commit.rows_affected)
+        });
+        if !is_committed {
+            return ViolationKind::LostWrite.fail(format!("{id} got {body:?}: {record:?}"));
+        }
+        self.namespaces[record.namespace_index].acknowledgements.push((now, body.snapshot_version));
+        Ok(())
+    }
+
+    /// Fails if `error` was judged against a stale snapshot.
+    fn check_write_error(&self, id: AttemptId, error: &ErrorBody) -> Check {
+        let record = &self.writes[id.write_index];
+        let sent_at = record.attempts[id.attempt_index].sent_at;
+        let was_absent = |index: usize| {
+            self.namespaces[index].get_snapshots_since(sent_at).iter().any(|s| s.was_absent)
+        };
+        let is_justified = match (error.code.as_str(), &record.write) {
+            ("invalid_request", Write::Invalid(_) | Write::CopyNamespace { .. }) => true,
+            ("not_found", Write::CopyNamespace { source_index }) => was_absent(*source_index),
+            ("not_found", Write::Rows(write)) if write.creates_namespace() => false,
+            ("not_found", _) => was_absent(record.namespace_index),
+            _ => return self.check_transient_error(error),
+        };
+        if !is_justified {
+            return ViolationKind::StaleRead.fail(format!("{id} got {error:?}: {record:?}"));
+        }
+        Ok(())
+    }
+
+    /// Checks that the write at `write_index` may commit now.
+    pub(super) fn check_commit(&mut self, write_index: usize, commit: Commit) -> Check {
+        if let Some(earlier) = self.writes[write_index].commit.replace(commit) {
+            let record = &self.writes[write_index];
+            return ViolationKind::DuplicateWrite
+                .fail(format!("write-{write_index} also has {earlier:?}: {record:?}"));
+        }
+        self.check_not_refused(write_index)?;
+        let record = &self.writes[write_index];
+        let newest_sent_at = self.namespaces[record.namespace_index].newest_write_sent_at;
+        let is_overtaken =
+            |attempt| self.get_fence_time(attempt).is_some_and(|t| t < newest_sent_at);
+        if record.attempts.iter().all(is_overtaken) {
+            return ViolationKind::ReplayedWrite.fail(format!(
+                "write-{write_index} follows a write that was sent at {newest_sent_at:?}: {record:?}"
+            ));
+        }
+        self.namespaces[record.namespace_index].newest_write_sent_at =
+            newest_sent_at.max(record.get_first_send_time());
+        Ok(())
+    }
+
+    fn check_not_refused(&self, write_index: usize) -> Check {
+        let record = &self.writes[write_index];
+        let is_refused = record.attempts.iter().all(|a| a.state == AttemptState::Refused);
+        if is_refused && record.commit.is_some() {
+            return ViolationKind::RefusedWriteApplied
+                .fail(format!("write-{write_index}: {record:?}"));
+        }
+        Ok(())
+    }
+
+    /// Returns the time from which `attempt` must not commit after any write that is sent later.
+    ///
+    /// For an abandoned request that is as soon as the cluster can know: when the close of its
+    /// connections arrives, when its entry node is evicted, or when it is too old.
+    fn get_fence_time(&self, attempt: &Attempt) -> Option<Time> {
+        match attempt.state {
+            AttemptState::Pending => None,
+            AttemptState::Refused => Some(Time::ZERO),
+            AttemptState::Answered(answered_at) => Some(answered_at),
+            AttemptState::Abandoned(abandoned_at) => {
+                let closed_at =
+                    (attempt.open_connection_count == 0).then_some(attempt.last_closed_at);
+                let evicted_at = attempt.entry.and_then(|entry| self.eviction_times.get(&entry));
+                let known_at = (closed_at.into_iter())
+                    .chain(evicted_at.map(|&time| time + EVICTION_VISIBILITY_DELAY))
+                    .fold(attempt.sent_at + WRITE_LIFETIME, Time::min);
+                Some(abandoned_at.max(known_at))
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The traffic: writers that retry as the SDKs do, and readers at every consistency level.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_cluster::TransportError;
+use futures::FutureExt;
+use http::HeaderValue;
+
+use crate::environment::network::{ATTEMPT_HEADER, send_request};
+use crate::model::{Query, Read, Reply, Write};
+use crate::world::World;
+
+const SDK_TIMEOUT: Duration = Duration::from_secs(60);
+const ATTEMPT_COUNT_MAX: usize = 3;
+
+/// Where and how a client sends one request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Target {
+    pub(crate) namespace_index: usize,
+    pub(crate) node_index: usize,
+    timeout: Duration,
+    /// False for a client behind a proxy that keeps the connection after the client's timeout.
+    closes_connection: bool,
+}
+
+impl Target {
+    pub(crate) fn new(namespace_index: usize, node_index: usize) -> Self {
+        Self { namespace_index, node_index, timeout: SDK_TIMEOUT, closes_connection: true }
+    }
+}
+
+/// Starts clients that run until the fault phase ends.
+pub(crate) fn start_clients(world: &Arc<World>) {
+    (0..world.scenario.writer_count).for_each(|_| world.spawn_task(run_writer(world.clone())));
+    (0..world.scenario.reader_count).for_each(|_| world.spawn_task(run_reader(world.clone())));
+}
+
+/// Waits between two operations. Returns whether the client goes on.
+async fn wait_think_time(world: &World) -> bool {
+    let think_time = world.random.sample_duration(20.0..=world.scenario.think_time_ms_max);
+    world.executor.sleep_for(think_time).await;
+    world.is_fault_phase()
+}
+
+async fn run_writer(world: Arc<World>) {
+    while wait_think_time(&world).await {
+        let write = retry_write(world.clone(), world.sample_namespace_index()).shared();
+        // A stuck write does not stop the traffic, but slows it.
+        world.spawn_task(write.clone());
+        world.executor.run_with_timeout(Duration::from_secs(2), write).await;
+    }
+}
+
+async fn run_reader(world: Arc<World>) {
+    while wait_think_time(&world).await {
+        let target = Target::new(world.sample_namespace_index(), world.sample_node_index());
+        start_read(&world, target, 0);
+    }
+}
+
+/// Sends a random write, and repeats it through other nodes while it fails.
+async fn retry_write(world: Arc<World>, namespace_index: usize) {
+    let random = &world.random;
+    let value = world.executor.get_time().as_micros() as u64;
+    let write = Write::generate(random, &world.scenario, value);
+    let idempotency_key = random.sample_bool(0.4).then(|| format!("key-{value}"));
+    for _ in 0..ATTEMPT_COUNT_MAX {
+        let timeout = random.choose_item(&[random.sample_duration(20.0..=8000.0), SDK_TIMEOUT]);
+        let target = Target {
+            timeout,
+            closes_connection: random.sample_bool(0.7),
+            ..Target::new(namespace_index, world.sample_node_index())
+        };
+        match send_write(&world, target, &write, idempotency_key.as_deref()).await {
+            Some(Reply::Success(body)) => {
+                // A stale node is most likely to be noticed just after a write.
+                for node_index in (0..world.hosts.len()).filter(|_| random.sample_bool(0.4)) {
+                    let target = Target::new(namespace_index, node_index);
+                    start_read(&world, target, body.snapshot_version);
+                }
+                return;
+            }
+            Some(Reply::Error(error))
+                if matches!(&*error.code, "not_found" | "invalid_request") =>
+            {
+                return;
+            }
+            _ => world.executor.sleep_for(random.sample_duration(1.0..=2000.0)).await,
+        }
+    }
+}
+
+/// Sends a random query in the background. `known_version` has been committed.
+fn start_read(world: &Arc<World>, target: Target, known_version: u64) {
+    let random = &world.random;
+    let sample_staleness = || Duration::from_secs(random.choose_item(&[1, 3, 60, 3600]));
+    let read = Read {
+        query: Query::generate(random),
+        max_staleness: random.sample_bool(0.3).then(sample_staleness),
+        min_snapshot_version: random.choose_item(&[0, 0, known_version]),
+    };
+    let client_world = world.clone();
+    world.spawn_task(async move { drop(send_read(&client_world, target, read).await) });
+}
+
+/// Sends `read` once and checks the reply. Returns `None` if there is none.
+pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) -> Option<Reply> {
+    let request = read.encode(&world.scenario.namespaces[target.namespace_index]);
+    let sent_at = world.executor.get_time();
+    let response = send_request(world, None, target.node_index, request);
+    let response = world.executor.run_with_timeout(target.timeout, response).await?.ok()?;
+    let reply = Reply::decode(&response).map_err(|error| world.enforce_check(Err(error))).ok()?;
+    tracing::debug!(?target, ?sent_at, ?read, ?reply, "read ended");
+    world.count_event(if response.status().is_success() {
+        "answered reads"
+    } else {
+        "failed reads"
+    });
+    world.enforce_check(world.checker.lock().check_read(
+        target.namespace_index,
+        &read,
+        sent_at,
+        &reply,
+    ));
+    Some(reply)
+}
+
+/// Sends `write` once and checks the reply. Returns `None` if there is none.
+pub(crate) async fn send_write(
+    world: &Arc<World>,
+    target: Target,
+    write: &Write,
+    idempotency_key: Option<&str>,
+) -> Option<Reply> {
+    let World { checker, executor, .. } = &**world;
+    let Target { namespace_index, node_index, .. } = target;
+    let id =
+        checker.lock().record_attempt(namespace_index, write, idempotency_key, executor.get_time());
+    let mut request = write.encode(&world.scenario.namespaces, namespace_index);
+    let attempt_name = id.to_string();
+    for (name, value) in
+        [(ATTEMPT_HEADER, Some(&*attempt_name)), ("idempotency-key", idempotency_key)]
+    {
+        let value = value.and_then(|value| HeaderValue::from_str(value).ok());
+        request
+            .headers_mut()
+            .extend(value.map(|value| (http::HeaderName::from_static(name), value)));
+    }
+    tracing::debug!(%id, ?target, ?idempotency_key, ?write, "write sent");
+
+    let client_world = world.clone();
+    let mut response =
+        async move { send_request(&client_world, None, node_index, request).await }.boxed();
+    let result = executor.run_with_timeout(target.timeout, &mut response).await;
+    tracing::debug!(%id, result = ?result.as_ref().map(|r| r.as_ref().map(|r| r.body())), "write ended");
+    if result.is_none() && !target.closes_connection {
+        world.spawn_task(response.map(drop));
+    }
+    match result {
+        Some(Ok(response)) => {
+            let reply =
+                Reply::decode(&response).map_err(|error| world.enforce_check(Err(error))).ok()?;
+            world.count_event(match &reply {
+                Reply::Success(_) => "acknowledged writes",
+                Reply::Error(error) if error.code == "unknown_outcome" => "unknown outcomes",
+                Reply::Error(_) => "refused writes",
+            });
+            world.enforce_check(checker.lock().check_write_reply(id, &reply, executor.get_time()));
+            return Some(reply);
+        }
+        Some(Err(TransportError::NotSent(_))) => {
+            world.enforce_check(checker.lock().check_refusal(id))
+        }
+        Some(Err(TransportError::OutcomeUnknown(_))) | None => {
+            world.count_event("abandoned writes");
+            checker.lock().record_abandonment(id, executor.get_time());
+        }
+    }
+    None
+}

@@ -1,0 +1,173 @@
+//! The object store, and each node's unreliable path to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
+use coldtier_storage::{Backend, BackendError, Priority};
+use futures::future::pending;
+use tokio::sync::oneshot;
+
+use super::disk::flip_bit;
+use crate::world::World;
+
+type Outcome = Result<Response, BackendError>;
+
+/// What happens to one storage request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StorageFault {
+    RefuseConnection,
+    /// The request never arrives, and its sender times out.
+    LoseRequest,
+    /// Status 500, before the request applies.
+    FailRequest,
+    Throttle,
+    /// Status 409 for a conditional PUT.
+    Conflict,
+    /// The request applies, and its sender times out.
+    LoseResponse,
+    /// The request applies, and its connection breaks.
+    ResetConnection,
+    DelayRequest,
+    /// The connection breaks at once, and the request applies up to 30 s later.
+    ApplyLate,
+    DelayResponse,
+    /// A GET returns a flipped bit or a truncated body.
+    CorruptBody,
+}
+
+/// The requests that a [`FaultRule`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestClass {
+    All,
+    Map,
+    Data,
+    DataWrites,
+}
+
+/// Injects `fault` into a share of the requests of one node, or of all nodes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct FaultRule {
+    pub(crate) node_index: Option<usize>,
+    pub(crate) class: RequestClass,
+    pub(crate) fault: StorageFault,
+    pub(crate) probability: f64,
+}
+
+impl FaultRule {
+    fn covers_request(&self, node_index: usize, request: &Request) -> bool {
+        let is_data = request.priority != Priority::Lease;
+        self.node_index.is_none_or(|index| index == node_index)
+            && match self.class {
+                RequestClass::All => true,
+                RequestClass::Map => !is_data,
+                RequestClass::Data => is_data,
+                RequestClass::DataWrites => is_data && is_write(request),
+            }
+    }
+}
+
+fn is_write(request: &Request) -> bool {
+    !matches!(request.operation, Operation::Get { .. } | Operation::List { .. })
+}
+
+/// The [`Backend`] of one node.
+pub(crate) struct StoreClient {
+    pub(crate) world: Arc<World>,
+    pub(crate) node_index: usize,
+}
+
+#[async_trait]
+impl Backend for StoreClient {
+    async fn execute(&self, request: Request) -> Outcome {
+        let (world, node_index) = (self.world.clone(), self.node_index);
+        if request.priority != Priority::Lease {
+            world.hosts[node_index].storage_activity.notify_waiters();
+        }
+        // The process can be paused between its last check and the send.
+        world.executor.sleep_for(Duration::from_nanos(1)).await;
+        let fault = select_fault(&world, node_index, &request);
+        // A task of the environment, so that the request applies even if its sender dies.
+        let (sender, receiver) = oneshot::channel();
+        self.world.spawn_task(async move {
+            let is_data = request.priority != Priority::Lease;
+            if let Some(outcome) = serve_request(&world, request, fault).await {
+                drop(sender.send(outcome));
+                if is_data {
+                    world.hosts[node_index].storage_activity.notify_waiters();
+                }
+            }
+        });
+        if fault == Some(StorageFault::ApplyLate) {
+            self.world.executor.sleep_for(self.world.sample_storage_latency()).await;
+            return Err(create_reset_error());
+        }
+        match receiver.await {
+            Ok(outcome) => outcome,
+            Err(_) => pending().await,
+        }
+    }
+}
+
+fn select_fault(world: &World, node_index: usize, request: &Request) -> Option<StorageFault> {
+    let rules = world.storage_rules.lock();
+    let rule = (rules.iter().rev().filter(|rule| rule.covers_request(node_index, request)))
+        .find(|rule| world.random.sample_bool(rule.probability))?;
+    world.count_event("storage request faults");
+    Some(rule.fault)
+}
+
+/// Returns `None` if no response arrives.
+async fn serve_request(
+    world: &World,
+    request: Request,
+    fault: Option<StorageFault>,
+) -> Option<Outcome> {
+    use StorageFault::*;
+    let request_delay = match fault {
+        Some(DelayRequest) => world.random.sample_duration(50.0..=4000.0),
+        Some(ApplyLate) => world.random.sample_duration(50.0..=30_000.0),
+        _ => world.sample_storage_latency(),
+    };
+    world.executor.sleep_for(request_delay).await;
+    let is_swap = matches!(&request.operation,
+        Operation::Put { condition, .. } if *condition != PutCondition::Always);
+    let (key, is_write) = (request.key.clone(), is_write(&request));
+    let outcome = match fault {
+        Some(LoseRequest) => return None,
+        Some(RefuseConnection) => Err(BackendError::NotSent("connection refused".into())),
+        Some(FailRequest) => Err(BackendError::Unknown("status 500".into())),
+        Some(Throttle) => Err(BackendError::Throttled),
+        Some(Conflict) if is_swap => Err(BackendError::Conflict),
+        _ if world.checker.lock().is_storage_down() => return None,
+        _ => world.apply_storage_request(request),
+    };
+    let error = outcome.as_ref().err();
+    tracing::trace!(key, is_write, ?fault, ?error, "storage request");
+
+    let response_delay = match fault {
+        Some(DelayResponse) => world.random.sample_duration(50.0..=4000.0),
+        _ => world.sample_storage_latency(),
+    };
+    world.executor.sleep_for(response_delay).await;
+    match (fault, outcome) {
+        (Some(LoseResponse), _) => None,
+        (Some(ResetConnection), _) => Some(Err(create_reset_error())),
+        (Some(CorruptBody), Ok(Response::Object { bytes, etag })) => {
+            let mut bytes = bytes.to_vec();
+            if world.random.sample_bool(0.5) {
+                flip_bit(&mut bytes, &world.random);
+            } else {
+                bytes.truncate(world.random.sample_range(0..=bytes.len()));
+            }
+            world.checker.lock().allow_internal_errors();
+            Some(Ok(Response::Object { bytes: bytes.into(), etag }))
+        }
+        (_, outcome) => Some(outcome),
+    }
+}
+
+fn create_reset_error() -> BackendError {
+    BackendError::Unknown("connection reset".into())
+}

@@ -1,0 +1,124 @@
+//! One machine: its disk, and the process that runs a real node on it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use coldtier_runtime::{Platform, Runtime, TaskClass};
+use coldtier_server::Node;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::environment::disk::{Disk, DiskState};
+use crate::environment::network::PeerClient;
+use crate::environment::platform::SimulatedPlatform;
+use crate::environment::store::StoreClient;
+use crate::world::World;
+
+/// The time in which a draining node finishes its requests.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(25);
+
+pub(crate) fn format_address(node_index: usize) -> String {
+    format!("node{node_index}")
+}
+
+pub(crate) fn parse_address(address: &str) -> usize {
+    let index = address.strip_prefix("node").and_then(|index| index.parse().ok());
+    index.expect("every address comes from `format_address`")
+}
+
+pub(crate) struct Host {
+    index: usize,
+    node: Mutex<Option<Arc<RunningNode>>>,
+    disk: Mutex<Option<Disk>>,
+    /// Held by the fault that currently pauses, kills or drains the process.
+    pub(crate) process_lock: tokio::sync::Mutex<()>,
+    /// Signaled when the node starts a storage request for a namespace, or gets its response.
+    pub(crate) storage_activity: Notify,
+}
+
+pub(crate) struct RunningNode {
+    pub(crate) node: Node,
+    pub(crate) platform: SimulatedPlatform,
+    /// Each request in progress holds a clone.
+    pub(crate) requests: Arc<()>,
+    is_listening: AtomicBool,
+}
+
+impl RunningNode {
+    pub(crate) fn is_listening(&self) -> bool {
+        self.is_listening.load(Ordering::Relaxed)
+    }
+
+    /// Runs `task` in the node's process. Completes when it ends or the process is killed.
+    pub(crate) fn run_task<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (sender, receiver) = oneshot::channel::<()>();
+        self.platform.spawn(TaskClass::Normal, task.map(|()| drop(sender)).boxed());
+        receiver.map(drop)
+    }
+}
+
+impl Host {
+    pub(crate) fn new(index: usize, has_disk: bool) -> Self {
+        let disk = has_disk.then(|| Disk::create().expect("the temporary directory is writable"));
+        Self {
+            index,
+            node: Mutex::default(),
+            disk: Mutex::new(disk),
+            process_lock: tokio::sync::Mutex::default(),
+            storage_activity: Notify::new(),
+        }
+    }
+
+    pub(crate) fn get_node(&self) -> Option<Arc<RunningNode>> {
+        self.node.lock().clone()
+    }
+
+    pub(crate) fn start_node(&self, world: &Arc<World>, disk_state: DiskState) {
+        let (node_index, random) = (self.index, &world.random);
+        let mut disk = self.disk.lock();
+        if let Some(disk) = &mut *disk {
+            disk.apply_state(disk_state, random).expect("the temporary directory is writable");
+        }
+        let address = format_address(node_index);
+        let config = world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
+        let timing = world.scenario.sample_timing(random);
+        tracing::info!(node_index, ?disk_state, ?timing, "starting a node");
+        let platform =
+            SimulatedPlatform::new(address, world.executor.clone(), random.clone(), timing);
+        let node = Node::start(
+            config,
+            Runtime::new(platform.clone()),
+            Arc::new(StoreClient { world: world.clone(), node_index }),
+            Arc::new(PeerClient { world: world.clone(), node_index }),
+        );
+        let (requests, is_listening) = (Arc::default(), AtomicBool::new(true));
+        *self.node.lock() = Some(Arc::new(RunningNode { node, platform, requests, is_listening }));
+    }
+
+    pub(crate) fn kill_node(&self) {
+        let node = self.node.lock().take();
+        node.inspect(|node| node.platform.process.kill_tasks());
+    }
+
+    /// Shuts the node down as SIGTERM does.
+    pub(crate) async fn drain_node(&self, world: &World) {
+        let Some(node) = self.get_node() else { return };
+        let (executor, running) = (world.executor.clone(), node.clone());
+        let shutdown = async move {
+            running.node.drain().await;
+            running.is_listening.store(false, Ordering::Relaxed);
+            let deadline = executor.get_time() + SHUTDOWN_TIMEOUT;
+            while Arc::strong_count(&running.requests) > 1 && executor.get_time() < deadline {
+                executor.sleep_for(Duration::from_millis(50)).await;
+            }
+            running.node.leave().await;
+        };
+        node.run_task(shutdown).await;
+        self.kill_node();
+    }
+}

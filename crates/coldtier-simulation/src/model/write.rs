@@ -1,0 +1,161 @@
+//! Writes, and their effect on the model.
+
+use bytes::Bytes;
+use coldtier_engine::{NamespaceName, RowCounts};
+use http::Request;
+use serde_json::{Value, json};
+
+use super::{Contents, GROUP_COUNT, IdentifiedRow, Row, Rows};
+use crate::random::Random;
+use crate::scenario::Scenario;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Write {
+    Rows(RowWrite),
+    /// Valid upserts beside a vector of the wrong length.
+    Invalid(RowWrite),
+    DeleteNamespace,
+    CopyNamespace {
+        source_index: usize,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RowWrite {
+    /// Rises with the time at which a write is generated.
+    value: u64,
+    deleted_group: Option<u64>,
+    patched_group: Option<u64>,
+    upserts: Vec<IdentifiedRow>,
+    patched_ids: Vec<u64>,
+    deleted_ids: Vec<u64>,
+    /// Operations by id skip the stored rows of this group.
+    protected_group: Option<u64>,
+}
+
+impl Write {
+    pub(crate) fn generate(random: &Random, scenario: &Scenario, value: u64) -> Self {
+        if random.sample_bool(scenario.lifecycle_probability) {
+            Self::DeleteNamespace
+        } else if scenario.namespaces.len() > 1
+            && random.sample_bool(scenario.lifecycle_probability)
+        {
+            Self::CopyNamespace { source_index: random.sample_range(0..scenario.namespaces.len()) }
+        } else if random.sample_bool(0.02) {
+            Self::Invalid(RowWrite::generate(random, scenario.id_count, value))
+        } else {
+            Self::Rows(RowWrite::generate(random, scenario.id_count, value))
+        }
+    }
+
+    pub(crate) fn encode(&self, namespaces: &[NamespaceName], index: usize) -> Request<Bytes> {
+        let path = format!("/v2/namespaces/{}", namespaces[index]);
+        let encode_body = |body: Value| Request::post(&path).body(body.to_string().into());
+        let request = match self {
+            Self::Rows(write) => encode_body(write.encode(None)),
+            Self::Invalid(write) => {
+                encode_body(write.encode(Some(json!({"id": 1000, "vector": [1.0]}))))
+            }
+            Self::DeleteNamespace => Request::delete(&path).body(Bytes::new()),
+            Self::CopyNamespace { source_index } => {
+                encode_body(json!({"copy_from_namespace": namespaces[*source_index].as_str()}))
+            }
+        };
+        request.expect("a namespace name is a valid path segment")
+    }
+}
+
+impl RowWrite {
+    /// Returns an upsert of one row, which creates an absent namespace.
+    pub(crate) fn generate_upsert(random: &Random, id: u64, value: u64) -> Self {
+        let row = IdentifiedRow { id, row: Row::generate(random, value), score: 0.0 };
+        Self { value, upserts: vec![row], ..Self::default() }
+    }
+
+    fn generate(random: &Random, id_count: u64, value: u64) -> Self {
+        let sample_group = |probability| {
+            random.sample_bool(probability).then(|| random.sample_range(0..GROUP_COUNT))
+        };
+        let mut write = Self {
+            value,
+            deleted_group: sample_group(0.15),
+            patched_group: sample_group(0.08),
+            protected_group: sample_group(0.25),
+            ..Self::default()
+        };
+        let (first_id, share) =
+            (random.sample_range(0..id_count), random.choose_item(&[0.05, 0.5]));
+        for id in (0..id_count).filter(|&id| id == first_id || random.sample_bool(share)) {
+            match random.sample_range(0..10) {
+                0 => write.patched_ids.push(id),
+                1 | 2 => write.deleted_ids.push(id),
+                _ => write.upserts.extend(Self::generate_upsert(random, id, value).upserts),
+            }
+        }
+        write
+    }
+
+    fn encode(&self, extra_upsert: Option<Value>) -> Value {
+        let mut body = json!({
+            "distance_metric": "euclidean_squared",
+            "schema": {
+                "value": "uint",
+                "group": "uint",
+                "text": {"type": "string", "full_text_search": true},
+                "vector": {"type": "[4]f32", "ann": true},
+            },
+        });
+        let upserts = self.upserts.iter().map(|row| json!(row)).chain(extra_upsert).collect();
+        let patches = self.patched_ids.iter().map(|id| json!({"id": id, "value": self.value}));
+        let operations: [(_, _, Vec<_>); 3] = [
+            ("upsert_rows", "upsert_condition", upserts),
+            ("patch_rows", "patch_condition", patches.collect()),
+            ("deletes", "delete_condition", self.deleted_ids.iter().map(|id| json!(id)).collect()),
+        ];
+        for (field, condition_field, items) in operations.into_iter().filter(|o| !o.2.is_empty()) {
+            body[field] = items.into();
+            if let Some(group) = self.protected_group {
+                body[condition_field] = json!(["group", "NotEq", group]);
+            }
+        }
+        if let Some(group) = self.deleted_group {
+            body["delete_by_filter"] = json!(["group", "Eq", group]);
+        }
+        if let Some(group) = self.patched_group {
+            body["patch_by_filter"] =
+                json!({"filters": ["group", "Eq", group], "patch": {"value": self.value}});
+        }
+        body
+    }
+
+    pub(crate) fn creates_namespace(&self) -> bool {
+        !self.upserts.is_empty()
+    }
+
+    /// Returns the rows after the write, or `None` if the write must fail.
+    pub(crate) fn apply_to(&self, contents: &Contents) -> Option<(Rows, RowCounts)> {
+        let mut rows = contents.clone().or_else(|| self.creates_namespace().then(Rows::new))?;
+        let is_protected = |row: &Row| Some(row.group) == self.protected_group;
+        let mut counts = RowCounts::default();
+        let old_row_count = rows.len();
+        rows.retain(|id, row| {
+            let is_deleted_by_id = self.deleted_ids.contains(id) && !is_protected(row);
+            let is_deleted = Some(row.group) == self.deleted_group;
+            let is_patched = Some(row.group) == self.patched_group
+                || (self.patched_ids.contains(id) && !is_protected(row));
+            if is_patched && !is_deleted {
+                row.value = self.value;
+                counts.patched += 1;
+            }
+            !is_deleted && !is_deleted_by_id
+        });
+        counts.deleted = (old_row_count - rows.len()) as u64;
+        for IdentifiedRow { id, row, .. } in &self.upserts {
+            if !rows.get(id).is_some_and(is_protected) {
+                rows.insert(*id, row.clone());
+                counts.upserted += 1;
+            }
+        }
+        Some((rows, counts))
+    }
+}

@@ -1,0 +1,115 @@
+//! Checks that the cluster recovers by itself once all faults have been repaired.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_storage::keys::{MAP_KEY, get_head_key, parse_marker_key};
+use futures::future::{join_all, try_join_all};
+
+use crate::clients::{Target, send_read, send_write};
+use crate::faults::start_sweep;
+use crate::model::{Query, Read, Reply, RowWrite, Write};
+use crate::violation::{Check, ViolationKind};
+use crate::world::World;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Covers a takeover request that was cleared, its backoff, and the next takeover.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// Covers a request that the store applies late, and the wall-clock skew.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
+    let deadline = world.executor.get_time() + CONVERGENCE_TIMEOUT;
+    wait_for_convergence(world, deadline).await?;
+    let namespace_indexes = 0..world.scenario.namespaces.len();
+    // An untouched namespace must be collected too.
+    let written = namespace_indexes.clone().filter(|_| world.random.sample_bool(0.7));
+    try_join_all(written.map(|index| wait_for_write(world, index, deadline))).await?;
+    wait_for_collection(world).await?;
+
+    wait_for_convergence(world, world.executor.get_time() + CONVERGENCE_TIMEOUT).await?;
+    let targets = namespace_indexes
+        .flat_map(|index| (0..world.hosts.len()).map(move |node| Target::new(index, node)));
+    try_join_all(targets.map(|target| check_read(world, target))).await.map(drop)
+}
+
+/// Waits until every node is ready and has the stored map, which is balanced.
+async fn wait_for_convergence(world: &World, deadline: Duration) -> Check {
+    let is_converged = || {
+        let map = world.read_map()?;
+        let mut nodes = world.hosts.iter().filter_map(|host| host.get_node());
+        let all_agree = nodes.all(|node| {
+            let cluster = node.node.get_cluster();
+            cluster.is_ready() && cluster.get_map().get_epoch() == map.get_epoch()
+        });
+        Some(all_agree && map.is_balanced() && map.get_members().len() == world.hosts.len())
+    };
+    while is_converged() != Some(true) {
+        if world.executor.get_time() >= deadline {
+            return ViolationKind::NoRecovery
+                .fail(format!("membership has not converged: {:?}", world.read_map()));
+        }
+        world.executor.sleep_for(CHECK_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn wait_for_write(world: &Arc<World>, namespace_index: usize, deadline: Duration) -> Check {
+    let write = Write::Rows(RowWrite::generate_upsert(&world.random, 0, 0));
+    loop {
+        let target = Target::new(namespace_index, world.sample_node_index());
+        match send_write(world, target, &write, None).await {
+            Some(Reply::Success(_)) => return Ok(()),
+            reply if world.executor.get_time() >= deadline => {
+                return ViolationKind::NoRecovery.fail(format!("a write still gets {reply:?}"));
+            }
+            _ => world.executor.sleep_for(CHECK_INTERVAL).await,
+        }
+    }
+}
+
+/// Sweeps until the store holds only the map, the heads and what the heads need.
+async fn wait_for_collection(world: &World) -> Check {
+    let deadline = world.executor.get_time() + COLLECTION_TIMEOUT;
+    loop {
+        let unused_keys = list_unused_keys(world);
+        if unused_keys.is_empty() {
+            return Ok(());
+        }
+        if world.executor.get_time() >= deadline {
+            return ViolationKind::NoRecovery.fail(format!("garbage remains: {unused_keys:?}"));
+        }
+        join_all((0..world.scenario.namespaces.len()).map(|index| start_sweep(world, index))).await;
+        world.executor.sleep_for(CHECK_INTERVAL * 2).await;
+    }
+}
+
+/// Returns the stored objects that no head needs, and those that a head lists as garbage.
+fn list_unused_keys(world: &World) -> BTreeSet<String> {
+    let mut keys: BTreeSet<_> = world.store.list_keys().into_iter().collect();
+    keys.remove(MAP_KEY);
+    let checker = world.checker.lock();
+    for (index, name) in world.scenario.namespaces.iter().enumerate() {
+        let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
+        keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
+        keys.extend(head.garbage_keys.iter().cloned());
+        if head.sequence == 0 {
+            // As documented, a name whose first write failed stays listed until it has a head.
+            keys.retain(|key| {
+                parse_marker_key(key).is_none_or(|(owner, _)| owner != name.as_str())
+            });
+        }
+    }
+    keys
+}
+
+async fn check_read(world: &Arc<World>, target: Target) -> Check {
+    match send_read(world, target, Read::new(Query::Scan)).await {
+        Some(Reply::Success(_)) => Ok(()),
+        Some(Reply::Error(error)) if error.code == "not_found" => Ok(()),
+        reply => ViolationKind::NoRecovery.fail(format!("a read of {target:?} gets {reply:?}")),
+    }
+}

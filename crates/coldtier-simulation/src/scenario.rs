@@ -1,0 +1,109 @@
+//! The configuration that a seed selects. Limits are tiny, so that a few rows cause flushes,
+//! compactions, evictions and collections.
+
+use std::num::NonZeroU16;
+use std::path::Path;
+use std::time::Duration;
+
+use coldtier_engine::{EngineConfig, NamespaceName};
+use coldtier_server::NodeConfig;
+use coldtier_storage::{DiskCacheConfig, StorageConfig};
+
+use crate::environment::platform::Timing;
+use crate::random::Random;
+
+/// The slowest and the fastest clock differ by just under the assumed 10%.
+const CLOCK_RATES: [f64; 3] = [0.953, 1.0, 1.048];
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub(crate) node_count: usize,
+    pub(crate) namespaces: Vec<NamespaceName>,
+    pub(crate) writer_count: usize,
+    pub(crate) reader_count: usize,
+    /// Row ids are below this number, so writers collide.
+    pub(crate) id_count: u64,
+    /// The longest pause between two operations of a client.
+    pub(crate) think_time_ms_max: f64,
+    /// The share of writes that delete a namespace, and the share that copy one.
+    pub(crate) lifecycle_probability: f64,
+    /// The length of the phase in which faults start.
+    pub(crate) fault_duration: Duration,
+    pub(crate) fault_interval_ms_max: f64,
+    pub(crate) sweep_interval_ms_max: f64,
+    /// The share of peer packets that are delayed, and of peer connections that are reset.
+    pub(crate) message_fault_probability: f64,
+    /// The mean of half a storage round trip.
+    pub(crate) storage_latency: Duration,
+    pub(crate) has_disks: bool,
+    pub(crate) engine: EngineConfig,
+    storage: StorageConfig,
+    slot_count: NonZeroU16,
+    memory_capacity: u64,
+    disk_capacity: u64,
+    blocking_ms_max: f64,
+}
+
+impl Scenario {
+    pub(crate) fn generate(random: &Random) -> Self {
+        let create_name = |index| {
+            let name = format!("namespace{index}-{}", random.sample_range(0..1000));
+            NamespaceName::parse(&name).expect("letters, digits and hyphens are valid")
+        };
+        // One run in 25 outlasts the SDKs' timeout and the bound on eventual reads.
+        let is_long = random.sample_bool(0.04);
+        let time_scale = if is_long { 5.0 } else { 1.0 };
+        Self {
+            node_count: random.choose_item(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 5]),
+            namespaces: (0..random.choose_item(&[1, 1, 2, 2, 3])).map(create_name).collect(),
+            writer_count: random.sample_range(1..=4),
+            reader_count: random.sample_range(1..=3),
+            id_count: random.choose_item(&[3, 8, 24]),
+            think_time_ms_max: time_scale * random.choose_item(&[1000.0, 2000.0, 6000.0]),
+            lifecycle_probability: random.choose_item(&[0.0, 0.03, 0.15]),
+            fault_duration: random.sample_duration(6000.0..=20_000.0).mul_f64(time_scale),
+            fault_interval_ms_max: time_scale * random.choose_item(&[2000.0, 5000.0, 12_000.0]),
+            sweep_interval_ms_max: time_scale * random.choose_item(&[1000.0, 5000.0, 30_000.0]),
+            message_fault_probability: random.choose_item(&[0.0, 0.0, 0.005, 0.05]),
+            storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
+            has_disks: random.sample_bool(0.15),
+            engine: EngineConfig {
+                head_cache_bytes: random.choose_item(&[0, 10_000, 1 << 20, 1 << 20]),
+                validate_reads: random.sample_bool(0.05),
+                tail_bytes: random.choose_item(&[1, 600, 1500, 4000]),
+                segment_count_max: random.choose_item(&[2, 4, 12]),
+                compaction_concurrency: random.sample_range(1..=2),
+                settle_delay: random.sample_duration(20.0..=2000.0),
+                garbage_grace_period: random.sample_duration(1.0..=3000.0),
+                ..EngineConfig::default()
+            },
+            storage: StorageConfig {
+                max_in_flight_requests: random.choose_item(&[8, 512, 512]),
+                ..StorageConfig::default()
+            },
+            slot_count: NonZeroU16::new(random.choose_item(&[1, 4, 16])).expect("none is zero"),
+            memory_capacity: random.choose_item(&[0, 8000, 1 << 20]),
+            disk_capacity: random.choose_item(&[8000, 256 << 10]),
+            blocking_ms_max: random.choose_item(&[0.1, 5.0, 100.0]),
+        }
+    }
+
+    pub(crate) fn create_node_config(&self, address: &str, disk: Option<&Path>) -> NodeConfig {
+        let mut config = NodeConfig::new(address);
+        config.cluster.slot_count = self.slot_count;
+        config.engine = self.engine.clone();
+        config.storage = self.storage.clone();
+        config.cache.memory_capacity = self.memory_capacity;
+        config.cache.disk = disk
+            .map(|path| DiskCacheConfig { directory: path.into(), capacity: self.disk_capacity });
+        config
+    }
+
+    pub(crate) fn sample_timing(&self, random: &Random) -> Timing {
+        Timing {
+            clock_rate: random.choose_item(&CLOCK_RATES),
+            wall_clock_skew: random.sample_duration(1.0..=5000.0),
+            blocking_ms_max: self.blocking_ms_max,
+        }
+    }
+}

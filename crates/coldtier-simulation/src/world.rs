@@ -1,0 +1,168 @@
+//! The shared state of one run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_cluster::RoutingMap;
+use coldtier_engine::HeadSummary;
+use coldtier_runtime::TaskClass;
+use coldtier_storage::backend::{Operation, Request, Response};
+use coldtier_storage::keys::{MAP_KEY, get_head_key};
+use coldtier_storage::{BackendError, MemoryBackend};
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use crate::checker::Checker;
+use crate::environment::executor::{Executor, Process};
+use crate::environment::network::Network;
+use crate::environment::store::FaultRule;
+use crate::host::{Host, parse_address};
+use crate::random::Random;
+use crate::scenario::Scenario;
+use crate::store_reader::StoreReader;
+use crate::violation::{Check, Violation, ViolationKind};
+
+pub(crate) struct World {
+    pub(crate) random: Random,
+    pub(crate) scenario: Scenario,
+    pub(crate) executor: Executor,
+    /// Runs the clients, the faults and the requests in transit. It is never paused.
+    pub(crate) environment: Arc<Process>,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) network: Network,
+    pub(crate) store: Arc<MemoryBackend>,
+    /// The storage faults in force. Later rules take precedence.
+    pub(crate) storage_rules: Mutex<Vec<FaultRule>>,
+    pub(crate) checker: Mutex<Checker>,
+    /// False once faults and background traffic have stopped.
+    pub(crate) is_fault_phase: AtomicBool,
+    pub(crate) violation: Mutex<Option<Violation>>,
+    pub(crate) event_counts: Mutex<BTreeMap<&'static str, u64>>,
+    store_reader: StoreReader,
+}
+
+impl World {
+    pub(crate) fn new(seed: u64) -> Arc<Self> {
+        let random = Random::new(seed);
+        let scenario = Scenario::generate(&random);
+        let store = Arc::new(MemoryBackend::new());
+        let create_host = |index| Host::new(index, scenario.has_disks);
+        Arc::new(Self {
+            executor: Executor::new(random.clone()),
+            environment: Process::new("environment".into()),
+            hosts: (0..scenario.node_count).map(create_host).collect(),
+            network: Network::default(),
+            store_reader: StoreReader::start(store.clone()),
+            store,
+            storage_rules: Mutex::default(),
+            checker: Mutex::new(Checker::new(scenario.namespaces.len())),
+            is_fault_phase: AtomicBool::new(true),
+            violation: Mutex::default(),
+            event_counts: Mutex::default(),
+            scenario,
+            random,
+        })
+    }
+
+    /// Drops every task and node, which breaks their reference cycles with the world.
+    pub(crate) fn shut_down(&self) {
+        self.environment.kill_tasks();
+        self.hosts.iter().for_each(Host::kill_node);
+    }
+
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.executor.spawn_task(&self.environment, TaskClass::Normal, task.boxed());
+    }
+
+    /// Ends the run if `check` failed.
+    pub(crate) fn enforce_check(&self, check: Check) {
+        if let Err(violation) = check {
+            tracing::error!(%violation);
+            self.violation.lock().get_or_insert(violation);
+        }
+    }
+
+    pub(crate) fn count_event(&self, name: &'static str) {
+        *self.event_counts.lock().entry(name).or_default() += 1;
+    }
+
+    pub(crate) fn is_fault_phase(&self) -> bool {
+        self.is_fault_phase.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn sample_message_fault(&self) -> bool {
+        self.is_fault_phase() && self.random.sample_bool(self.scenario.message_fault_probability)
+    }
+
+    pub(crate) fn sample_storage_latency(&self) -> Duration {
+        self.scenario.storage_latency.mul_f64(self.random.sample_range(0.2..1.8))
+    }
+
+    pub(crate) fn sample_node_index(&self) -> usize {
+        self.random.sample_range(0..self.hosts.len())
+    }
+
+    pub(crate) fn sample_namespace_index(&self) -> usize {
+        self.random.sample_range(0..self.scenario.namespaces.len())
+    }
+
+    pub(crate) fn read_map(&self) -> Option<RoutingMap> {
+        RoutingMap::decode(&self.store.get_object(MAP_KEY)?).ok()
+    }
+
+    /// Returns the index of the node that owns the namespace in the stored map.
+    pub(crate) fn find_owner(&self, namespace_index: usize) -> Option<usize> {
+        let map = self.read_map()?;
+        let slot = map.get_slot(self.scenario.namespaces[namespace_index].compute_slot());
+        Some(parse_address(&map.find_member(slot.owner?)?.address))
+    }
+
+    /// Executes `request` in the store, and checks the state that a write leaves.
+    pub(crate) fn apply_storage_request(&self, request: Request) -> Result<Response, BackendError> {
+        if matches!(request.operation, Operation::Get { .. } | Operation::List { .. }) {
+            return self.store.apply_request(request);
+        }
+        let (key, old_object) = (request.key.clone(), self.store.get_object(&request.key));
+        let response = self.store.apply_request(request)?;
+        self.enforce_check(self.check_object_change(&key, old_object));
+        Ok(response)
+    }
+
+    fn check_object_change(&self, key: &str, old_object: Option<Bytes>) -> Check {
+        let (object, now) = (self.store.get_object(key), self.executor.get_time());
+        if key == MAP_KEY {
+            self.count_event("map swaps");
+            self.read_map().inspect(|map| self.checker.lock().record_map(map, now));
+            return Ok(());
+        }
+        let namespaces = &self.scenario.namespaces;
+        match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
+            (Some(namespace_index), Some(head)) => self.check_head(namespace_index, &head),
+            (Some(_), None) => ViolationKind::InvalidHead.fail(format!("{key} was deleted")),
+            (None, Some(object)) if old_object.is_some_and(|old_object| old_object != object) => {
+                ViolationKind::InvalidHead.fail(format!("immutable object {key} was overwritten"))
+            }
+            (None, Some(_)) => Ok(()),
+            (None, None) => {
+                self.count_event("object deletions");
+                self.checker.lock().check_deletion(key)
+            }
+        }
+    }
+
+    fn check_head(&self, namespace_index: usize, bytes: &[u8]) -> Check {
+        self.count_event("head swaps");
+        let name = &self.scenario.namespaces[namespace_index];
+        let head = HeadSummary::decode(name, bytes)
+            .or_else(|error| ViolationKind::InvalidHead.fail(error.to_string()))?;
+        tracing::debug!(%name, ?head, "head swap");
+        if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
+            return ViolationKind::MissingObject.fail(format!("a new head references {key}"));
+        }
+        let contents = self.store_reader.read_contents(name)?;
+        self.checker.lock().check_head(namespace_index, head, contents)
+    }
+}

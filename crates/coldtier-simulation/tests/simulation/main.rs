@@ -1,0 +1,40 @@
+//! The quick set of seeds, and the determinism of a run.
+
+use std::collections::BTreeMap;
+
+use coldtier_simulation::{run_seed, run_seeds};
+
+#[test]
+fn quick_seeds_keep_every_guarantee() {
+    let mut event_counts = BTreeMap::<_, u64>::new();
+    run_seeds(0..300, 2, |report| {
+        let seed = report.seed;
+        assert_eq!(report.violation, None, "cargo run -p coldtier-simulation -- --seed {seed}");
+        for (name, count) in report.event_counts {
+            *event_counts.entry(name).or_default() += count;
+        }
+        true
+    });
+    // A run without traffic or faults would pass too.
+    for name in ["acknowledged writes", "answered reads", "object deletions", "map swaps"] {
+        assert!(event_counts[name] > 1000, "{event_counts:?}");
+    }
+    for name in
+        ["abandoned writes", "unknown outcomes", "crashes", "pauses", "partitions", "drains"]
+    {
+        assert!(event_counts[name] > 50, "{event_counts:?}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly_on_another_thread() {
+    let mut reports = Vec::new();
+    run_seeds(1000..1030, 1, |report| {
+        reports.push(report);
+        true
+    });
+    assert!(reports.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+    for report in reports.into_iter().rev() {
+        assert_eq!(run_seed(report.seed), report);
+    }
+}
