@@ -8,7 +8,9 @@ use coldtier_storage::ETag;
 
 use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
-use crate::timing::{LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, TAKEOVER_BACKOFF};
+use crate::timing::{
+    LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD, TAKEOVER_BACKOFF,
+};
 
 /// The reason why a node refuses a new write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +47,7 @@ pub(crate) struct State {
     /// The current incarnation has had all its tenures active at some time.
     was_fully_active: bool,
     last_tick_at: Instant,
+    last_request_tick_at: Instant,
     quarantine_ends_at: Instant,
     /// After an own pause or storage failure, this node suspects nobody until this instant.
     pub(crate) suspicion_resumes_at: Instant,
@@ -66,6 +69,7 @@ impl State {
             was_evicted: false,
             was_fully_active: false,
             last_tick_at: now,
+            last_request_tick_at: now,
             quarantine_ends_at: now,
             suspicion_resumes_at: now,
             takeover_seen_at: now,
@@ -121,8 +125,18 @@ impl State {
         }
     }
 
+    /// Detects a stall of the request threads.
+    pub(crate) fn record_request_tick(&mut self, now: Instant) {
+        if now - self.last_request_tick_at >= STALL_THRESHOLD {
+            self.quarantine_ends_at = now + PAUSE_QUARANTINE;
+        }
+        self.last_request_tick_at = now;
+    }
+
     pub(crate) fn admit_write(&self, now: Instant) -> Result<Incarnation, AdmissionError> {
-        if now - self.last_tick_at >= PAUSE_THRESHOLD || now < self.quarantine_ends_at {
+        let is_tick_overdue = now - self.last_tick_at >= PAUSE_THRESHOLD
+            || now - self.last_request_tick_at >= STALL_THRESHOLD;
+        if is_tick_overdue || now < self.quarantine_ends_at {
             return Err(AdmissionError::RecentlyPaused);
         }
         match now - self.confirmed_at {

@@ -35,8 +35,15 @@ pub(crate) const VETO_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gap of this length between heartbeat ticks means that the process was paused.
 pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
-/// After a pause, new writes are refused for this long: they may have waited in a socket buffer
-/// while their clients retried elsewhere.
+/// The same for the request threads, which can stall while the control thread runs. It is long, so
+/// that ordinary overload does not refuse writes.
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+
+/// The interval between ticks on the request threads.
+pub(crate) const STALL_TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After a pause or a stall, new writes are refused for this long: they may have waited in a
+/// socket buffer while their clients retried elsewhere.
 pub(crate) const PAUSE_QUARANTINE: Duration = Duration::from_millis(500);
 
 /// A takeover proceeds when its request has stayed in the map for three lease durations.

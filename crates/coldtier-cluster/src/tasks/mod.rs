@@ -1,4 +1,4 @@
-//! The background tasks of a node. All run on the control thread.
+//! The background tasks of a node. All but the stall detector run on the control thread.
 
 pub(crate) mod coordinator;
 mod detector;
@@ -16,6 +16,7 @@ use futures::future::{FutureExt, RemoteHandle};
 use futures::stream::FuturesUnordered;
 
 use crate::context::Context;
+use crate::timing::STALL_TICK_INTERVAL;
 
 /// Starts the tasks. They run until their handles are dropped.
 pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
@@ -29,7 +30,16 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
     ]
     .into_iter()
     .map(|task| context.runtime.spawn_scoped(TaskClass::Control, task))
+    .chain([context.runtime.spawn_scoped(TaskClass::Normal, detect_stalls(context.clone()))])
     .collect()
+}
+
+/// Runs on the request threads, and so is held up whenever they are.
+async fn detect_stalls(context: Arc<Context>) {
+    loop {
+        context.state.write().record_request_tick(context.runtime.now());
+        context.runtime.sleep(STALL_TICK_INTERVAL).await;
+    }
 }
 
 /// Calls `start` every `interval`. Its futures overlap, so a slow one never delays the next.
