@@ -183,6 +183,10 @@ impl Incident<'_> {
     async fn restart_node(self) {
         use DiskState::*;
         self.wait_for_end().await;
+        let has_survivor = !self.world.list_running_nodes().is_empty();
+        if has_survivor && self.world.random.sample_bool(0.1) {
+            return tracing::info!(self.node_index, "the node stays down");
+        }
         let disk_state = self.world.random.choose_item(&[Intact, Empty, Old, Corrupt]);
         self.world.hosts[self.node_index].start_node(self.world, disk_state);
     }

@@ -59,6 +59,7 @@ pub fn run_seed(seed: u64) -> Report {
         || executor.run_to_completion(&world.environment, run_phases(world.clone()), should_stop);
     world.enforce_check(match catch_unwind(AssertUnwindSafe(run)) {
         Ok(Some(check)) => check,
+        Ok(None) if world.violation.lock().is_some() => Ok(()),
         Ok(None) => ViolationKind::NoRecovery.fail(format!("over {POLL_COUNT_MAX} polls")),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str);

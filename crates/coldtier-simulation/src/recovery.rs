@@ -31,8 +31,9 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     wait_for_collection(world).await?;
 
     wait_for_convergence(world, world.executor.get_time() + CONVERGENCE_TIMEOUT).await?;
-    let targets = namespace_indexes
-        .flat_map(|index| (0..world.hosts.len()).map(move |node| Target::new(index, node)));
+    let targets = namespace_indexes.flat_map(|index| {
+        world.list_running_nodes().into_iter().map(move |node| Target::new(index, node))
+    });
     try_join_all(targets.map(|target| check_read(world, target))).await.map(drop)
 }
 
@@ -45,7 +46,11 @@ async fn wait_for_convergence(world: &World, deadline: Duration) -> Check {
             let cluster = node.node.get_cluster();
             cluster.is_ready() && cluster.get_map().get_epoch() == map.get_epoch()
         });
-        Some(all_agree && map.is_balanced() && map.get_members().len() == world.hosts.len())
+        Some(
+            all_agree
+                && map.is_balanced()
+                && map.get_members().len() == world.list_running_nodes().len(),
+        )
     };
     while is_converged() != Some(true) {
         if world.executor.get_time() >= deadline {
@@ -60,7 +65,8 @@ async fn wait_for_convergence(world: &World, deadline: Duration) -> Check {
 async fn wait_for_write(world: &Arc<World>, namespace_index: usize, deadline: Duration) -> Check {
     let write = Write::Rows(RowWrite::generate_upsert(&world.random, 0, 0));
     loop {
-        let target = Target::new(namespace_index, world.sample_node_index());
+        let target =
+            Target::new(namespace_index, world.random.choose_item(&world.list_running_nodes()));
         match send_write(world, target, &write, None).await {
             Some(Reply::Success(_)) => return Ok(()),
             reply if world.executor.get_time() >= deadline => {

@@ -105,6 +105,11 @@ impl World {
         self.random.sample_range(0..self.hosts.len())
     }
 
+    /// Returns the indexes of the hosts that have a process.
+    pub(crate) fn list_running_nodes(&self) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|&index| self.hosts[index].get_node().is_some()).collect()
+    }
+
     pub(crate) fn sample_namespace_index(&self) -> usize {
         self.random.sample_range(0..self.scenario.namespaces.len())
     }
