@@ -67,7 +67,14 @@ impl Engine {
             Some(time) if is_recent(time) => LoadedHead { stored, round_trip_count: 0 },
             _ => {
                 let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
-                let stored = self.share_head_read(namespace, is_shareable, context).await?;
+                let stored = match self.share_head_read(namespace, is_shareable, context).await {
+                    // An earlier read may have spent its deadline in an outage that is now over.
+                    (Err(_), sent_at) if sent_at < arrived_at => {
+                        let is_shareable = |sent_at| sent_at > arrived_at;
+                        self.share_head_read(namespace, is_shareable, context).await.0?
+                    }
+                    (result, _) => result?,
+                };
                 LoadedHead { stored, round_trip_count: 1 }
             }
         };
@@ -85,29 +92,31 @@ impl Engine {
         }
     }
 
-    /// Joins the read in flight if `is_shareable` accepts its send time, or else starts one.
+    /// Joins the read in flight if `is_shareable` accepts its send time, or else starts one. Returns
+    /// the result and that send time.
     async fn share_head_read(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         is_shareable: impl Fn(Instant) -> bool,
         context: &RequestContext,
-    ) -> Result<Arc<StoredHead>> {
-        let future = {
+    ) -> (Result<Arc<StoredHead>>, Instant) {
+        let (future, sent_at) = {
             let mut shared_read = namespace.shared_read.lock();
             let in_flight = shared_read.as_ref().filter(|read| is_shareable(read.sent_at));
-            in_flight.and_then(|read| read.future.upgrade()).unwrap_or_else(|| {
-                let (engine, namespace, context) =
-                    (self.clone(), namespace.clone(), context.clone());
-                let future = async move { engine.read_head(&namespace, &context).await };
-                let future = future.boxed().shared();
-                let sent_at = self.runtime.now();
-                *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
-                future
-            })
+            in_flight.and_then(|read| Some((read.future.upgrade()?, read.sent_at))).unwrap_or_else(
+                || {
+                    let (engine, namespace, context) =
+                        (self.clone(), namespace.clone(), context.clone());
+                    let future = async move { engine.read_head(&namespace, &context).await };
+                    let future = future.boxed().shared();
+                    let sent_at = self.runtime.now();
+                    *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
+                    (future, sent_at)
+                },
+            )
         };
-        future.await?;
         // A commit may have followed the shared read and preceded this request.
-        Ok(namespace.get_cached_head().stored)
+        (future.await.map(|_| namespace.get_cached_head().stored), sent_at)
     }
 
     /// Reads the head with a request that is sent after this call begins.
