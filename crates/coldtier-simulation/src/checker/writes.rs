@@ -59,7 +59,7 @@ pub(super) struct Commit {
 #[derive(Debug, Default)]
 struct Attempt {
     sent_at: Time,
-    /// The node that received the request from the client.
+    /// The member that received the request from the client.
     entry: Option<Incarnation>,
     /// The connections that carry the request and that their receivers see as open.
     open_connection_count: usize,

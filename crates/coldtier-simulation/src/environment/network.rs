@@ -178,7 +178,11 @@ impl Connection {
                 return call.await;
             };
             let checker = &self.world.checker;
-            checker.lock().record_arrival(id, node.node.get_cluster().get_incarnation());
+            let cluster = node.node.get_cluster();
+            // A node that never saw itself as a member keeps its incarnation across an eviction.
+            if cluster.get_map().has_member(cluster.get_incarnation()) {
+                checker.lock().record_arrival(id, cluster.get_incarnation());
+            }
             let record = |number| checker.lock().record_commit_id_candidate(id, number);
             node.platform.trace_random_numbers(call, record).await
         };
