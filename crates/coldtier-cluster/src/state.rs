@@ -175,3 +175,25 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::tests::{create_map, create_member};
+
+    #[test]
+    fn stall_of_the_request_threads_refuses_buffered_writes() {
+        let mut now = Instant::default();
+        let mut state = State::new(create_member(0, 0), create_map(1, 1), now);
+        while now - Instant::default() < STALL_THRESHOLD {
+            assert!(state.admit_write(now).is_ok());
+            now = now + PAUSE_THRESHOLD / 4;
+            state.confirm_map(now);
+            state.record_tick(now);
+        }
+        assert_eq!(state.admit_write(now), Err(AdmissionError::RecentlyPaused));
+        state.record_request_tick(now);
+        assert_eq!(state.admit_write(now), Err(AdmissionError::RecentlyPaused));
+        assert!(state.admit_write(now + PAUSE_QUARANTINE).is_ok());
+    }
+}

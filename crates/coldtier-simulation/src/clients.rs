@@ -8,11 +8,12 @@ use futures::FutureExt;
 use http::HeaderValue;
 
 use crate::environment::network::{ATTEMPT_HEADER, send_request};
-use crate::model::{Query, Read, Reply, Write};
+use crate::model::{Query, Read, Reply, RowWrite, Write};
 use crate::world::World;
 
 const SDK_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_COUNT_MAX: usize = 3;
+const NEWER_WRITE_COUNT: usize = 8;
 
 /// Where and how a client sends one request.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +89,28 @@ async fn retry_write(world: Arc<World>, namespace_index: usize) {
             }
             _ => world.executor.sleep_for(random.sample_duration(1.0..=2000.0)).await,
         }
+    }
+}
+
+/// Sends a write through node `entry_index` and times out early. Then it sends newer values for the
+/// same row through all nodes, which the first write must not overwrite.
+pub(crate) async fn send_stuck_write(
+    world: Arc<World>,
+    namespace_index: usize,
+    entry_index: usize,
+) {
+    let World { random, executor, .. } = &*world;
+    let mut target = Target {
+        timeout: random.sample_duration(20.0..=1000.0),
+        closes_connection: random.sample_bool(0.3),
+        ..Target::new(namespace_index, entry_index)
+    };
+    for _ in 0..NEWER_WRITE_COUNT {
+        let value = executor.get_time().as_micros() as u64;
+        let write = Write::Rows(RowWrite::generate_upsert(random, 0, value));
+        send_write(&world, target, &write, None).await;
+        executor.sleep_for(Duration::from_millis(random.sample_range(0..1500))).await;
+        (target.node_index, target.timeout) = (world.sample_node_index(), Duration::from_secs(1));
     }
 }
 

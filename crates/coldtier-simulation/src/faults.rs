@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all};
 
+use crate::clients::send_stuck_write;
 use crate::environment::disk::DiskState;
 use crate::environment::executor::PauseScope;
 use crate::environment::network::Link;
@@ -28,13 +29,14 @@ const STORAGE_FAULTS: [StorageFault; 11] = {
     ]
 };
 
-const FAULTS: [Fault; 11] = {
+const FAULTS: [Fault; 12] = {
     use Fault::*;
     [
         Crash,
         CrashAll,
         Pause,
         Starve,
+        StuckWrite,
         Drain,
         Partition,
         Isolate,
@@ -52,6 +54,8 @@ enum Fault {
     Pause,
     /// Pauses request handling, while heartbeats and lease renewal go on.
     Starve,
+    /// Pauses a node just as a write reaches it. The client retries elsewhere without a key.
+    StuckWrite,
     Drain,
     /// Blocks links between nodes, in one direction or both.
     Partition,
@@ -69,6 +73,7 @@ impl Fault {
         match self {
             Self::Crash | Self::CrashAll => "crashes",
             Self::Pause | Self::Starve => "pauses",
+            Self::StuckWrite => "stuck writes",
             Self::Drain => "drains",
             Self::Partition | Self::Isolate => "partitions",
             Self::NodeStorage | Self::SharedStorage | Self::Outage => "storage incidents",
@@ -125,6 +130,7 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
         }
         Fault::Pause => incident.pause_node(PauseScope::AllTasks).await,
         Fault::Starve => incident.pause_node(PauseScope::NormalTasks).await,
+        Fault::StuckWrite => incident.pause_during_write().await,
         Fault::Drain => incident.drain_node().await,
         Fault::Partition => incident.block_links(incident.sample_partition()).await,
         Fault::Isolate => incident.isolate_node().await,
@@ -161,6 +167,26 @@ impl Incident<'_> {
         self.pause_process(scope);
         self.wait_for_end().await;
         host.get_node().inspect(|node| node.platform.process.resume_tasks());
+    }
+
+    async fn pause_during_write(self) {
+        let World { random, executor, .. } = &**self.world;
+        let namespace_index = self.world.sample_namespace_index();
+        let entry_index = random.choose_item(&[self.node_index, self.world.sample_node_index()]);
+        self.world.spawn_task(send_stuck_write(self.world.clone(), namespace_index, entry_index));
+        // A write whose upload hangs can be overtaken on an owner that keeps running.
+        let rule = FaultRule {
+            node_index: self.world.find_owner(namespace_index),
+            class: RequestClass::DataWrites,
+            fault: StorageFault::LoseRequest,
+            probability: random.choose_item(&[0.0, 0.5, 1.0]),
+        };
+        let duration = Duration::from_millis(random.choose_item(&[200, 3500]));
+        let pause = async {
+            executor.sleep_for(random.sample_duration(0.05..=200.0)).await;
+            self.pause_node(PauseScope::AllTasks).await;
+        };
+        futures::join!(Incident { duration, ..self }.apply_rule(rule), pause);
     }
 
     async fn crash_node(self) {

@@ -124,3 +124,19 @@ async fn corrupt_head_is_an_error_that_names_it() {
     let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();
     assert!(error.to_string().contains(&key), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn query_does_not_inherit_the_deadline_of_a_joined_read() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..1)).await.unwrap();
+    let config = EngineConfig { query_timeout: Duration::from_millis(150), ..create_config() };
+    let peer = owner.start_peer(config);
+    *peer.store.next_response_delay.lock() = Duration::from_secs(10);
+    let late_query = async {
+        tokio::time::sleep(Duration::from_millis(140)).await;
+        peer.query_ids(EVENTUAL).await
+    };
+    let (first_result, late_result) = join(peer.query_ids(EVENTUAL), late_query).await;
+    assert!(first_result.is_err());
+    assert_eq!(late_result.unwrap(), [0]);
+}

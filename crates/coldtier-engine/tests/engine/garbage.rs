@@ -87,3 +87,21 @@ async fn missing_segment_is_an_error_that_names_it() {
     let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();
     assert!(error.to_string().contains(&key), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    for incarnation in ["0", "1"] {
+        let key = keys::get_marker_key(node.name.as_str(), incarnation);
+        node.store.objects.put_object(&key, Default::default());
+    }
+    sweep_namespace(&node).await;
+    assert_eq!(node.store.objects.list_keys(), [keys::get_head_key(node.name.as_str())]);
+
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    sweep_namespace(&node).await;
+    assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
+}

@@ -19,9 +19,15 @@ fn quick_seeds_keep_every_guarantee() {
     for name in ["acknowledged writes", "answered reads", "object deletions", "map swaps"] {
         assert!(event_counts[name] > 1000, "{event_counts:?}");
     }
-    for name in
-        ["abandoned writes", "unknown outcomes", "crashes", "pauses", "partitions", "drains"]
-    {
+    for name in [
+        "abandoned writes",
+        "stuck writes",
+        "unknown outcomes",
+        "crashes",
+        "pauses",
+        "partitions",
+        "drains",
+    ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
 }
