@@ -29,6 +29,10 @@ pub struct LocalClusterConfig {
     pub store_arguments: Vec<String>,
     /// Further arguments of `coldtier serve`, such as `--threads=2`.
     pub node_arguments: Vec<String>,
+    /// The `--store` list. A bucket without an endpoint of its own is in the simulated store.
+    pub stores: Vec<String>,
+    /// Environment variables of the nodes, such as the keys of another store.
+    pub node_environment: Vec<(String, String)>,
 }
 
 impl LocalClusterConfig {
@@ -40,6 +44,8 @@ impl LocalClusterConfig {
             data_directory: None,
             store_arguments: Vec::new(),
             node_arguments: Vec::new(),
+            stores: vec!["s3://coldtier".to_owned()],
+            node_environment: Vec::new(),
         }
     }
 }
@@ -108,6 +114,11 @@ impl LocalCluster {
     /// Returns the directory that holds `store`, `store.log`, `node0`, `node0.log` and so on.
     pub fn get_data_directory(&self) -> &Path {
         &self.data_directory
+    }
+
+    /// Returns the process id of a node, if it runs.
+    pub fn get_node_process_id(&self, node_index: usize) -> Option<u32> {
+        self.nodes[node_index].child.as_ref().map(Child::id)
     }
 
     /// Sends SIGKILL to a node, if it runs, and waits for it to exit.
@@ -185,7 +196,8 @@ impl LocalCluster {
     fn build_node_command(&self, node_index: usize) -> Command {
         let mut command = Command::new(&self.config.executable);
         let name = format!("node{node_index}");
-        command.args(["serve", "--store", "s3://coldtier", "--node-name", &name, "--cache-dir"]);
+        let stores = self.config.stores.join(",");
+        command.args(["serve", "--store", &stores, "--node-name", &name, "--cache-dir"]);
         command.arg(&self.nodes[node_index].directory).envs([
             ("AWS_ENDPOINT_URL", self.get_store_url().as_str()),
             ("AWS_ACCESS_KEY_ID", &name),
@@ -193,6 +205,7 @@ impl LocalCluster {
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),
         ]);
+        command.envs(self.config.node_environment.iter().cloned());
         command
     }
 }

@@ -1,6 +1,7 @@
 //! The public handle of a node's cluster membership and leases.
 
 use std::num::NonZeroU16;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,6 +116,14 @@ impl Cluster {
         let tenure = state.get_tenure(key_slot);
         let is_leased = state.leases.is_leased(tenure, self.context.runtime.now());
         state.leases.get_activation(tenure).filter(|_| is_leased)
+    }
+
+    /// Returns the period from the activation of this node's tenure on the slot to its last
+    /// confirmation. No other node acknowledged a write to the slot in it, even if the lease has
+    /// expired since.
+    pub fn get_confirmed_period(&self, key_slot: u16) -> Option<Range<Instant>> {
+        let state = self.context.state.read();
+        Some(state.leases.get_activation(state.get_tenure(key_slot))?..state.confirmed_at)
     }
 
     /// Waits for the activation and the lease of this node's tenure on the slot.

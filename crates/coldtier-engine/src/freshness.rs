@@ -57,6 +57,16 @@ impl Engine {
             })
         };
 
+        // Without a lease, an idle head is as recent as the last confirmation of its tenure. Every
+        // write that was acknowledged until then is installed, so read the period first.
+        let confirmed_period = (activated_at.is_none() && !self.config.validate_reads)
+            .then(|| self.ownership.get_confirmed_period(namespace.slot))
+            .flatten();
+        let extend_confirmation = |time: Instant| match &confirmed_period {
+            Some(period) if time > period.start => time.max(period.end),
+            _ => time,
+        };
+
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
         let mut loaded = match confirmed_at {
             // Renewing the confirmation lets eventual reads outlast the lease.
@@ -64,7 +74,9 @@ impl Engine {
                 stored: namespace.install_head(stored, arrived_at),
                 round_trip_count: 0,
             },
-            Some(time) if is_recent(time) => LoadedHead { stored, round_trip_count: 0 },
+            Some(time) if is_recent(extend_confirmation(time)) => {
+                LoadedHead { stored, round_trip_count: 0 }
+            }
             _ => {
                 let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
                 let stored = match self.share_head_read(namespace, is_shareable, context).await {

@@ -26,6 +26,7 @@ mod recall;
 mod registry;
 mod segment_writer;
 mod sweep;
+mod trim;
 mod types;
 mod write;
 

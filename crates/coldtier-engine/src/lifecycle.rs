@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::Segment;
-use coldtier_storage::{Priority, RequestContext};
+use coldtier_storage::{GetOutcome, Priority, RequestContext};
 use futures::future::{ready, try_join, try_join_all};
 
 use crate::commit::{
@@ -26,8 +26,13 @@ impl Engine {
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, Priority::Commit, options.deadline);
-        let outcome =
-            self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await?;
+        let result = self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
+        if let Err(EngineError::NamespaceNotFound(_)) = result
+            && let Err(error) = self.unlist_absent_namespace(&namespace, &context).await
+        {
+            tracing::warn!(namespace = %name, %error, "cannot delete the listing marker");
+        }
+        let outcome = result?;
         // Unlist the name before replying. Garbage collection repeats this if it fails.
         let incarnation = namespace.get_cached_head().stored.head.log.incarnation;
         let marker_key = ObjectName::Marker(incarnation.saturating_sub(1)).get_key(name);
@@ -35,6 +40,20 @@ impl Engine {
             tracing::warn!(namespace = %name, %error, "cannot delete the listing marker");
         }
         Ok(outcome)
+    }
+
+    /// Removes the marker of a first write that failed. Without a head, no sweep finds it.
+    async fn unlist_absent_namespace(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> CommitResult<()> {
+        let incarnation = namespace.get_cached_head().stored.head.log.incarnation;
+        let marker_key = ObjectName::Marker(incarnation).get_key(&namespace.name);
+        match self.storage.get(&marker_key, None, context).await? {
+            GetOutcome::NotFound => Ok(()),
+            _ => self.sweep_namespace(&namespace.name, Vec::new()).await,
+        }
     }
 
     /// Makes the namespace refuse or accept writes.

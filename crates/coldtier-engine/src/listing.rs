@@ -2,7 +2,7 @@
 //!
 //! A marker is written before the swap that creates its incarnation, and deleted after the
 //! tombstone. So every namespace is listed, and so is a name whose only write failed in between.
-//! The sweep removes such a marker if the name has any object in its slot.
+//! The sweep removes such a marker if the name has any object in its slot, and so does a deletion.
 
 use std::collections::BTreeSet;
 

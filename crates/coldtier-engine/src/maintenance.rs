@@ -30,6 +30,12 @@ impl Engine {
         if let Some(delay) = self.get_collection_delay(&stored.head.log) {
             self.schedule_maintenance(&namespace.name, delay);
         }
+        // A running compaction calls this again when it ends.
+        if namespace.compacting_ids.lock().is_empty()
+            && let Some(delay) = self.get_trim_delay(&stored.head)
+        {
+            self.schedule_maintenance(&namespace.name, delay);
+        }
         let Some(contents) = &stored.head.contents else { return };
 
         let idle_inputs = policy::select_idle_inputs(contents, &self.config);
@@ -123,6 +129,7 @@ impl Engine {
         let stored = self.load_current_head(&namespace, &context).await?;
         let context = create_context(name, Priority::Compaction, deadline);
         self.collect_garbage(&namespace, &stored.head.log, &context).await?;
+        self.trim_namespace(&namespace).await?;
         let _commit_guard = namespace.commit_lock.lock().await;
         self.start_maintenance(&namespace);
         Ok(())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::compaction::policy;
 use crate::head::{HeadSegment, StoredHead};
+use crate::trim::estimate_trimmable_bytes;
 use crate::{Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
 
 impl Engine {
@@ -30,6 +31,7 @@ impl Engine {
             unsettled_bytes: unsettled.iter().map(|s| s.estimate_live_bytes()).sum(),
             segments: contents.segments.iter().map(describe_segment).collect(),
             garbage_count: log.garbage.len(),
+            trimmable_bytes: estimate_trimmable_bytes(&stored.head),
         })
     }
 

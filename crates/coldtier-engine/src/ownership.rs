@@ -1,6 +1,8 @@
 //! What the engine needs from the cluster. Durability never depends on these traits: only the
 //! freshness of cached heads does.
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use coldtier_runtime::Instant;
 
@@ -20,6 +22,10 @@ pub enum OwnershipError {
 pub trait Ownership: Send + Sync {
     /// Returns when the tenure of `slot` was activated, if it is active and leased at this instant.
     fn get_activation_time(&self, slot: u16) -> Option<Instant>;
+
+    /// Returns a past period in which only this node could acknowledge writes to `slot`. Unlike
+    /// the lease, it outlasts an outage of storage.
+    fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>>;
 
     /// Waits until `deadline` for an active, leased tenure of `slot`. Fails at once if another
     /// node owns the slot, or if this node's map reads have failed for a whole lease.

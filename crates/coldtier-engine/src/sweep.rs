@@ -71,7 +71,7 @@ impl Engine {
     }
 
     /// Deletes those of the listed `segments` that are orphans, and resumes pending maintenance.
-    async fn sweep_namespace(
+    pub(crate) async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
         segments: Vec<SegmentName>,
@@ -82,7 +82,7 @@ impl Engine {
         let head = &stored.head;
         let is_unsettled = (head.contents.iter())
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
-        if is_unsettled || !head.log.garbage.is_empty() {
+        if is_unsettled || !head.log.garbage.is_empty() || self.get_trim_delay(head).is_some() {
             self.resume_maintenance(name);
         }
 

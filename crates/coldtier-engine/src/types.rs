@@ -159,6 +159,8 @@ pub struct NamespaceMetadata {
     pub segments: Vec<SegmentMetadata>,
     /// Replaced objects that await deletion.
     pub garbage_count: usize,
+    /// The estimated bytes that a last compaction will free once writes have stopped.
+    pub trimmable_bytes: u64,
 }
 
 /// A description of a segment.

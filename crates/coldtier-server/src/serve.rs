@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use coldtier_runtime::{Runtime, SystemPlatform};
@@ -54,6 +55,14 @@ pub struct ServeArgs {
     /// assumption that the nodes' clock rates differ by under 10%.
     #[arg(long, env = "COLDTIER_VALIDATE_READS")]
     pub validate_reads: bool,
+    /// Time for which replaced objects stay in the store [default: 2m]. Less than 90s can cost
+    /// queries a round trip, but never changes an answer.
+    #[arg(long, env = "COLDTIER_GARBAGE_GRACE_PERIOD", value_name = "DURATION")]
+    pub garbage_grace_period: Option<humantime::Duration>,
+    /// Time in which the cluster visits every namespace to delete what failed nodes left behind
+    /// [default: 24h]. A pass costs 16,384 LIST requests and a GET for each namespace.
+    #[arg(long, env = "COLDTIER_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_sweep_interval)]
+    pub sweep_interval: Option<Duration>,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -67,14 +76,6 @@ pub enum ServeError {
     Listen {
         /// The value of `--listen`.
         address: String,
-        /// The operating system's error.
-        cause: io::Error,
-    },
-    /// The cache directory cannot be created.
-    #[error("cannot create directory {path}: {cause}")]
-    CacheDirectory {
-        /// A path below `--cache-dir`.
-        path: PathBuf,
         /// The operating system's error.
         cause: io::Error,
     },
@@ -136,10 +137,14 @@ impl ServeArgs {
         let scratch_directory = self.cache_dir.join("scratch");
         // A killed process leaves its scratch files behind.
         std::fs::remove_dir_all(&scratch_directory).ok();
-        std::fs::create_dir_all(&scratch_directory).map_err(|cause| {
-            ServeError::CacheDirectory { path: scratch_directory.clone(), cause }
-        })?;
+        if let Err(error) = std::fs::create_dir_all(&scratch_directory) {
+            tracing::warn!(path = %scratch_directory.display(), %error, "cannot create the scratch directory");
+        }
         config.engine.scratch_directory = Some(scratch_directory);
+        if let Some(period) = self.garbage_grace_period {
+            config.engine.garbage_grace_period = period.into();
+        }
+        config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
         config.cache = CacheConfig {
@@ -161,6 +166,13 @@ impl ServeArgs {
             }
             None => listen_address.to_string(),
         }
+    }
+}
+
+fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text) {
+        Ok(interval) if interval < Duration::from_secs(1) => Err("expected at least 1s".into()),
+        result => result.map_err(|error| error.to_string()),
     }
 }
 

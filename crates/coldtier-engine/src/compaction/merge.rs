@@ -1,12 +1,13 @@
 //! Rewrites the live rows of several segments as one, and substitutes it for them in a head.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_index::model::{Document, IndexError, Schema};
 use coldtier_index::segment::SegmentBuilder;
 use coldtier_runtime::{BlockingClass, TaskClass};
-use coldtier_storage::RequestContext;
+use coldtier_storage::{RequestContext, StorageError};
 use futures::stream::{self, StreamExt};
 use roaring::RoaringBitmap;
 
@@ -15,7 +16,7 @@ use crate::executor::Executor;
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::segment_writer::{NewSegment, SegmentOutput};
-use crate::{Engine, Result, WriteOutcome};
+use crate::{Engine, EngineError, Result, WriteOutcome};
 
 /// Together these bound the rows that a merge holds outside its builder.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -23,6 +24,10 @@ const READ_AHEAD_BATCH_COUNT: usize = 6;
 
 /// A larger output is written to a scratch file.
 const MEMORY_OUTPUT_BYTES_MAX: u64 = 64 << 20;
+
+/// If the scratch disk fails, a merge up to this size is repeated in memory, where it needs over
+/// twice as much. A larger one waits for the disk.
+const MEMORY_FALLBACK_BYTES_MAX: u64 = 512 << 20;
 
 /// The inputs of a merge, as they were when it began, and its output.
 pub(super) struct Merge {
@@ -41,11 +46,33 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<Merge> {
         let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
+        let merge = |scratch_directory| {
+            self.build_merged_segment(namespace, &schema, &inputs, scratch_directory, pool, context)
+        };
         let scratch_directory =
             self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
+        let output = match merge(scratch_directory).await {
+            Err(error) if is_scratch_failure(&error) && live_bytes <= MEMORY_FALLBACK_BYTES_MAX => {
+                tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
+                merge(None).await?
+            }
+            result => result?,
+        };
+        Ok(Merge { inputs, output })
+    }
+
+    async fn build_merged_segment(
+        &self,
+        namespace: &Namespace,
+        schema: &Arc<Schema>,
+        inputs: &[HeadSegment],
+        scratch_directory: Option<PathBuf>,
+        pool: BlockingClass,
+        context: &RequestContext,
+    ) -> Result<NewSegment> {
         let mut builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
 
-        let executor = self.create_executor(&namespace.name, &inputs, context, Some(pool));
+        let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
         let batches: Vec<_> = inputs.iter().flat_map(split_batches).collect();
         let start_read = |(segment, ordinals)| {
             let read = read_batch(executor.clone(), schema.clone(), segment, ordinals);
@@ -63,8 +90,16 @@ impl Engine {
 
         let finish = move || SegmentOutput::finish(builder, scratch_directory.as_deref());
         let output = self.runtime.run_blocking(pool, finish).await?;
-        Ok(Merge { inputs, output: self.store_segment(namespace, output, context).await? })
+        self.store_segment(namespace, output, context).await
     }
+}
+
+fn is_scratch_failure(error: &EngineError) -> bool {
+    matches!(
+        error,
+        EngineError::Index(IndexError::Io(_))
+            | EngineError::Storage(StorageError::SourceFile { .. })
+    )
 }
 
 /// Splits the live rows of `segment` into batches of consecutive ordinals.

@@ -161,6 +161,14 @@ impl Log {
         self.receipts.insert(index, receipt);
     }
 
+    pub(crate) fn count_receipts(&self) -> usize {
+        self.receipts.len()
+    }
+
+    pub(crate) fn get_last_receipt_expiry_ms(&self) -> Option<i64> {
+        self.receipts.back().map(|receipt| receipt.expires_at_ms)
+    }
+
     pub(crate) fn remove_expired_receipts(&mut self, now_ms: i64) {
         self.receipts.drain(..self.receipts.partition_point(|r| r.expires_at_ms < now_ms));
     }

@@ -1,5 +1,7 @@
 //! Gives the engine access to the cluster's leases.
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use coldtier_cluster::{AdmissionError, Cluster, PermitError};
 use coldtier_engine::{CommitPermit, Ownership, OwnershipError};
@@ -11,6 +13,10 @@ pub(crate) struct ClusterOwnership(pub(crate) Cluster);
 impl Ownership for ClusterOwnership {
     fn get_activation_time(&self, slot: u16) -> Option<Instant> {
         self.0.get_activation_time(slot)
+    }
+
+    fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
+        self.0.get_confirmed_period(slot)
     }
 
     async fn acquire_commit_permit(

@@ -50,9 +50,10 @@ impl Routing {
             () = self.wait_until_unavailable(owner) => return None,
         };
         let ForwardOutcome::Answered(response) = outcome else { return None };
-        // If storage is unreachable from here too, a second attempt would only delay the error.
+        // If storage is unreachable from here too, a second attempt would only delay the error. A
+        // node that reaches storage renews its lease long before half of it has passed.
         let is_retryable = response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && self.cluster.get_lease_age() < LEASE_DURATION;
+            && self.cluster.get_lease_age() < LEASE_DURATION / 2;
         (!is_retryable).then_some(response)
     }
 

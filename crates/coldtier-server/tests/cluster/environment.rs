@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,6 +11,7 @@ use bytes::Bytes;
 use coldtier_cluster::{PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
+use coldtier_storage::keys::MAP_KEY;
 use coldtier_storage::{Backend, BackendError, MemoryBackend, Priority, backend};
 use futures::future::{BoxFuture, FutureExt, pending};
 use http::{Request, Response};
@@ -33,11 +33,24 @@ pub(crate) enum ProcessState {
     Killed,
 }
 
+/// A fault between one process and the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StorageFault {
+    /// Connections are refused.
+    Refuse,
+    /// Requests get no response.
+    Hang,
+    /// This percentage of the requests gets 503 SlowDown.
+    Throttle { percent: u64 },
+    /// Responses other than those for the routing map take this much longer.
+    DelayData(Duration),
+}
+
 #[derive(Default)]
 pub(crate) struct Process {
     state: Mutex<ProcessState>,
     state_changed: Notify,
-    pub(crate) is_storage_unreachable: AtomicBool,
+    pub(crate) storage_fault: Mutex<Option<StorageFault>>,
 }
 
 impl Process {
@@ -100,8 +113,8 @@ impl Platform for ProcessPlatform {
 #[derive(Default)]
 pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
-    /// Storage requests other than those for the routing map.
-    pub(crate) data_request_count: AtomicU64,
+    /// The keys of the storage requests other than those for the routing map.
+    pub(crate) requested_keys: Mutex<Vec<String>>,
     pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
     /// The pairs of source and target addresses between which requests are lost.
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
@@ -158,11 +171,20 @@ impl PeerTransport for Endpoint {
 impl Backend for Endpoint {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
-        if self.process.is_storage_unreachable.load(Ordering::Relaxed) {
-            return Err(BackendError::NotSent("unreachable".into()));
-        }
         if request.priority != Priority::Lease {
-            self.environment.data_request_count.fetch_add(1, Ordering::Relaxed);
+            self.environment.requested_keys.lock().push(request.key.clone());
+        }
+        let fault = *self.process.storage_fault.lock();
+        match fault {
+            Some(StorageFault::Refuse) => return Err(BackendError::NotSent("refused".into())),
+            Some(StorageFault::Hang) => pending().await,
+            Some(StorageFault::Throttle { percent })
+                if self.runtime.generate_u64() % 100 < percent =>
+            {
+                return Err(BackendError::Throttled);
+            }
+            Some(StorageFault::DelayData(delay)) if request.key != MAP_KEY => sleep(delay).await,
+            _ => {}
         }
         let response = self.environment.store.apply_request(request);
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;

@@ -136,22 +136,3 @@ async fn partitioned_owner_never_answers_from_a_stale_head() {
     assert_eq!(cluster.find_namespace(0), namespace);
     assert_eq!(old_owner.read_value().await, Ok(3));
 }
-
-#[tokio::test(start_paused = true)]
-async fn storage_outage_refuses_writes_and_strong_reads_only() {
-    let cluster = TestCluster::start(3).await;
-    let client = cluster.create_client(1, &cluster.find_namespace(0));
-    client.write_value(1).await.unwrap();
-    cluster.set_storage_unreachable(0..3, true);
-    cluster.run_for(Duration::from_secs(2)).await;
-    let started_at = Instant::now();
-    assert_eq!(client.write_value(2).await, Err("unavailable".into()));
-    assert_eq!(client.read_value().await, Err("unavailable".into()));
-    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
-    assert_eq!(client.read_value_at_level("eventual").await, Ok(1));
-
-    cluster.set_storage_unreachable(0..3, false);
-    cluster.wait_until_converged().await;
-    client.write_value(3).await.unwrap();
-    assert_eq!(client.read_value().await, Ok(3));
-}

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,11 +11,14 @@ use coldtier_cluster::{Cluster, RoutingMap};
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_server::{Node, NodeConfig};
 use coldtier_storage::keys::{MAP_KEY, compute_slot};
+use http::request::Builder;
 use http::{Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::environment::{Endpoint, Environment, Process, ProcessPlatform, ProcessState};
+use crate::environment::{
+    Endpoint, Environment, Process, ProcessPlatform, ProcessState, StorageFault,
+};
 
 const SLOT_COUNT: u16 = 256;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,19 +32,33 @@ pub(crate) fn format_address(index: usize) -> String {
 pub(crate) struct TestCluster {
     pub(crate) environment: Arc<Environment>,
     pub(crate) slot_count: u16,
+    /// Changes the configuration of each node that starts.
+    pub(crate) configure_node: Box<dyn Fn(&mut NodeConfig)>,
     nodes: BTreeMap<usize, (Node, Arc<Process>)>,
     next_seed: u64,
 }
 
 impl TestCluster {
     pub(crate) fn new(seed: u64) -> Self {
-        let environment = Arc::default();
-        Self { environment, slot_count: SLOT_COUNT, nodes: BTreeMap::new(), next_seed: seed << 32 }
+        Self {
+            environment: Arc::default(),
+            configure_node: Box::new(|_| ()),
+            slot_count: SLOT_COUNT,
+            nodes: BTreeMap::new(),
+            next_seed: seed << 32,
+        }
     }
 
     /// Returns a converged cluster of `node_count` nodes.
     pub(crate) async fn start(node_count: usize) -> Self {
-        let mut cluster = Self::new(0);
+        Self::start_configured(node_count, |_| ()).await
+    }
+
+    pub(crate) async fn start_configured(
+        node_count: usize,
+        configure_node: impl Fn(&mut NodeConfig) + 'static,
+    ) -> Self {
+        let mut cluster = Self { configure_node: Box::new(configure_node), ..Self::new(0) };
         cluster.start_nodes(0..node_count);
         cluster.wait_until_converged().await;
         cluster
@@ -58,6 +74,7 @@ impl TestCluster {
         let mut config = NodeConfig::new(&address);
         config.cluster.name = name.to_owned();
         config.cluster.slot_count = NonZeroU16::new(self.slot_count).unwrap();
+        (self.configure_node)(&mut config);
         let platform = ProcessPlatform(VirtualPlatform::new(self.next_seed), process.clone());
         let runtime = Runtime::new(platform);
         let endpoint = Arc::new(Endpoint {
@@ -85,10 +102,28 @@ impl TestCluster {
         self.nodes[&index].1.set_state(state);
     }
 
-    pub(crate) fn set_storage_unreachable(&self, indexes: Range<usize>, is_unreachable: bool) {
+    /// Kills all nodes and starts them again with empty memory.
+    pub(crate) async fn restart_all_nodes(&mut self) {
+        let indexes = Vec::from_iter(self.nodes.keys().copied());
+        indexes.iter().for_each(|&index| self.kill_node(index));
+        indexes.iter().for_each(|&index| self.start_nodes(index..index + 1));
+        self.wait_until_converged().await;
+    }
+
+    pub(crate) fn set_storage_fault(&self, indexes: Range<usize>, fault: Option<StorageFault>) {
         for (_, (_, process)) in self.nodes.range(indexes) {
-            process.is_storage_unreachable.store(is_unreachable, Ordering::Relaxed);
+            *process.storage_fault.lock() = fault;
         }
+    }
+
+    /// Returns the keys of the storage requests since the last call, except for the routing map.
+    pub(crate) fn take_requested_keys(&self) -> Vec<String> {
+        std::mem::take(&mut self.environment.requested_keys.lock())
+    }
+
+    /// Returns the stored keys of namespaces, including their listing markers.
+    pub(crate) fn list_data_keys(&self) -> Vec<String> {
+        self.environment.store.list_keys().into_iter().filter(|key| key != MAP_KEY).collect()
     }
 
     /// Loses all requests from `sources` to `targets`.
@@ -203,7 +238,7 @@ impl TestCluster {
     }
 }
 
-/// Reads and writes one integer, the attribute `value` of row 1.
+/// A client of one namespace through one node. An error is the `code` of the response.
 #[derive(Clone)]
 pub(crate) struct Client {
     environment: Arc<Environment>,
@@ -217,18 +252,42 @@ impl Client {
         (response.status(), serde_json::from_slice(response.body()).unwrap_or_default())
     }
 
-    /// Returns the body of a successful response, or else the error's `code`.
-    async fn post_json(&self, path: &str, body: Value) -> Result<Value, String> {
-        let request = Request::post(path).body(body.to_string().into()).unwrap();
-        match self.send_request(request).await {
+    async fn send_json(&self, request: Builder, body: Value) -> Result<Value, String> {
+        match self.send_request(request.body(body.to_string().into()).unwrap()).await {
             (StatusCode::OK, body) => Ok(body),
             (_, body) => Err(body["code"].as_str().unwrap().to_owned()),
         }
     }
 
+    pub(crate) async fn send_write(&self, body: Value) -> Result<Value, String> {
+        self.send_json(Request::post(&self.path), body).await
+    }
+
+    pub(crate) async fn send_keyed_write(&self, key: &str, body: Value) -> Result<Value, String> {
+        self.send_json(Request::post(&self.path).header("Idempotency-Key", key), body).await
+    }
+
+    pub(crate) async fn send_query(&self, body: Value) -> Result<Value, String> {
+        self.send_json(Request::post(format!("{}/query", self.path)), body).await
+    }
+
+    pub(crate) async fn delete_namespace(&self) -> Result<Value, String> {
+        self.send_json(Request::delete(&self.path), json!({})).await
+    }
+
+    /// Returns the ids of the rows that `query` returns.
+    pub(crate) async fn query_ids(&self, query: Value) -> Vec<u64> {
+        let response = self.send_query(query).await.unwrap();
+        response["rows"].as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()).collect()
+    }
+
+    pub(crate) async fn list_ids(&self) -> Vec<u64> {
+        self.query_ids(json!({"rank_by": ["id", "asc"], "top_k": 10_000})).await
+    }
+
+    /// Sets the attribute `value` of row 1.
     pub(crate) async fn write_value(&self, value: u64) -> Result<(), String> {
-        let body = json!({"upsert_rows": [{"id": 1, "value": value}]});
-        self.post_json(&self.path, body).await.map(drop)
+        self.send_write(json!({"upsert_rows": [{"id": 1, "value": value}]})).await.map(drop)
     }
 
     pub(crate) async fn read_value(&self) -> Result<u64, String> {
@@ -236,13 +295,16 @@ impl Client {
     }
 
     pub(crate) async fn read_value_at_level(&self, level: &str) -> Result<u64, String> {
+        self.read_value_with(json!({"level": level})).await
+    }
+
+    pub(crate) async fn read_value_with(&self, consistency: Value) -> Result<u64, String> {
         let query = json!({
             "rank_by": ["id", "asc"],
             "top_k": 1,
             "include_attributes": ["value"],
-            "consistency": {"level": level},
+            "consistency": consistency,
         });
-        let response = self.post_json(&format!("{}/query", self.path), query).await?;
-        Ok(response["rows"][0]["value"].as_u64().unwrap())
+        Ok(self.send_query(query).await?["rows"][0]["value"].as_u64().unwrap())
     }
 }

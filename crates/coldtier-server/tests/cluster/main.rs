@@ -2,7 +2,12 @@
 
 mod environment;
 mod failover;
+mod garbage;
 mod harness;
 mod membership;
+mod outage;
+mod peer_bugs;
 mod replay;
+mod retries;
 mod routing;
+mod scratch;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Platform, VirtualPlatform};
 
-use crate::environment::ProcessState;
+use crate::environment::{ProcessState, StorageFault};
 use crate::harness::{TestCluster, format_address};
 
 /// Longer than a cycle of takeover requests.
@@ -106,10 +106,10 @@ async fn one_broken_link_evicts_nobody() {
 #[tokio::test(start_paused = true)]
 async fn node_that_loses_storage_is_evicted_and_rejoins() {
     let cluster = TestCluster::start(3).await;
-    cluster.set_storage_unreachable(0..1, true);
+    cluster.set_storage_fault(0..1, Some(StorageFault::Refuse));
     cluster.wait_for_members(vec![1, 2]).await;
     assert!(!cluster.get_cluster(0).is_ready());
-    cluster.set_storage_unreachable(0..1, false);
+    cluster.set_storage_fault(0..1, None);
     assert_convergence(&cluster, 3).await;
 }
 
@@ -117,12 +117,12 @@ async fn node_that_loses_storage_is_evicted_and_rejoins() {
 async fn storage_outage_or_pause_of_all_nodes_evicts_nobody() {
     let cluster = TestCluster::start(5).await;
     let epoch = cluster.read_map().get_epoch();
-    cluster.set_storage_unreachable(0..5, true);
+    cluster.set_storage_fault(0..5, Some(StorageFault::Refuse));
     cluster.run_for(Duration::from_secs(10)).await;
     // Nodes never recover at the same instant.
-    cluster.set_storage_unreachable(0..4, false);
+    cluster.set_storage_fault(0..4, None);
     cluster.run_for(Duration::from_secs(1)).await;
-    cluster.set_storage_unreachable(0..5, false);
+    cluster.set_storage_fault(0..5, None);
     assert_convergence(&cluster, 1).await;
     (0..5).for_each(|index| cluster.set_state(index, ProcessState::Paused));
     cluster.run_for(Duration::from_secs(10)).await;
@@ -168,7 +168,7 @@ async fn random_faults_never_give_a_slot_two_leases() {
                     cluster.start_nodes(index..index + 1);
                 }
                 1 => cluster.set_state(index, ProcessState::Paused),
-                2 => cluster.set_storage_unreachable(index..index + 1, true),
+                2 => cluster.set_storage_fault(index..index + 1, Some(StorageFault::Refuse)),
                 3 => cluster.break_links(0..index, index..node_count),
                 4 => cluster.partition_nodes(0..index, index..node_count),
                 _ => repair_all(&cluster, node_count),
@@ -185,7 +185,7 @@ async fn random_faults_never_give_a_slot_two_leases() {
 
 fn repair_all(cluster: &TestCluster, node_count: usize) {
     cluster.repair_links();
-    cluster.set_storage_unreachable(0..node_count, false);
+    cluster.set_storage_fault(0..node_count, None);
     (0..node_count).for_each(|index| cluster.set_state(index, ProcessState::Running));
 }
 

@@ -1,7 +1,5 @@
 //! Forwarding in a healthy cluster, and the protection of the peer routes.
 
-use std::sync::atomic::Ordering;
-
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};
 use http::{Request, StatusCode};
@@ -13,7 +11,7 @@ async fn every_node_serves_a_warm_strong_read_without_storage() {
     let cluster = TestCluster::start(3).await;
     let namespace = cluster.find_namespace(0);
     let clients = [0, 1, 2].map(|index| cluster.create_client(index, &namespace));
-    let count_requests = || cluster.environment.data_request_count.load(Ordering::Relaxed);
+    let count_requests = || cluster.environment.requested_keys.lock().len();
     for (value, writer) in (0..).zip(&clients) {
         writer.write_value(value).await.unwrap();
         let request_count = count_requests();

@@ -117,11 +117,7 @@ impl State {
             Some(range) if range.start < range.end.min(length) => {
                 bytes.slice(range.start as usize..range.end.min(length) as usize)
             }
-            Some(range) => {
-                return Err(BackendError::Refused(format!(
-                    "range {range:?} is outside an object of {length} bytes"
-                )));
-            }
+            Some(_) => return Err(BackendError::RangeNotSatisfiable),
         };
         Ok(Response::Object { bytes, etag: etag.clone() })
     }

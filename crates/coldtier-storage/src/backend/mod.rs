@@ -25,6 +25,11 @@ use crate::Priority;
 pub trait Backend: Send + Sync + 'static {
     /// Sends `request` once. A write whose future is dropped may still apply.
     async fn execute(&self, request: Request) -> Result<Response, BackendError>;
+
+    /// Returns the index of the bucket that holds `key`. Buckets fail independently.
+    fn select_bucket(&self, _key: &str) -> usize {
+        0
+    }
 }
 
 /// The store's opaque version of an object. Equal contents may have equal tags.
@@ -170,6 +175,9 @@ pub enum BackendError {
     /// Status 409: the write raced with another conditional write.
     #[error("a concurrent conditional write conflicted")]
     Conflict,
+    /// Status 416: the object ends before the requested range starts.
+    #[error("the object ends before the requested range")]
+    RangeNotSatisfiable,
     /// Status 503 `SlowDown`, or 429.
     #[error("the store throttled the request")]
     Throttled,

@@ -22,11 +22,6 @@ impl BucketRouter {
         assert!(!buckets.is_empty(), "a store needs at least one bucket");
         Self { buckets }
     }
-
-    fn select_bucket(&self, key: &str) -> usize {
-        let component = key.split_once('/').map_or(key, |(component, _)| component);
-        (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize
-    }
 }
 
 #[async_trait]
@@ -39,5 +34,10 @@ impl Backend for BucketRouter {
             return Err(BackendError::Refused(format!("source {source_key} is in another bucket")));
         }
         self.buckets[bucket_index].execute(request).await
+    }
+
+    fn select_bucket(&self, key: &str) -> usize {
+        let component = key.split_once('/').map_or(key, |(component, _)| component);
+        (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize
     }
 }

@@ -67,6 +67,7 @@ fn classify_status(status: StatusCode, body: &str) -> BackendError {
         }
         409 => BackendError::Conflict,
         412 => BackendError::PreconditionFailed,
+        416 => BackendError::RangeNotSatisfiable,
         429 => BackendError::Throttled,
         503 if body.contains("SlowDown") => BackendError::Throttled,
         400 if body.contains("RequestTimeout") => BackendError::Unknown(describe()),

@@ -57,7 +57,11 @@ impl CachedObject {
         let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
         let mut attempt_count = 0;
         loop {
-            let encoded = storage.get_range(key, stored_range.clone(), context).await?;
+            let encoded = match storage.get_range(key, stored_range.clone(), context).await {
+                // The object is truncated, which the decoder reports.
+                Err(StorageError::Unavailable { source: BackendError::RangeNotSatisfiable, .. }) => Bytes::new(),
+                result => result?,
+            };
             let range = range.clone();
             let decode = move || codec.decode(range, &encoded);
             // A background read takes milliseconds to verify, which would stall an executor thread.

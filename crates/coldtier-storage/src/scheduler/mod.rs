@@ -4,6 +4,7 @@
 mod admission;
 mod fair_queue;
 mod health;
+mod outage;
 mod policy;
 
 use std::pin::pin;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 
 use self::admission::{Admission, Permit};
 use self::health::{Health, Partition};
+use self::outage::OutageDetector;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
 
@@ -49,6 +51,7 @@ pub(crate) struct Scheduler {
     runtime: Runtime,
     admission: Admission,
     health: Mutex<Health>,
+    outage_detector: Arc<OutageDetector>,
     metrics: Mutex<StorageMetrics>,
 }
 
@@ -65,6 +68,7 @@ impl Scheduler {
     pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
         let health = Mutex::new(Health::new(runtime.now()));
         Self {
+            outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
             backend,
             runtime,
             admission: Admission::new(config),
@@ -73,9 +77,24 @@ impl Scheduler {
         }
     }
 
-    /// Sends attempts until one gives a final outcome. Overload of this node is reported as
-    /// [`BackendError::Throttled`].
+    /// Returns the final outcome of a request. Overload of this node is reported as
+    /// [`BackendError::Throttled`]. A read that a client waits for fails early in an outage.
     pub(crate) async fn execute(
+        &self,
+        key: &str,
+        operation: Operation,
+        context: &RequestContext,
+    ) -> Outcome {
+        let is_interactive_read = policy::is_read(&operation)
+            && matches!(context.priority, Priority::Query | Priority::Commit);
+        tokio::select! {
+            biased;
+            outcome = self.send_with_retries(key, operation, context) => outcome,
+            error = self.outage_detector.wait_for_outage(key), if is_interactive_read => Err(error),
+        }
+    }
+
+    async fn send_with_retries(
         &self,
         key: &str,
         operation: Operation,
@@ -209,6 +228,7 @@ impl Scheduler {
             return Err(BackendError::NotSent("the deadline has passed".into()));
         }
         call.context.counters.record_request();
+        self.outage_detector.record_request(call.key);
         self.metrics.lock().select_operation(&call.operation).request_count += 1;
         let request = Request {
             key: call.key.to_owned(),
@@ -219,6 +239,7 @@ impl Scheduler {
         let outcome = outcome.unwrap_or_else(|_| {
             Err(BackendError::Unknown(format!("no response within {:.0?}", deadline - start)))
         });
+        self.outage_detector.record_outcome(call.key, &outcome);
         self.record_outcome(call, &outcome, start);
         outcome
     }
@@ -246,7 +267,7 @@ impl Scheduler {
                 totals.failure_count += 1;
             }
             Err(
-                BackendError::NotFound | BackendError::PreconditionFailed | BackendError::Conflict,
+                BackendError::NotFound | BackendError::PreconditionFailed | BackendError::Conflict | BackendError::RangeNotSatisfiable,
             ) => {}
         }
     }

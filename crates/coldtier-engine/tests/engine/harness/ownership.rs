@@ -1,5 +1,6 @@
 //! A lease on every slot that a test grants and revokes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -29,6 +30,10 @@ impl CommitPermit for TestOwnership {
 impl Ownership for TestOwnership {
     fn get_activation_time(&self, _: u16) -> Option<Instant> {
         *self.activated_at.lock()
+    }
+
+    fn get_confirmed_period(&self, _: u16) -> Option<Range<Instant>> {
+        None
     }
 
     async fn acquire_commit_permit(

@@ -1,0 +1,92 @@
+//! The last compaction of a small namespace, once its writes have stopped for minutes.
+//!
+//! Settling keeps up to 8% of deleted rows, a fragmented tail and the receipts of recent writes,
+//! because a save a few seconds later would undo more thorough work. In a small namespace these
+//! exceed the storage budget together. See `journal/garbage-collection.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+
+use crate::commit::{CommitResult, CommitScope, Mutation};
+use crate::head::{Head, HeadSegment};
+use crate::namespace::Namespace;
+use crate::{Engine, WriteOutcome};
+
+/// Above this size, indexes take a smaller share, which leaves room for what settling keeps.
+const NAMESPACE_BYTES_MAX: u64 = 32 << 20;
+
+/// A trim must save both this share of the namespace and this many bytes.
+const SAVED_PERCENT_MIN: u64 = 3;
+const SAVED_BYTES_MIN: u64 = 4 << 10;
+
+/// A segment of a few rows is this much larger than the same rows in a segment of a hundred.
+const FRAGMENT_OVERHEAD_PERCENT: u64 = 25;
+
+const RECEIPT_BYTES: u64 = 40;
+
+/// Returns the bytes that a trim would save, or 0 if that is not worth a rewrite.
+pub(crate) fn estimate_trimmable_bytes(head: &Head) -> u64 {
+    let segments = head.get_segments();
+    let stored_bytes: u64 = segments.iter().map(HeadSegment::get_stored_bytes).sum();
+    let receipt_bytes = head.log.count_receipts() as u64 * RECEIPT_BYTES;
+    let saved_bytes = estimate_segment_savings(segments) + receipt_bytes;
+    let is_worthwhile = stored_bytes <= NAMESPACE_BYTES_MAX
+        && saved_bytes >= SAVED_BYTES_MIN.max(stored_bytes * SAVED_PERCENT_MIN / 100);
+    if is_worthwhile { saved_bytes } else { 0 }
+}
+
+fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {
+    let deleted_bytes: u64 = segments.iter().map(HeadSegment::estimate_deleted_bytes).sum();
+    let live_bytes = segments.iter().map(HeadSegment::estimate_live_bytes);
+    let fragment_bytes = live_bytes.clone().sum::<u64>() - live_bytes.max().unwrap_or(0);
+    deleted_bytes + fragment_bytes * FRAGMENT_OVERHEAD_PERCENT / 100
+}
+
+impl Engine {
+    /// Returns the time until a trim is due, if one is needed: when the last write is as old as
+    /// collected garbage, and its receipt has expired.
+    pub(crate) fn get_trim_delay(&self, head: &Head) -> Option<Duration> {
+        if estimate_trimmable_bytes(head) == 0 {
+            return None;
+        }
+        let idle_delay = head.contents.as_ref().map(|contents| {
+            self.get_remaining_time(contents.updated_at_ms, self.config.garbage_grace_period)
+        });
+        let receipt_delay = head.log.get_last_receipt_expiry_ms().map(|expires_at_ms| {
+            let remaining_ms = expires_at_ms + 1 - self.runtime.get_unix_time_ms();
+            Duration::from_millis(remaining_ms.max(0) as u64)
+        });
+        idle_delay.max(receipt_delay)
+    }
+
+    /// If a trim is due, starts to merge all segments or, if they are compact, swaps the head.
+    pub(crate) async fn trim_namespace(self: &Arc<Self>, namespace: &Arc<Namespace>) -> CommitResult<()> {
+        {
+            let _commit_guard = namespace.commit_lock.lock().await;
+            let head = &namespace.get_cached_head().stored.head;
+            if self.get_trim_delay(head) != Some(Duration::ZERO) || !namespace.compacting_ids.lock().is_empty() {
+                return Ok(());
+            }
+            if let Some(contents) = &head.contents
+                && contents.count_rows() > 0
+                && estimate_segment_savings(&contents.segments) > 0
+            {
+                self.start_compaction(namespace, &contents.schema, contents.segments.iter().collect());
+                return Ok(());
+            }
+        }
+        self.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop)
+    }
+}
+
+/// Changes nothing itself. Every swap drops expired receipts and empty segments.
+struct HeadRewrite;
+
+#[async_trait]
+impl Mutation for HeadRewrite {
+    async fn apply(&self, _: &CommitScope<'_>, _: &mut Head) -> CommitResult<WriteOutcome> {
+        Ok(WriteOutcome::default())
+    }
+}

@@ -1,0 +1,85 @@
+//! What stays in the store when an owner dies at any point and nobody touches its namespace again.
+
+use std::time::Duration;
+
+use coldtier_storage::keys::get_head_key;
+use http::Request;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::harness::{Client, TestCluster};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+const NAMESPACE_COUNT: u32 = 40;
+
+async fn start_cluster() -> TestCluster {
+    TestCluster::start_configured(3, |config| {
+        config.engine.tail_bytes = 1;
+        config.engine.sweep_interval = SWEEP_INTERVAL;
+    })
+    .await
+}
+
+/// Runs `scenario` on each namespace with a staggered start, so that one crash of all nodes
+/// interrupts each at another point. Then waits for a whole sweep and for the grace period.
+async fn crash_during<F: Future + Send + 'static>(
+    cluster: &mut TestCluster,
+    scenario: impl Fn(Client) -> F,
+) {
+    let step = Duration::from_millis(25);
+    let mut tasks = Vec::new();
+    for index in 0..NAMESPACE_COUNT {
+        let scenario = scenario(cluster.create_client(0, &format!("namespace-{index}")));
+        tasks.push(tokio::spawn(async move { drop(scenario.await) }));
+        sleep(step).await;
+    }
+    tasks.iter().for_each(tokio::task::JoinHandle::abort);
+    cluster.restart_all_nodes().await;
+    sleep(SWEEP_INTERVAL * 3 / 2).await;
+}
+
+async fn get_json(cluster: &TestCluster, path: &str) -> Value {
+    let request = Request::get(path).body(Default::default()).unwrap();
+    cluster.create_client(0, "").send_request(request).await.1
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_live_objects_and_tombstones_remain() {
+    let mut cluster = start_cluster().await;
+    crash_during(&mut cluster, async |client| {
+        client.write_value(1).await?;
+        client.write_value(2).await?;
+        client.delete_namespace().await?;
+        client.write_value(3).await
+    })
+    .await;
+
+    let names = (0..NAMESPACE_COUNT).map(|index| format!("namespace-{index}"));
+    let (created, never_created): (Vec<_>, Vec<_>) =
+        names.partition(|name| cluster.environment.store.get_object(&get_head_key(name)).is_some());
+    // No sweep finds a name that has only its empty marker, but a deletion unlists it.
+    for name in &never_created {
+        let result = cluster.create_client(0, name).delete_namespace().await;
+        assert_eq!(result, Err("not_found".into()));
+    }
+
+    let keys = cluster.list_data_keys();
+    let listing = get_json(&cluster, "/v1/namespaces").await;
+    let mut live_count = 0;
+    for name in created.iter().chain(&never_created) {
+        let is_own = |key: &&String| {
+            key.contains(&format!("/{name}/")) || key.contains(&format!("/{name}!"))
+        };
+        let own_keys: Vec<_> = keys.iter().filter(is_own).collect();
+        let is_live = cluster.create_client(0, name).read_value().await.is_ok();
+        live_count += u32::from(is_live);
+        if is_live {
+            assert_eq!(own_keys.len(), 3, "expected a head, a segment and a marker: {own_keys:?}");
+        } else {
+            assert!(own_keys.iter().all(|&key| *key == get_head_key(name)), "{own_keys:?}");
+        }
+        let is_listed = listing["namespaces"].as_array().unwrap().contains(&json!({"id": name}));
+        assert_eq!(is_listed, is_live, "{name}");
+    }
+    assert!((1..NAMESPACE_COUNT).contains(&live_count), "{live_count} namespaces are live");
+}

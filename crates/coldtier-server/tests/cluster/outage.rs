@@ -1,0 +1,190 @@
+//! What clients observe while storage is unreachable, throttled or slow. All durations are virtual.
+
+use std::time::Duration;
+
+use coldtier_cluster::LEASE_DURATION;
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::environment::{ProcessState, StorageFault};
+use crate::harness::{Client, TestCluster};
+
+const NODE_COUNT: usize = 3;
+const OUTAGES: [StorageFault; 2] = [StorageFault::Refuse, StorageFault::Hang];
+const ERROR_LATENCY_MAX: Duration = Duration::from_secs(2);
+
+/// Returns a cluster that stores the value 1 in a segment object of each of `namespaces`.
+async fn start_cluster(namespaces: &[&str]) -> TestCluster {
+    let cluster =
+        TestCluster::start_configured(NODE_COUNT, |config| config.engine.tail_bytes = 1).await;
+    for namespace in namespaces {
+        cluster.create_client(0, namespace).write_value(1).await.unwrap();
+    }
+    cluster
+}
+
+fn create_clients(cluster: &TestCluster, namespace: &str) -> Vec<Client> {
+    (0..NODE_COUNT).map(|index| cluster.create_client(index, namespace)).collect()
+}
+
+/// Starts a strong read after `delay`, and returns its result and latency.
+async fn time_read(client: &Client, delay: Duration) -> (Result<u64, String>, Duration) {
+    sleep(delay).await;
+    let started_at = Instant::now();
+    (client.read_value().await, started_at.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn strong_queries_fail_within_two_seconds() {
+    for fault in OUTAGES {
+        // Each offset is another phase of the map reads.
+        for offset_ms in [0, 125, 250, 375] {
+            let mut cluster = start_cluster(&["warm", "cold", "head-only"]).await;
+            cluster.restart_all_nodes().await;
+            cluster.create_client(0, "warm").read_value().await.unwrap();
+            let count = json!({"aggregate_by": {"row_count": ["Count"]}});
+            cluster.create_client(0, "head-only").send_query(count).await.unwrap();
+            sleep(Duration::from_millis(offset_ms)).await;
+
+            cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+            let check_reads = async |namespace: &str, client: Client| {
+                let delays = (0..50).map(|index| index * Duration::from_millis(100));
+                let reads = delays.map(async |delay| (delay, time_read(&client, delay).await));
+                let mut latency_max = Duration::ZERO;
+                for (delay, (result, latency)) in join_all(reads).await {
+                    // Under its lease, the owner's cached answer is still provably current.
+                    let is_leased = namespace != "cold" && delay < LEASE_DURATION;
+                    let is_expected =
+                        result == Err("unavailable".into()) || is_leased && result == Ok(1);
+                    assert!(is_expected, "{fault:?}, {namespace}, after {delay:?}: {result:?}");
+                    latency_max = latency_max.max(latency);
+                }
+                latency_max
+            };
+            let checks = ["warm", "cold", "head-only"].into_iter().flat_map(|namespace| {
+                let clients = create_clients(&cluster, namespace).into_iter();
+                clients.map(|client| check_reads(namespace, client)).collect::<Vec<_>>()
+            });
+            let latency_max = join_all(checks).await.into_iter().max().unwrap();
+            println!("{fault:?}: the slowest query took {latency_max:?}");
+            assert!(latency_max < ERROR_LATENCY_MAX, "{fault:?}: {latency_max:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_is_acknowledged_and_everything_resumes() {
+    for fault in OUTAGES {
+        let cluster = start_cluster(&["written"]).await;
+        let clients = create_clients(&cluster, "written");
+        let members = cluster.read_map().get_members().to_vec();
+        cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+        let write = async |(index, client): (u32, &Client)| {
+            let delay = index * Duration::from_millis(200);
+            sleep(delay).await;
+            let started_at = Instant::now();
+            let code = client.write_value(2).await.unwrap_err();
+            assert!(["unavailable", "unknown_outcome"].contains(&code.as_str()), "{code}");
+            let is_refused_at_once = code == "unavailable" && started_at.elapsed().as_millis() < 10;
+            assert!(delay < LEASE_DURATION || is_refused_at_once, "{fault:?} after {delay:?}");
+        };
+        join_all((0..30).zip(clients.iter().cycle()).map(write)).await;
+        sleep(Duration::from_secs(100)).await;
+
+        cluster.set_storage_fault(0..NODE_COUNT, None);
+        for client in &clients {
+            assert_eq!(client.read_value().await, Ok(1), "{fault:?}");
+        }
+        assert!(cluster.wait_until_converged().await < LEASE_DURATION);
+        assert_eq!(cluster.read_map().get_members(), members);
+        for (value, client) in (3..).zip(&clients) {
+            client.write_value(value).await.unwrap();
+            assert_eq!(client.read_value().await, Ok(value));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_eventual_queries_continue_for_their_staleness_bound() {
+    for fault in OUTAGES {
+        let cluster = start_cluster(&["idle"]).await;
+        let clients = create_clients(&cluster, "idle");
+        // The bound counts from the outage, and not from the namespace's last request.
+        sleep(Duration::from_secs(90)).await;
+        cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+        let started_at = Instant::now();
+        sleep(Duration::from_secs(5)).await;
+
+        let bounded = json!({"level": "eventual", "max_staleness_seconds": 4});
+        assert_eq!(clients[0].read_value_with(bounded).await, Err("unavailable".into()));
+        while started_at.elapsed() < Duration::from_secs(53) {
+            for client in &clients {
+                assert_eq!(client.read_value_at_level("eventual").await, Ok(1), "{fault:?}");
+            }
+            sleep(Duration::from_millis(300)).await;
+        }
+        tokio::time::sleep_until(started_at + Duration::from_secs(60)).await;
+        for client in &clients {
+            let sent_at = Instant::now();
+            assert_eq!(client.read_value_at_level("eventual").await, Err("unavailable".into()));
+            assert!(sent_at.elapsed() < ERROR_LATENCY_MAX);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_owner_counts_staleness_from_its_last_lease() {
+    let cluster = TestCluster::start(NODE_COUNT).await;
+    let clients = create_clients(&cluster, &cluster.find_namespace(0));
+    clients[0].write_value(1).await.unwrap();
+    cluster.set_storage_fault(0..1, Some(StorageFault::Hang));
+    cluster.wait_for_members(vec![1, 2]).await;
+    clients[1].write_value(2).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let bounded = json!({"level": "eventual", "max_staleness_seconds": 1});
+    assert_eq!(clients[0].read_value_with(bounded).await, Err("unavailable".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_through_other_nodes_survive_an_outage_of_the_owner_alone() {
+    for fault in OUTAGES {
+        let mut cluster = TestCluster::start(NODE_COUNT).await;
+        let client = cluster.create_client(1, &cluster.find_namespace(0));
+        client.write_value(1).await.unwrap();
+        cluster.restart_all_nodes().await;
+        cluster.set_storage_fault(0..1, Some(fault));
+        let reads = (0..60).map(|index| time_read(&client, index * Duration::from_millis(100)));
+        for (result, latency) in join_all(reads).await {
+            assert_eq!(result, Ok(1), "{fault:?}");
+            assert!(latency < ERROR_LATENCY_MAX, "{fault:?}: {latency:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_or_throttled_reads_succeed() {
+    let slow = StorageFault::DelayData(Duration::from_secs(3));
+    for fault in [slow, StorageFault::Throttle { percent: 50 }] {
+        let mut cluster = start_cluster(&["cold"]).await;
+        cluster.restart_all_nodes().await;
+        cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+        for client in create_clients(&cluster, "cold") {
+            assert_eq!(client.read_value().await, Ok(1), "{fault:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_node_is_not_an_outage() {
+    let mut cluster = start_cluster(&["cold"]).await;
+    cluster.restart_all_nodes().await;
+    let client = cluster.create_client(0, "cold");
+    let pause_nodes = async {
+        sleep(Duration::from_millis(20)).await;
+        (0..NODE_COUNT).for_each(|index| cluster.set_state(index, ProcessState::Paused));
+        sleep(Duration::from_secs(5)).await;
+        (0..NODE_COUNT).for_each(|index| cluster.set_state(index, ProcessState::Running));
+    };
+    assert_eq!(tokio::join!(client.read_value(), pause_nodes).0, Ok(1));
+}
