@@ -26,7 +26,8 @@ impl Engine {
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, Priority::Commit, options.deadline);
-        let result = self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
+        let result =
+            self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
         if let Err(EngineError::NamespaceNotFound(_)) = result
             && let Err(error) = self.unlist_absent_namespace(&namespace, &context).await
         {

@@ -62,18 +62,27 @@ impl Engine {
     }
 
     /// If a trim is due, starts to merge all segments or, if they are compact, swaps the head.
-    pub(crate) async fn trim_namespace(self: &Arc<Self>, namespace: &Arc<Namespace>) -> CommitResult<()> {
+    pub(crate) async fn trim_namespace(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+    ) -> CommitResult<()> {
         {
             let _commit_guard = namespace.commit_lock.lock().await;
             let head = &namespace.get_cached_head().stored.head;
-            if self.get_trim_delay(head) != Some(Duration::ZERO) || !namespace.compacting_ids.lock().is_empty() {
+            if self.get_trim_delay(head) != Some(Duration::ZERO)
+                || !namespace.compacting_ids.lock().is_empty()
+            {
                 return Ok(());
             }
             if let Some(contents) = &head.contents
                 && contents.count_rows() > 0
                 && estimate_segment_savings(&contents.segments) > 0
             {
-                self.start_compaction(namespace, &contents.schema, contents.segments.iter().collect());
+                self.start_compaction(
+                    namespace,
+                    &contents.schema,
+                    contents.segments.iter().collect(),
+                );
                 return Ok(());
             }
         }

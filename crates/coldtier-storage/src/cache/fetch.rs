@@ -59,7 +59,10 @@ impl CachedObject {
         loop {
             let encoded = match storage.get_range(key, stored_range.clone(), context).await {
                 // The object is truncated, which the decoder reports.
-                Err(StorageError::Unavailable { source: BackendError::RangeNotSatisfiable, .. }) => Bytes::new(),
+                Err(StorageError::Unavailable {
+                    source: BackendError::RangeNotSatisfiable,
+                    ..
+                }) => Bytes::new(),
                 result => result?,
             };
             let range = range.clone();

@@ -267,7 +267,10 @@ impl Scheduler {
                 totals.failure_count += 1;
             }
             Err(
-                BackendError::NotFound | BackendError::PreconditionFailed | BackendError::Conflict | BackendError::RangeNotSatisfiable,
+                BackendError::NotFound
+                | BackendError::PreconditionFailed
+                | BackendError::Conflict
+                | BackendError::RangeNotSatisfiable,
             ) => {}
         }
     }

@@ -65,7 +65,10 @@ pub(super) fn compute_backoff(
     let is_swap =
         matches!(operation, Operation::Put { condition, .. } if *condition != PutCondition::Always);
     let max_attempts = match error {
-        BackendError::NotFound | BackendError::PreconditionFailed | BackendError::RangeNotSatisfiable | BackendError::Refused(_) => 1,
+        BackendError::NotFound
+        | BackendError::PreconditionFailed
+        | BackendError::RangeNotSatisfiable
+        | BackendError::Refused(_) => 1,
         // A second attempt could be rejected because the first one applied.
         BackendError::Unknown(_) if is_swap => 1,
         BackendError::Unknown(_) | BackendError::NotSent(_) | BackendError::Conflict => {

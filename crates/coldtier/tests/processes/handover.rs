@@ -5,10 +5,8 @@ use coldtier_bench::corpus::{Source, SyntheticSource};
 use coldtier_bench::model::{Query, Ranking, Write};
 use coldtier_bench::oracle::Oracle;
 use coldtier_bench::{Disk, LocalCluster};
-use coldtier_cluster::RoutingMap;
-use coldtier_storage::keys::{MAP_KEY, compute_slot};
 
-use crate::support::{create_http_client, start_cluster, wait_until};
+use crate::support::{find_owner, read_map, start_cluster, wait_until};
 
 const NAMESPACE: &str = "moving";
 const NODE_COUNT: usize = 3;
@@ -46,7 +44,7 @@ async fn move_namespace_and_back(interruption: Interruption) {
         map.get_members().len() == NODE_COUNT && map.is_balanced()
     })
     .await;
-    let first_owner = find_owner(&cluster).await.unwrap();
+    let first_owner = find_owner(&cluster, NAMESPACE).await.unwrap();
     let other_node = (first_owner + 1) % NODE_COUNT;
     namespace.write_revision(other_node, 0).await;
     namespace.wait_until_warm(first_owner).await;
@@ -58,7 +56,7 @@ async fn move_namespace_and_back(interruption: Interruption) {
     }
     wait_until("the namespace has another owner", async || {
         namespace.verify_answer(other_node).await;
-        find_owner(&cluster).await.is_some_and(|owner| owner != first_owner)
+        find_owner(&cluster, NAMESPACE).await.is_some_and(|owner| owner != first_owner)
     })
     .await;
     namespace.write_revision(other_node, 1).await;
@@ -76,24 +74,12 @@ async fn move_namespace_and_back(interruption: Interruption) {
     }
     wait_until("the namespace is back on its first owner", async || {
         namespace.verify_all_nodes().await;
-        find_owner(&cluster).await == Some(first_owner)
+        find_owner(&cluster, NAMESPACE).await == Some(first_owner)
     })
     .await;
     namespace.wait_until_warm(first_owner).await;
     namespace.write_revision(first_owner, 2).await;
     namespace.verify_all_nodes().await;
-}
-
-async fn read_map(cluster: &LocalCluster) -> RoutingMap {
-    let url = format!("{}/coldtier/{MAP_KEY}", cluster.get_store_url());
-    let response = create_http_client().get(url).send().await.unwrap();
-    RoutingMap::decode(&response.bytes().await.unwrap()).unwrap()
-}
-
-async fn find_owner(cluster: &LocalCluster) -> Option<usize> {
-    let map = read_map(cluster).await;
-    let owner = map.find_member(map.get_slot(compute_slot(NAMESPACE)).owner?)?;
-    cluster.get_node_urls().iter().position(|url| url.ends_with(&owner.address))
 }
 
 /// The namespace under test and its expected state.

@@ -1,9 +1,17 @@
 //! Tests of the `coldtier` binary as real processes with real sockets and disks.
 
 mod bench;
+mod cache_disk;
 mod client_commands;
 mod cold_queries;
 mod dev;
+mod garbage;
 mod handover;
+mod many_namespaces;
+mod membership;
+mod namespace;
+mod paused_writes;
+mod storage_faults;
 mod store_crash;
+mod stores;
 mod support;

@@ -1,6 +1,9 @@
 use std::time::{Duration, Instant};
 
+use coldtier_bench::client::Client;
 use coldtier_bench::{LocalCluster, LocalClusterConfig};
+use coldtier_cluster::RoutingMap;
+use coldtier_storage::keys::{MAP_KEY, compute_slot};
 
 pub(crate) const EXECUTABLE: &str = env!("CARGO_BIN_EXE_coldtier");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -8,8 +11,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) async fn start_cluster(node_count: usize, profile: &str) -> LocalCluster {
     let config = LocalClusterConfig {
         store_arguments: vec![format!("--profile={profile}")],
-        node_arguments: vec!["--threads=2".to_owned()],
-        ..LocalClusterConfig::new(EXECUTABLE, node_count)
+        ..create_config(node_count, &[])
     };
     LocalCluster::start(config).await.unwrap()
 }
@@ -24,4 +26,60 @@ pub(crate) async fn wait_until(description: &str, mut condition: impl AsyncFnMut
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Returns the options of a cluster whose store adds no latency.
+pub(crate) fn create_config(node_count: usize, node_arguments: &[&str]) -> LocalClusterConfig {
+    let node_arguments = ["--threads=2"].iter().chain(node_arguments);
+    LocalClusterConfig {
+        store_arguments: vec!["--profile=instant".to_owned()],
+        node_arguments: node_arguments.map(|&argument| argument.to_owned()).collect(),
+        ..LocalClusterConfig::new(EXECUTABLE, node_count)
+    }
+}
+
+pub(crate) fn create_client(cluster: &LocalCluster) -> Client {
+    Client::new(&cluster.get_node_urls(), None).unwrap()
+}
+
+pub(crate) async fn wait_until_balanced(cluster: &LocalCluster) {
+    let client = create_client(cluster);
+    wait_until("all nodes own their share", async || client.is_balanced().await.unwrap()).await;
+}
+
+pub(crate) fn format_object_url(cluster: &LocalCluster, key: &str) -> String {
+    format!("{}/coldtier/{key}", cluster.get_store_url())
+}
+
+pub(crate) async fn read_map(cluster: &LocalCluster) -> RoutingMap {
+    let response = create_http_client().get(format_object_url(cluster, MAP_KEY)).send().await;
+    RoutingMap::decode(&response.unwrap().bytes().await.unwrap()).unwrap()
+}
+
+/// Returns the index of the node that owns `namespace`.
+pub(crate) async fn find_owner(cluster: &LocalCluster, namespace: &str) -> Option<usize> {
+    let map = read_map(cluster).await;
+    let owner = map.find_member(map.get_slot(compute_slot(namespace)).owner?)?;
+    cluster.get_node_urls().iter().position(|url| url.ends_with(&owner.address))
+}
+
+/// Returns the key and length of each of the at most 1,000 objects in `bucket`.
+pub(crate) async fn list_objects(cluster: &LocalCluster, bucket: &str) -> Vec<(String, u64)> {
+    let url = format!("{}/{bucket}?list-type=2", cluster.get_store_url());
+    let listing = create_http_client().get(url).send().await.unwrap().text().await.unwrap();
+    let parse_entry = |entry: &str| {
+        let get_field = |tag| entry.split_once(tag).unwrap().1.split('<').next().unwrap();
+        (get_field("<Key>").to_owned(), get_field("<Size>").parse().unwrap())
+    };
+    listing.split("<Contents>").skip(1).map(parse_entry).collect()
+}
+
+/// Returns the key and length of the head, the segments and the listing markers of `namespace`.
+pub(crate) async fn list_namespace_objects(
+    cluster: &LocalCluster,
+    namespace: &str,
+) -> Vec<(String, u64)> {
+    let mut objects = list_objects(cluster, "coldtier").await;
+    objects.retain(|(key, _)| key.split(['/', '!']).nth(1) == Some(namespace));
+    objects
 }

@@ -1,0 +1,72 @@
+//! A node's cache directory survives SIGKILL, or is damaged or unusable. No answer changes.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use coldtier_bench::{Disk, LocalCluster};
+
+use crate::namespace::Namespace;
+use crate::support::{create_client, create_config, wait_until};
+
+/// The memory cache is much smaller than the namespace, so that queries read the disk.
+async fn start_node() -> (LocalCluster, Namespace) {
+    let config = create_config(1, &["--memory-cache-size=2MiB", "--disk-cache-size=64MiB"]);
+    let cluster = LocalCluster::start(config).await.unwrap();
+    let namespace = Namespace::load_synthetic(&create_client(&cluster), "cached", 4000).await;
+    (cluster, namespace)
+}
+
+fn get_cache_path(cluster: &LocalCluster, name: &str) -> PathBuf {
+    cluster.get_data_directory().join("node0").join(name)
+}
+
+async fn wait_until_on_disk(namespace: &Namespace) {
+    let is_cached = async || namespace.verify_query(&namespace.build_scan()).await.1 == 0;
+    wait_until("a scan sends no storage request", is_cached).await;
+}
+
+/// Inverts one byte in every `stride`.
+fn corrupt_file(path: PathBuf, stride: usize) {
+    let file = File::options().write(true).open(&path).unwrap();
+    for (offset, byte) in (0..).zip(fs::read(path).unwrap()).step_by(stride) {
+        file.write_all_at(&[!byte], offset).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
+    let (mut cluster, mut namespace) = start_node().await;
+    wait_until_on_disk(&namespace).await;
+    cluster.restart_node(0, Disk::Kept).await.unwrap();
+    let scan = namespace.build_scan();
+    assert_eq!(namespace.verify_query(&scan).await.1, 1, "expected only a read of the head");
+
+    // While the node runs, and then with an index that it must recover.
+    corrupt_file(get_cache_path(&cluster, "blocks/blocks.data"), 20_011);
+    assert!(namespace.verify_query(&scan).await.1 > 0);
+    namespace.verify_contents().await;
+    File::create(get_cache_path(&cluster, "blocks/blocks.data")).unwrap();
+    namespace.verify_contents().await;
+
+    // The kill interrupts the cache writes of the new segment.
+    namespace.edit_rows(1, 2000).await;
+    cluster.kill_node(0);
+    corrupt_file(get_cache_path(&cluster, "blocks/blocks.index"), 101);
+    cluster.restart_node(0, Disk::Kept).await.unwrap();
+    namespace.verify_contents().await;
+    wait_until_on_disk(&namespace).await;
+}
+
+/// Permission bits do not bind root, so a file stands in for a read-only or full file system.
+#[tokio::test(flavor = "multi_thread")]
+async fn node_serves_although_it_can_create_nothing_in_its_cache_directory() {
+    let (mut cluster, mut namespace) = start_node().await;
+    cluster.kill_node(0);
+    let directory = cluster.get_data_directory().join("node0");
+    fs::remove_dir_all(&directory).unwrap();
+    File::create(&directory).unwrap();
+    cluster.restart_node(0, Disk::Kept).await.unwrap();
+    namespace.edit_rows(1, 2000).await;
+    namespace.verify_contents().await;
+}
