@@ -27,6 +27,8 @@ pub struct CheckReport {
     pub oracle_count: usize,
     /// Samples that were not compared, because an earlier write has an unknown outcome.
     pub undecidable_count: usize,
+    /// Acknowledged writes whose files were read back after the run.
+    pub read_back_count: usize,
     /// Stale or wrong responses.
     pub violation_count: usize,
     /// Descriptions of the first few violations.
@@ -34,17 +36,18 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
-    fn add_violation(&mut self, description: String) {
+    pub(crate) fn add_violation(&mut self, description: String) {
         self.violation_count += 1;
         if self.violation_examples.len() < VIOLATION_EXAMPLE_COUNT {
             self.violation_examples.push(description);
         }
     }
 
-    fn merge_report(mut self, other: Self) -> Self {
+    pub(crate) fn merge_report(mut self, other: Self) -> Self {
         self.freshness_count += other.freshness_count;
         self.oracle_count += other.oracle_count;
         self.undecidable_count += other.undecidable_count;
+        self.read_back_count += other.read_back_count;
         self.violation_count += other.violation_count;
         self.violation_examples.extend(other.violation_examples);
         self.violation_examples.truncate(VIOLATION_EXAMPLE_COUNT);

@@ -194,7 +194,7 @@ async fn encode_edit(
 }
 
 /// Returns disjoint ranges that cover `ranges`, joining neighbors up to the size of a branch switch.
-fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
+pub(crate) fn merge_ranges(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
     ranges.sort_by_key(|range| range.start);
     let mut merged: Vec<Range<usize>> = Vec::new();
     for Range { start, end } in ranges {

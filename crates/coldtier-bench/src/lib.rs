@@ -21,6 +21,7 @@ pub mod progress;
 pub mod promises;
 pub mod queries;
 pub mod random;
+mod read_back;
 pub mod stores;
 pub mod summary;
 pub mod table;

@@ -1,6 +1,8 @@
 //! Statistics over recorded requests.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -10,11 +12,12 @@ use crate::history::{History, QueryRecord, WriteOutcome, WriteRecord};
 
 /// Each histogram bucket's upper bound is this factor above the previous one's.
 const BUCKET_FACTOR: f64 = 1.02;
+const LATENCY_MIN_MS: f64 = 0.01;
 const ERROR_EXAMPLE_COUNT: usize = 10;
 
 /// Nearest-rank percentiles in milliseconds. A failed request is infinitely slow, and a
 /// percentile of no requests is NaN; JSON has `null` for both.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the field names describe the statistics")]
 pub struct Latency {
     pub count: usize,
@@ -23,6 +26,8 @@ pub struct Latency {
     pub p90_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
+    /// The successful requests by bucket; bucket `i` ends at `1.02^i` ms. Shards' histograms add up.
+    pub histogram: BTreeMap<i32, usize>,
 }
 
 impl Latency {
@@ -34,6 +39,12 @@ impl Latency {
             let rank = (sorted.len() * percent).div_ceil(100);
             rank.checked_sub(1).map_or(f64::NAN, |index| sorted[index])
         };
+        let mut histogram = BTreeMap::new();
+        for latency in sorted.iter().filter(|latency| latency.is_finite()) {
+            *histogram
+                .entry(latency.max(LATENCY_MIN_MS).log(BUCKET_FACTOR).ceil() as i32)
+                .or_default() += 1;
+        }
         Self {
             count: sorted.len(),
             failure_count: sorted.len() - sorted.partition_point(|latency| latency.is_finite()),
@@ -41,6 +52,7 @@ impl Latency {
             p90_ms: get_percentile(90),
             p99_ms: get_percentile(99),
             max_ms: get_percentile(100),
+            histogram,
         }
     }
 }
@@ -52,14 +64,19 @@ pub fn compute_mean(values: impl IntoIterator<Item = f64>) -> f64 {
     sum / count
 }
 
-/// Returns `(upper bound in ms, count)` for the successful queries. The bounds are the same in
-/// every run, so the histograms of several shards add up.
-pub fn build_histogram(queries: &[&QueryRecord]) -> Vec<(f32, usize)> {
-    let mut counts = BTreeMap::<i32, usize>::new();
-    for query in queries.iter().filter(|query| query.outcome.is_ok()) {
-        *counts.entry(query.get_latency_ms().log(BUCKET_FACTOR).ceil() as i32).or_default() += 1;
+/// Summarizes each whole second of `window`, from the scheduled time and latency of each request.
+pub fn summarize_seconds(
+    requests: impl IntoIterator<Item = (Duration, f64)>,
+    window: &Range<Duration>,
+) -> Vec<Latency> {
+    let mut seconds = vec![Vec::new(); (window.end - window.start).as_secs() as usize];
+    for (scheduled, latency_ms) in requests {
+        let index = scheduled.checked_sub(window.start).map(|offset| offset.as_secs() as usize);
+        if let Some(second) = index.and_then(|index| seconds.get_mut(index)) {
+            second.push(latency_ms);
+        }
     }
-    counts.into_iter().map(|(bucket, count)| (BUCKET_FACTOR.powi(bucket) as f32, count)).collect()
+    seconds.into_iter().map(Latency::new).collect()
 }
 
 /// The storage work of a set of queries.
@@ -142,7 +159,7 @@ fn summarize_groups<K: Ord>(
 }
 
 /// The latency of writes.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct WriteSummary {
     /// Edits of up to 20 rows.
     pub file_saves: Latency,

@@ -31,7 +31,7 @@ pub fn print_queries_with_cost(label: impl Display, summary: &QuerySummary, cost
 
 /// Prints a row for each kind of write that occurred.
 pub fn print_writes(prefix: &str, summary: &WriteSummary) {
-    let rows = [("file saves", summary.file_saves), ("branch switches", summary.branch_switches)];
+    let rows = [("file saves", &summary.file_saves), ("branch switches", &summary.branch_switches)];
     for (label, latency) in rows.iter().filter(|(_, latency)| latency.count > 0) {
         println!("{}", format_latency(format_args!("{prefix}{label}"), latency));
     }

@@ -100,6 +100,16 @@ impl Client {
         Ok(QueryResponse { body: body.clone(), ..serde_json::from_slice(&body)? })
     }
 
+    /// Sends a query to random nodes until one answers it, and returns the response's body.
+    pub async fn query_with_retries(
+        &self,
+        namespace: &str,
+        query: &Query,
+    ) -> Result<Bytes, RequestError> {
+        let route = format!("/v2/namespaces/{namespace}/query");
+        self.send_with_retries(Method::POST, &route, wire::encode_query(query)?).await
+    }
+
     /// Sends a body from [`encode_write`] once, and returns the write's `snapshot_version`.
     pub async fn send_write(
         &self,

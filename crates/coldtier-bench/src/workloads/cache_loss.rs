@@ -10,9 +10,7 @@ use serde_json::json;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::{QueryRecord, select_first_queries};
 use crate::stores::StoreUsage;
-use crate::summary::{
-    Latency, QuerySummary, WriteSummary, build_histogram, summarize_by_class, summarize_by_size,
-};
+use crate::summary::{Latency, QuerySummary, WriteSummary, summarize_by_class, summarize_by_size};
 use crate::table;
 use crate::traffic::TrafficArgs;
 
@@ -150,7 +148,6 @@ fn report_cache_loss(
         "queries_before": queries_before,
         "queries_after": queries_after,
         "first_queries": first,
-        "first_histogram": build_histogram(&first_queries),
         "first_by_size": first_by_size,
         "first_by_class": summarize_by_class(&first_queries),
         "writes_after": writes_after,

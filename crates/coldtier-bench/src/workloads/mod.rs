@@ -19,6 +19,7 @@ use crate::corpus::{Corpus, CorpusArgs};
 use crate::driver::Driver;
 use crate::history::History;
 use crate::loader::{LoaderArgs, load_corpus};
+use crate::read_back::read_back_writes;
 use crate::summary::count_errors;
 use crate::target::{Target, TargetArgs};
 use crate::traffic::{Traffic, TrafficArgs};
@@ -156,6 +157,9 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
     };
 
+    let read_back = read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await?;
+    run.check = run.check.merge_report(read_back);
+
     let errors = count_errors(&run.history);
     let report = json!({
         "arguments": workload,
@@ -175,10 +179,11 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
 
     errors.iter().for_each(|(error, count)| println!("error ({count} times): {error}"));
     run.check.violation_examples.iter().for_each(|violation| println!("violation: {violation}"));
-    let CheckReport { freshness_count, oracle_count, violation_count, .. } = run.check;
+    let CheckReport { freshness_count, oracle_count, read_back_count, violation_count, .. } =
+        run.check;
     println!(
         "checked: {freshness_count} versions, {oracle_count} answers against the oracle, \
-         {violation_count} violations; report: {}",
+         {read_back_count} writes read back, {violation_count} violations; report: {}",
         path.display()
     );
     ensure!(violation_count == 0, "{violation_count} responses were stale or wrong");

@@ -11,7 +11,7 @@ use serde_json::json;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::select_first_queries;
 use crate::summary::{
-    Latency, QuerySummary, WriteSummary, build_histogram, summarize_by_class, summarize_by_size,
+    Latency, QuerySummary, WriteSummary, summarize_by_class, summarize_by_size, summarize_seconds,
 };
 use crate::table;
 use crate::target::Resources;
@@ -118,12 +118,13 @@ fn report_steady(
         "send_delay": send_delay,
         "all_queries": all,
         "warm_queries": warm,
-        "warm_histogram": build_histogram(&warm_queries),
         "warm_by_class": warm_by_class,
         "untouched_by_size": untouched_by_size,
-        "untouched_histogram": build_histogram(&first_queries),
+        "untouched_queries": QuerySummary::new(&first_queries),
         "warm_writes": warm_writes,
         "cold_writes": cold_writes,
+        "warm_queries_by_second": summarize_seconds(warm_queries.iter().map(|q| (q.timing.scheduled, q.get_latency_ms())), window),
+        "writes_by_second": summarize_seconds(writes.iter().map(|w| (w.timing.scheduled, w.get_latency_ms())), window),
     });
     Measurement { results, headline }
 }
