@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_cluster::TransportError;
-use futures::FutureExt;
+use futures::future::{FutureExt, join_all};
 use http::HeaderValue;
 
 use crate::environment::network::{ATTEMPT_HEADER, send_request};
@@ -13,6 +13,7 @@ use crate::world::World;
 
 const SDK_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_COUNT_MAX: usize = 3;
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const NEWER_WRITE_COUNT: usize = 8;
 
 /// Where and how a client sends one request.
@@ -112,6 +113,40 @@ pub(crate) async fn send_stuck_write(
         executor.sleep_for(Duration::from_millis(random.sample_range(0..1500))).await;
         (target.node_index, target.timeout) = (world.sample_node_index(), Duration::from_secs(1));
     }
+}
+
+/// For `duration`, writes through node `entry_index` without pause, and reads strongly through all
+/// nodes after each acknowledgement and at random times.
+pub(crate) async fn send_probes(
+    world: &Arc<World>,
+    namespace_index: usize,
+    entry_index: usize,
+    duration: Duration,
+) {
+    let World { random, executor, .. } = &**world;
+    let deadline = executor.get_time() + duration;
+    let create_target = |node_index| Target::new(namespace_index, node_index);
+    let read_through =
+        |node_index| send_read(world, create_target(node_index), Read::new(Query::Scan));
+    let write_loop = async {
+        while executor.get_time() < deadline {
+            let value = executor.get_time().as_micros() as u64;
+            let write = Write::Rows(RowWrite::generate_upsert(random, 1, value));
+            let target = Target { timeout: duration * 2, ..create_target(entry_index) };
+            if let Some(Reply::Success(_)) = send_write(world, target, &write, None).await {
+                let reads = join_all((0..world.hosts.len()).map(read_through));
+                executor.run_with_timeout(PROBE_INTERVAL, reads).await;
+            }
+            executor.sleep_for(PROBE_INTERVAL).await;
+        }
+    };
+    let read_loop = async {
+        while executor.get_time() < deadline {
+            start_read(world, create_target(world.sample_node_index()), 0);
+            executor.sleep_for(PROBE_INTERVAL).await;
+        }
+    };
+    futures::join!(write_loop, read_loop);
 }
 
 /// Sends a random query in the background. `known_version` has been committed.

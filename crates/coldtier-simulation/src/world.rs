@@ -14,6 +14,7 @@ use coldtier_storage::keys::{MAP_KEY, get_head_key};
 use coldtier_storage::{BackendError, MemoryBackend};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::checker::Checker;
 use crate::environment::executor::{Executor, Process};
@@ -36,6 +37,7 @@ pub(crate) struct World {
     pub(crate) store: Arc<MemoryBackend>,
     /// The storage faults in force. Later rules take precedence.
     pub(crate) storage_rules: Mutex<Vec<FaultRule>>,
+    pub(crate) map_changed: Notify,
     pub(crate) checker: Mutex<Checker>,
     /// False once faults and background traffic have stopped.
     pub(crate) is_fault_phase: AtomicBool,
@@ -58,6 +60,7 @@ impl World {
             store_reader: StoreReader::start(store.clone()),
             store,
             storage_rules: Mutex::default(),
+            map_changed: Notify::new(),
             checker: Mutex::new(Checker::new(scenario.namespaces.len())),
             is_fault_phase: AtomicBool::new(true),
             violation: Mutex::default(),
@@ -140,6 +143,7 @@ impl World {
         let (object, now) = (self.store.get_object(key), self.executor.get_time());
         if key == MAP_KEY {
             self.count_event("map swaps");
+            self.map_changed.notify_waiters();
             self.read_map().inspect(|map| self.checker.lock().record_map(map, now));
             return Ok(());
         }

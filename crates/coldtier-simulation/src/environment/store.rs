@@ -126,7 +126,7 @@ async fn serve_request(
 ) -> Option<Outcome> {
     use StorageFault::*;
     let request_delay = match fault {
-        Some(DelayRequest) => world.random.sample_duration(50.0..=4000.0),
+        Some(DelayRequest) => sample_delay(world),
         Some(ApplyLate) => world.random.sample_duration(50.0..=30_000.0),
         _ => world.sample_storage_latency(),
     };
@@ -147,7 +147,7 @@ async fn serve_request(
     tracing::trace!(key, is_write, ?fault, ?error, "storage request");
 
     let response_delay = match fault {
-        Some(DelayResponse) => world.random.sample_duration(50.0..=4000.0),
+        Some(DelayResponse) => sample_delay(world),
         _ => world.sample_storage_latency(),
     };
     world.executor.sleep_for(response_delay).await;
@@ -166,6 +166,12 @@ async fn serve_request(
         }
         (_, outcome) => Some(outcome),
     }
+}
+
+/// Favors delays just under the timeouts of a read (1 s) and a write (3 s), which do most harm.
+fn sample_delay(world: &World) -> Duration {
+    let range = world.random.choose_item(&[50.0..=4000.0, 600.0..=990.0, 2000.0..=2990.0]);
+    world.random.sample_duration(range)
 }
 
 fn create_reset_error() -> BackendError {

@@ -1,0 +1,175 @@
+//! Chooses and injects faults. Each seed enables a random subset of the kinds, and faults overlap.
+
+mod handover;
+mod incident;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{FutureExt, join_all};
+
+use self::incident::Incident;
+use crate::environment::executor::PauseScope;
+use crate::environment::store::{FaultRule, RequestClass, StorageFault};
+use crate::world::World;
+
+const STORAGE_FAULTS: [StorageFault; 11] = {
+    use StorageFault::*;
+    [
+        RefuseConnection,
+        LoseRequest,
+        FailRequest,
+        Throttle,
+        Conflict,
+        LoseResponse,
+        ResetConnection,
+        DelayRequest,
+        ApplyLate,
+        DelayResponse,
+        CorruptBody,
+    ]
+};
+
+const FAULTS: [Fault; 14] = {
+    use Fault::*;
+    [
+        Crash,
+        CrashAll,
+        Pause,
+        Starve,
+        StuckWrite,
+        Drain,
+        Partition,
+        Isolate,
+        TwoFailovers,
+        EvictSuccessor,
+        NodeStorage,
+        SharedStorage,
+        Outage,
+        DropCaches,
+    ]
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    CrashAll,
+    Pause,
+    /// Pauses request handling, while heartbeats and lease renewal go on.
+    Starve,
+    /// Pauses a node just as a write reaches it. The client retries elsewhere without a key.
+    StuckWrite,
+    Drain,
+    /// Blocks links between nodes, in one direction or both.
+    Partition,
+    /// Cuts a node off from its peers and from the map, so it cannot learn that it was replaced.
+    Isolate,
+    TwoFailovers,
+    EvictSuccessor,
+    NodeStorage,
+    SharedStorage,
+    /// No request reaches the store.
+    Outage,
+    DropCaches,
+}
+
+impl Fault {
+    fn get_event_name(self) -> &'static str {
+        match self {
+            Self::Crash | Self::CrashAll => "crashes",
+            Self::Pause | Self::Starve => "pauses",
+            Self::StuckWrite => "stuck writes",
+            Self::Drain => "drains",
+            Self::Partition | Self::Isolate | Self::TwoFailovers | Self::EvictSuccessor => {
+                "partitions"
+            }
+            Self::NodeStorage | Self::SharedStorage | Self::Outage => "storage incidents",
+            Self::DropCaches => "cache losses",
+        }
+    }
+}
+
+/// Injects faults for the scenario's `fault_duration`, and returns when all have been repaired.
+pub(crate) async fn inject_faults(world: &Arc<World>) {
+    let World { random, scenario, executor, .. } = &**world;
+    let share = random.choose_item(&[0.0, 0.25, 0.4]);
+    let background_faults = STORAGE_FAULTS.into_iter().filter(|_| random.sample_bool(share));
+    let create_rule = |fault| {
+        let probability = random.choose_item(&[0.005, 0.02, 0.1]);
+        FaultRule { node_index: None, class: RequestClass::All, fault, probability }
+    };
+    *world.storage_rules.lock() = background_faults.map(create_rule).collect();
+    let share = random.choose_item(&[0.0, 0.15, 0.4, 0.4]);
+    let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| random.sample_bool(share)).collect();
+    enabled.push(random.choose_item(&FAULTS));
+
+    let mut repairs = Vec::new();
+    while executor.get_time() < scenario.fault_duration {
+        let interval = random.sample_duration(200.0..=scenario.fault_interval_ms_max);
+        executor.sleep_for(interval).await;
+        let (task, repair) =
+            inject_fault(world.clone(), random.choose_item(&enabled)).remote_handle();
+        world.spawn_task(task);
+        repairs.push(repair);
+    }
+    join_all(repairs).await;
+    world.storage_rules.lock().clear();
+}
+
+async fn inject_fault(world: Arc<World>, fault: Fault) {
+    let World { random, scenario, executor, .. } = &*world;
+    let namespace_index = world.sample_namespace_index();
+    let owner = world.find_owner(namespace_index).filter(|_| random.sample_bool(0.6));
+    let node_index = owner.unwrap_or_else(|| world.sample_node_index());
+    // Half of the faults last about as long as a failover.
+    let duration_ms_max = scenario.fault_duration.as_secs_f64() * 1000.0;
+    let duration = random.sample_duration(random.choose_item(&[20.0, 2500.0])..=duration_ms_max);
+    if random.sample_bool(0.5) {
+        let activity = world.hosts[node_index].storage_activity.notified();
+        executor.run_with_timeout(Duration::from_secs(1), activity).await;
+    }
+    tracing::info!(?fault, node_index, ?duration, "fault starts");
+    world.count_event(fault.get_event_name());
+    let incident = Incident { world: &world, namespace_index, node_index, duration };
+    match fault {
+        Fault::Crash => incident.crash_node().await,
+        Fault::CrashAll => {
+            let crash = |node_index| Incident { node_index, ..incident }.crash_node();
+            join_all((0..scenario.node_count).map(crash)).await;
+        }
+        Fault::Pause => incident.pause_node(PauseScope::AllTasks).await,
+        Fault::Starve => incident.pause_node(PauseScope::NormalTasks).await,
+        Fault::StuckWrite => incident.pause_during_write().await,
+        Fault::Drain => incident.drain_under_load().await,
+        Fault::Partition => incident.block_links(incident.sample_partition()).await,
+        Fault::Isolate => incident.isolate_node().await,
+        Fault::TwoFailovers => incident.resume_after_two_failovers().await,
+        Fault::EvictSuccessor => incident.evict_successor().await,
+        Fault::NodeStorage => incident.apply_rule(incident.sample_rule(Some(node_index))).await,
+        Fault::SharedStorage => incident.apply_rule(incident.sample_rule(None)).await,
+        Fault::Outage => incident.stop_store().await,
+        Fault::DropCaches => incident.drop_caches(),
+    }
+    tracing::info!(?fault, node_index, "fault ends");
+}
+
+/// Sweeps the namespaces' slots at random times, far more often than a node does by itself.
+pub(crate) async fn run_sweeps(world: Arc<World>) {
+    while world.is_fault_phase() {
+        let interval = world.random.sample_duration(200.0..=world.scenario.sweep_interval_ms_max);
+        world.executor.sleep_for(interval).await;
+        drop(start_sweep(&world, world.sample_namespace_index()));
+    }
+}
+
+/// Starts a sweep of the namespace's slot on each node. Only one that holds the lease does any work.
+pub(crate) fn start_sweep(
+    world: &World,
+    namespace_index: usize,
+) -> impl Future<Output = Vec<()>> + use<> {
+    let slot = world.scenario.namespaces[namespace_index].compute_slot();
+    join_all(world.hosts.iter().filter_map(|host| host.get_node()).map(|node| {
+        let engine = node.node.get_engine().clone();
+        node.run_task(async move { drop(engine.sweep_slot(slot).await) })
+    }))
+}
