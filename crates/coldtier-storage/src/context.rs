@@ -77,6 +77,11 @@ impl RequestCounters {
         self.shared_read_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the number of requests that this caller sent or waited for.
+    pub fn count_storage_waits(&self) -> u64 {
+        self.get_request_count() + self.get_shared_read_count()
+    }
+
     /// Returns the body bytes sent to and received from the store.
     pub fn get_storage_bytes(&self) -> u64 {
         self.storage_bytes.load(Ordering::Relaxed)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldtier_runtime::Runtime;
 
 use crate::backend::{Operation, PutCondition, Response};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Pressure, Promotion, Scheduler};
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
     StorageMetrics,
@@ -82,7 +82,11 @@ impl Storage {
         context: &RequestContext,
     ) -> SwapOutcome {
         let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
-        match self.scheduler.execute(key, Operation::Put { body, condition }, context).await {
+        match self
+            .scheduler
+            .execute(key, Operation::Put { body, condition }, context, &Promotion::new())
+            .await
+        {
             Ok(Response::Stored(etag)) => SwapOutcome::Committed(etag),
             Ok(_) => SwapOutcome::Unknown(StorageError::from_unexpected_response(key)),
             Err(BackendError::NotFound | BackendError::PreconditionFailed) => SwapOutcome::Rejected,
@@ -121,7 +125,8 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<(), StorageError> {
         let operation = Operation::Copy { source_key: source_key.to_owned() };
-        let result = self.scheduler.execute(destination_key, operation, context).await;
+        let result =
+            self.scheduler.execute(destination_key, operation, context, &Promotion::new()).await;
         result.map(drop).map_err(|error| StorageError::from_backend(source_key, error))
     }
 
@@ -164,11 +169,13 @@ impl Storage {
         key: &str,
         range: Range<u64>,
         context: &RequestContext,
+        promotion: &Promotion,
     ) -> Result<Bytes, StorageError> {
         let operation = Operation::Get { range: Some(range), if_none_match: None };
-        match self.execute(key, operation, context).await? {
-            Response::Object { bytes, .. } => Ok(bytes),
-            _ => Err(StorageError::from_unexpected_response(key)),
+        match self.scheduler.execute(key, operation, context, promotion).await {
+            Ok(Response::Object { bytes, .. }) => Ok(bytes),
+            Ok(_) => Err(StorageError::from_unexpected_response(key)),
+            Err(error) => Err(StorageError::from_backend(key, error)),
         }
     }
 
@@ -178,13 +185,23 @@ impl Storage {
         operation: Operation,
         context: &RequestContext,
     ) -> Result<Response, StorageError> {
-        let result = self.scheduler.execute(key, operation, context).await;
+        let result = self.scheduler.execute(key, operation, context, &Promotion::new()).await;
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 
-    /// Returns whether requests, rather than bytes, limit reads of `key` now.
-    pub(crate) fn is_request_limited(&self, key: &str) -> bool {
-        self.scheduler.is_request_limited(key)
+    /// Returns whether and why requests for `key` are scarce now.
+    pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
+        self.scheduler.get_pressure(key)
+    }
+
+    /// Returns the bytes of the promoted reads that are queued or in flight.
+    pub(crate) fn sum_promoted_bytes(&self) -> u64 {
+        self.scheduler.sum_promoted_bytes()
+    }
+
+    /// Returns the rate at which this node can receive from the store.
+    pub(crate) fn get_bandwidth(&self) -> u64 {
+        self.scheduler.get_config().bytes_per_second
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {

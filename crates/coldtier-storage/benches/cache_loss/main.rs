@@ -98,7 +98,8 @@ async fn main() {
 
 /// Returns the stored form of a segment.
 async fn encode_segment() -> Bytes {
-    let (backend, runtime) = (Arc::new(MemoryBackend::new()), Runtime::new(VirtualPlatform::new(1)));
+    let (backend, runtime) =
+        (Arc::new(MemoryBackend::new()), Runtime::new(VirtualPlatform::new(1)));
     let context = RequestContext::new(Priority::Commit, 0, runtime.now() + Duration::from_secs(60));
     let storage = Storage::new(backend.clone(), runtime, StorageConfig::default());
     let cache = BlockCache::new(storage, CacheConfig { memory_capacity: 0, disk: None });
@@ -146,7 +147,8 @@ fn create_nodes(scenario: Scenario, contents: Bytes) -> Vec<Arc<Node>> {
     let runtime = Runtime::new(VirtualPlatform::new(1));
     let create_node = |_| {
         let link = Link::new(store.clone(), scenario.bytes_per_second);
-        let config = StorageConfig::default();
+        let config =
+            StorageConfig { bytes_per_second: scenario.bytes_per_second, ..Default::default() };
         let storage = Storage::new(link, runtime.clone(), config);
         let config = CacheConfig { memory_capacity: scenario.cache_capacity, disk: None };
         let cache = BlockCache::new(storage.clone(), config);
@@ -167,7 +169,11 @@ fn list_weights(scenario: Scenario) -> Vec<(f64, bool)> {
     list_group(large_count, large_share, true).chain(small).collect()
 }
 
-async fn send_queries(scenario: Scenario, nodes: &[Arc<Node>], mut random: SmallRng) -> Vec<Sample> {
+async fn send_queries(
+    scenario: Scenario,
+    nodes: &[Arc<Node>],
+    mut random: SmallRng,
+) -> Vec<Sample> {
     let weights = list_weights(scenario);
     let create_namespace = |&(_, has_segment): &(f64, bool)| {
         let (id, owner) = (random.random(), nodes[random.random_range(0..nodes.len())].clone());

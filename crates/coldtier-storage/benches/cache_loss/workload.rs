@@ -39,7 +39,9 @@ impl Namespace {
         let Node { runtime, storage, cache } = &*self.owner;
         let context = RequestContext::new(Priority::Query, self.id, runtime.now() + QUERY_TIMEOUT);
         let key = format!("{:016x}/object", self.id);
-        self.head.get_or_try_init(async || storage.get(&key, None, &context).await.map(drop)).await?;
+        self.head
+            .get_or_try_init(async || storage.get(&key, None, &context).await.map(drop))
+            .await?;
         if !self.has_segment {
             return Ok(());
         }
@@ -48,8 +50,8 @@ impl Namespace {
             ranges.retain(|range| object.get_range(range.clone()).is_none());
             object.fetch_ranges(&ranges, &context).await?;
         }
-        if context.counters.get_request_count() + context.counters.get_shared_read_count() > 0 {
-            object.prefetch(&[ROWS.end..SEGMENT_LENGTH, ROWS]);
+        if context.counters.count_storage_waits() > 0 {
+            object.prefetch_after_miss(&[ROWS.end..SEGMENT_LENGTH, ROWS]);
         }
         Ok(())
     }

@@ -4,29 +4,23 @@ use std::ops::Range;
 use std::slice;
 
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, TaskClass};
-use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared, try_join_all};
+use futures::future::{join_all, try_join_all};
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, normalize_ranges};
+use super::demand::{ChunkGrid, LoadCost};
+use super::extent_map::{ExtentMap, get_length, normalize_ranges};
 use super::memory::{QueueKind, concatenate_blocks};
 use super::object::FillToken;
-use super::pages::{Block, PageCodec, align_range, compute_encoded_length};
+use super::pages::{Block, align_range};
 use super::planner::{CostModel, WHOLE_OBJECT_LENGTH};
+use super::shared_read::{Fill, Granularity, PendingRead, PendingReads, SharedRead};
+use crate::scheduler::Pressure;
 use crate::{BackendError, Priority, RequestContext, StorageError};
 
-/// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
-const MAX_VERIFY_ATTEMPTS: u32 = 3;
-
-type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
-/// A GET in a task of its own, which is cancelled when its last waiter is.
-type SharedRead = Shared<ReadHandle>;
-
-/// A foreground GET that other misses may wait for. Background GETs are long and may be queued, so
-/// they are never shared.
-pub(super) struct InFlightRead {
-    range: Range<u64>,
-    read: WeakShared<ReadHandle>,
+/// The GETs that one round waits for.
+struct RoundReads {
+    own: Vec<SharedRead>,
+    joined: Vec<SharedRead>,
 }
 
 impl CachedObject {
@@ -41,55 +35,46 @@ impl CachedObject {
         let pages = non_empty.map(|range| align_range(range, self.object.length)).collect();
         let load = self.load_blocks(normalize_ranges(pages), context);
         let blocks = self.tiers.storage.get_runtime().run_until(context.deadline, load).await;
-        self.prune_in_flight_reads();
+        self.object.pending_reads.lock().remove_finished();
         let blocks = index_blocks(blocks.map_err(|_| self.build_timeout_error())??);
         Ok(ranges.iter().map(|range| assemble_range(&blocks, range)).collect())
     }
 
-    /// Reads and verifies the page-aligned `range` with one GET, bypassing the cache.
-    pub(super) async fn read_from_store(
+    /// Returns the parts of `ranges` that no tier holds and none of `pending` is reading.
+    pub(super) fn find_missing(
         &self,
-        range: Range<u64>,
-        context: &RequestContext,
-    ) -> Result<Vec<Block>, StorageError> {
-        let (storage, key) = (&self.tiers.storage, &self.object.key);
-        let codec = PageCodec::for_store(self.object.length);
-        let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
-        let mut attempt_count = 0;
-        loop {
-            let encoded = match storage.get_range(key, stored_range.clone(), context).await {
-                // The object is truncated, which the decoder reports.
-                Err(StorageError::Unavailable {
-                    source: BackendError::RangeNotSatisfiable,
-                    ..
-                }) => Bytes::new(),
-                result => result?,
-            };
-            let range = range.clone();
-            let decode = move || codec.decode(range, &encoded);
-            // A background read takes milliseconds to verify, which would stall an executor thread.
-            let decoded = if context.priority.is_background() {
-                storage.get_runtime().run_blocking(BlockingClass::Disk, decode).await
-            } else {
-                decode()
-            };
-            attempt_count += 1;
-            if decoded.is_ok() || attempt_count == MAX_VERIFY_ATTEMPTS {
-                return decoded
-                    .map_err(|offset| StorageError::Corrupt { key: key.clone(), offset });
-            }
-        }
-    }
-
-    /// Returns the parts of `ranges` that no tier holds and no foreground GET is reading.
-    pub(super) fn find_missing(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
-        let in_flight = index_reads(&self.object.in_flight_reads.lock());
-        let missing = in_flight.subtract_from(ranges, |_, _| {});
+        ranges: &[Range<u64>],
+        pending: &PendingReads,
+    ) -> Vec<Range<u64>> {
+        let missing = pending.index_reads(Granularity::Chunk).subtract_from(ranges, |_, _| {});
         let missing = self.object.extents.read().subtract_from(&missing, |_, _| {});
         match &self.tiers.disk {
             Some(disk) => disk.find_missing(self.object.id, missing),
             None => missing,
         }
+    }
+
+    pub(super) fn create_chunk_grid(&self) -> ChunkGrid {
+        ChunkGrid::new(self.object.length, self.tiers.storage.get_bandwidth())
+    }
+
+    /// Charges a chunk read to the fill budget.
+    pub(super) fn record_fill(&self, range: &Range<u64>) {
+        let now = self.tiers.storage.get_runtime().now();
+        self.tiers.fill_budget.spend_bytes(get_length(range), now);
+    }
+
+    /// Returns whether reading all of the object is cheaper than serving its misses one by one.
+    pub(super) fn is_hot(&self, pressure: Pressure) -> bool {
+        let (storage, length) = (&self.tiers.storage, self.object.length);
+        let now = storage.get_runtime().now();
+        let cost = LoadCost {
+            seconds: (length + storage.sum_promoted_bytes()) as f64
+                / storage.get_bandwidth() as f64,
+            evicts_active_data: !self.tiers.fill_budget.can_afford(length, now),
+        };
+        length <= self.tiers.get_fill_limits().total_bytes
+            && self.object.demand.lock().is_hot(cost, pressure, now)
     }
 
     /// Returns blocks that cover `ranges`, which are sorted, disjoint and page-aligned.
@@ -106,24 +91,48 @@ impl CachedObject {
             return Ok(blocks);
         }
         self.object.prefetch.lock().record_miss();
-        let (own_reads, joined_reads) = if context.priority.is_background() {
+        if context.priority.is_background() {
+            let is_compaction = context.priority == Priority::Compaction;
+            let fill = if is_compaction { Fill::Nothing } else { Fill::MemoryAndDisk };
             let reads = CostModel::BACKGROUND.plan_reads(&missing).into_iter();
-            (reads.map(|range| self.spawn_read(range, &token, context)).collect(), Vec::new())
-        } else {
-            self.start_foreground_reads(missing, &token, context, &mut blocks)
-        };
-        context.counters.record_shared_reads(joined_reads.len() as u64);
-        let joined_reads = joined_reads.into_iter().map(async |(range, read)| match read.await {
-            // The GET may have failed only because its initiator had an earlier deadline.
-            Err(StorageError::Unavailable { .. } | StorageError::Overloaded { .. }) => {
-                self.spawn_read(range, &token, context).await
+            let reads = reads.map(|range| self.spawn_read(range, fill, &token, context).read);
+            blocks.extend(try_join_all(reads).await?.into_iter().flatten());
+            return Ok(blocks);
+        }
+        if self.load_from_store(&missing, &token, context, &mut blocks).await?.is_some() {
+            // A joined GET may have failed only because of its initiator's deadline or admission.
+            let missing = index_blocks(blocks.clone()).subtract_from(&missing, |_, _| {});
+            if let Some(error) =
+                self.load_from_store(&missing, &token, context, &mut blocks).await?
+            {
+                return Err(error);
             }
-            result => result,
-        });
-        let (own, joined) =
-            futures::try_join!(try_join_all(own_reads), try_join_all(joined_reads))?;
-        blocks.extend(own.into_iter().chain(joined).flatten());
+        }
         Ok(blocks)
+    }
+
+    /// Adds `ranges` to `blocks`, except for the parts of joined GETs that failed. Returns the
+    /// error of one of those.
+    async fn load_from_store(
+        &self,
+        ranges: &[Range<u64>],
+        token: &FillToken,
+        context: &RequestContext,
+        blocks: &mut Vec<Block>,
+    ) -> Result<Option<StorageError>, StorageError> {
+        let RoundReads { own, joined } = self.start_round(ranges, token, context, blocks);
+        context.counters.record_shared_reads(joined.len() as u64);
+        let (own, joined) =
+            futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
+        blocks.extend(own.into_iter().flatten());
+        let mut joined_error = None;
+        for result in joined {
+            match result {
+                Ok(joined_blocks) => blocks.extend(joined_blocks),
+                Err(error) => joined_error = Some(error),
+            }
+        }
+        Ok(joined_error)
     }
 
     /// Adds the disk's parts of `ranges` to `blocks` and to memory, and returns the other parts.
@@ -147,62 +156,73 @@ impl CachedObject {
         index_blocks(found).subtract_from(&ranges, |_, _| {})
     }
 
-    /// Returns new GETs, and GETs already in flight with their ranges, that cover `ranges`.
-    fn start_foreground_reads(
+    /// Returns GETs that cover the parts of `ranges` that it does not add to `blocks`.
+    fn start_round(
         &self,
-        ranges: Vec<Range<u64>>,
+        ranges: &[Range<u64>],
         token: &FillToken,
         context: &RequestContext,
         blocks: &mut Vec<Block>,
-    ) -> (Vec<SharedRead>, Vec<(Range<u64>, SharedRead)>) {
-        let mut ranges = ranges;
+    ) -> RoundReads {
+        let pressure = self.tiers.storage.get_pressure(&self.object.key);
+        let mut pending = self.object.pending_reads.lock();
+        let mut ranges = ranges.to_vec();
         if self.object.length <= WHOLE_OBJECT_LENGTH {
-            ranges.extend(self.find_missing(slice::from_ref(&(0..self.object.length))));
+            ranges.extend(self.find_missing(slice::from_ref(&(0..self.object.length)), &pending));
             ranges = normalize_ranges(ranges);
         }
-        let is_request_limited = self.tiers.storage.is_request_limited(&self.object.key);
-        let mut in_flight = self.object.in_flight_reads.lock();
-        let mut joined_reads: Vec<(Range<u64>, SharedRead)> = Vec::new();
-        let missing = index_reads(&in_flight).subtract_from(&ranges, |_, extent| {
-            if joined_reads.last().is_none_or(|(range, _)| *range != extent.range) {
-                joined_reads.push((extent.range.clone(), extent.value.clone()));
-            }
-        });
+        let (missing, mut joined) = join_reads(&pending, Granularity::Ranges, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let model = CostModel::for_foreground(&missing, self.object.length, is_request_limited);
-        let start_read = |range: Range<u64>| {
-            let read = self.spawn_read(range.clone(), token, context);
-            in_flight.extend(read.downgrade().map(|read| InFlightRead { range, read }));
-            read
-        };
-        (model.plan_reads(&missing).into_iter().map(start_read).collect(), joined_reads)
-    }
-
-    fn spawn_read(
-        &self,
-        range: Range<u64>,
-        token: &FillToken,
-        context: &RequestContext,
-    ) -> SharedRead {
-        let (handle, token, context) = (self.clone(), token.clone(), context.clone());
-        let read = async move {
-            let blocks = handle.read_from_store(range, &context).await?;
-            if context.priority != Priority::Compaction {
-                handle.tiers.memory.insert_blocks(&token, &blocks, QueueKind::Probation);
-                if let Some(disk) = &handle.tiers.disk {
-                    disk.queue_write(token, blocks.clone());
-                }
+        let model =
+            CostModel::for_foreground(&missing, self.object.length, pressure != Pressure::None)
+                .scale_to_bandwidth(self.tiers.storage.get_bandwidth(), pressure);
+        let mut reads = model.plan_reads(&missing);
+        let granularity = self.select_granularity(reads.len(), pressure, context);
+        if granularity == Granularity::Chunk {
+            let (mut missing, joined_chunks) = join_reads(&pending, granularity, &missing);
+            joined_chunks.iter().for_each(PendingRead::promote_read);
+            joined.extend(joined_chunks);
+            let grid = self.create_chunk_grid();
+            missing.extend(self.find_missing(&grid.align_ranges(&missing), &pending));
+            reads = grid.plan_reads(&normalize_ranges(missing));
+        }
+        let start_read = |range| {
+            let read = self.spawn_read(range, Fill::MemoryAndDisk, token, context);
+            if granularity == Granularity::Chunk {
+                read.promote_read();
+                self.record_fill(&read.range);
             }
-            Ok(blocks)
+            pending.register_read(&read, granularity);
+            read.read
         };
-        self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared()
+        let joined = joined.into_iter().map(|pending| pending.read).collect();
+        RoundReads { own: reads.into_iter().map(start_read).collect(), joined }
     }
 
-    fn prune_in_flight_reads(&self) {
-        let mut in_flight = self.object.in_flight_reads.lock();
-        in_flight.retain(|entry| entry.read.upgrade().is_some());
-        in_flight.shrink_to_fit();
+    /// Records a round of `request_count` GETs. Commits and the first query never wait for chunks.
+    fn select_granularity(
+        &self,
+        request_count: usize,
+        pressure: Pressure,
+        context: &RequestContext,
+    ) -> Granularity {
+        if context.priority != Priority::Query || self.object.length <= WHOLE_OBJECT_LENGTH {
+            return Granularity::Ranges;
+        }
+        let mut demand = self.object.demand.lock();
+        demand.record_round(
+            request_count,
+            context.deadline,
+            self.tiers.storage.get_runtime().now(),
+        );
+        let is_first_query = demand.is_first_query(context.deadline);
+        drop(demand);
+        if !is_first_query && self.is_hot(pressure) {
+            Granularity::Chunk
+        } else {
+            Granularity::Ranges
+        }
     }
 
     fn build_timeout_error(&self) -> StorageError {
@@ -211,14 +231,17 @@ impl CachedObject {
     }
 }
 
-fn index_reads(in_flight: &[InFlightRead]) -> ExtentMap<SharedRead> {
-    let mut reads = ExtentMap::default();
-    for InFlightRead { range, read } in in_flight {
-        if let Some(read) = read.upgrade() {
-            reads.insert(range.clone(), read);
-        }
-    }
-    reads
+/// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.
+fn join_reads(
+    pending: &PendingReads,
+    granularity: Granularity,
+    ranges: &[Range<u64>],
+) -> (Vec<Range<u64>>, Vec<PendingRead>) {
+    let reads = pending.index_reads(granularity);
+    let mut joined = Vec::new();
+    let missing = reads.subtract_from(ranges, |_, extent| joined.push(&extent.value));
+    joined.dedup_by_key(|pending| pending.range.start);
+    (missing, joined.into_iter().cloned().collect())
 }
 
 fn index_blocks(blocks: Vec<Block>) -> ExtentMap<Block> {

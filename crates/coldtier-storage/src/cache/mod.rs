@@ -2,14 +2,17 @@
 //!
 //! Keys are never reused, so cached bytes are never stale. The design is in `journal/cache.md`.
 
+mod demand;
 mod disk;
 mod extent_map;
 mod fetch;
+mod fill_budget;
 mod memory;
 mod object;
 mod pages;
 mod planner;
 mod prefetch;
+mod shared_read;
 mod upload;
 
 use std::ops::Range;
@@ -20,6 +23,7 @@ use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 
 use self::disk::DiskCache;
+use self::fill_budget::FillBudget;
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id};
 use self::prefetch::Prefetcher;
@@ -88,6 +92,7 @@ struct Tiers {
     disk: Option<Arc<DiskCache>>,
     objects: ObjectRegistry,
     prefetcher: Prefetcher,
+    fill_budget: FillBudget,
 }
 
 /// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
@@ -118,12 +123,14 @@ impl BlockCache {
                 )
                 .ok()
         });
+        let disk_capacity = disk.as_ref().map_or(0, DiskCache::get_capacity);
         let tiers = Tiers {
             storage,
             memory: MemoryCache::new(config.memory_capacity),
             disk: disk.map(Arc::new),
             objects: ObjectRegistry::default(),
             prefetcher: Prefetcher::new(),
+            fill_budget: FillBudget::new(config.memory_capacity.max(disk_capacity)),
         };
         Self { tiers: Arc::new(tiers) }
     }
@@ -154,6 +161,7 @@ impl BlockCache {
     pub async fn clear(&self) {
         self.tiers.objects.list().iter().for_each(|object| object.invalidate());
         self.tiers.memory.clear();
+        self.tiers.fill_budget.refill_all();
         if let Some(disk) = self.tiers.disk.clone() {
             let runtime = self.tiers.storage.get_runtime();
             runtime.run_blocking(BlockingClass::Disk, move || disk.clear()).await;

@@ -7,17 +7,20 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::demand::Demand;
 use super::extent_map::ExtentMap;
-use super::fetch::InFlightRead;
 use super::memory::MemoryEntry;
 use super::prefetch::PrefetchState;
+use super::shared_read::PendingReads;
 
 pub(super) struct Object {
     pub(super) key: String,
     pub(super) id: u128,
     pub(super) length: u64,
     pub(super) extents: RwLock<ExtentMap<MemoryEntry>>,
-    pub(super) in_flight_reads: Mutex<Vec<InFlightRead>>,
+    /// Acquired before `extents`, `demand` and the disk's index.
+    pub(super) pending_reads: Mutex<PendingReads>,
+    pub(super) demand: Mutex<Demand>,
     pub(super) prefetch: Mutex<PrefetchState>,
     generation: AtomicU64,
 }
@@ -44,7 +47,8 @@ impl Object {
     pub(super) fn invalidate(&self) {
         self.generation.fetch_add(1, Ordering::SeqCst);
         *self.prefetch.lock() = PrefetchState::default();
-        self.in_flight_reads.lock().clear();
+        *self.pending_reads.lock() = PendingReads::default();
+        *self.demand.lock() = Demand::default();
     }
 }
 
@@ -74,7 +78,8 @@ impl ObjectRegistry {
             id,
             length,
             extents: RwLock::default(),
-            in_flight_reads: Mutex::default(),
+            pending_reads: Mutex::default(),
+            demand: Mutex::default(),
             prefetch: Mutex::default(),
             generation: AtomicU64::new(0),
         });

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::extent_map::get_length;
 use super::pages::PAGE_SIZE;
+use crate::scheduler::Pressure;
 
 /// A foreground miss on an object up to this size reads all of it, which saves the next round.
 pub(super) const WHOLE_OBJECT_LENGTH: u64 = 5 << 20;
@@ -21,6 +22,8 @@ const MAX_FOREGROUND_READ_LENGTH: u64 = 4 << 20;
 const FOREGROUND_REQUEST_COST: u64 = 1 << 20;
 /// Scales the length and the request cost while requests are the scarce resource.
 const PRESSURE_FACTOR: u64 = 3;
+/// Saving a GET is worth at most 1 ms of the node's bandwidth. See `journal/cache-loss.md`.
+const REQUESTS_PER_LINK_SECOND: u64 = 1000;
 /// Transfer takes about as long as the first byte.
 const BACKGROUND_READ_LENGTH: u64 = 8 << 20;
 
@@ -51,6 +54,15 @@ impl CostModel {
         Self {
             max_length: (factor * length).next_multiple_of(PAGE_SIZE),
             request_cost: factor * FOREGROUND_REQUEST_COST,
+        }
+    }
+
+    /// Reads fewer unneeded bytes on a slow link, unless requests are the scarcer resource.
+    pub(super) fn scale_to_bandwidth(self, bytes_per_second: u64, pressure: Pressure) -> Self {
+        let link_bytes = bytes_per_second / REQUESTS_PER_LINK_SECOND;
+        match pressure {
+            Pressure::None => Self { request_cost: self.request_cost.min(link_bytes), ..self },
+            Pressure::Connections | Pressure::Throttling => self,
         }
     }
 

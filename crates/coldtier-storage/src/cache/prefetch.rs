@@ -13,10 +13,9 @@ use tokio::sync::Semaphore;
 
 use super::CachedObject;
 use super::extent_map::get_length;
-use super::memory::QueueKind;
 use super::object::FillToken;
-use super::pages::align_range;
-use super::planner::CostModel;
+use super::pages::{align_range, split_at_multiples};
+use super::shared_read::{Fill, Granularity, PendingRead};
 use crate::{Priority, RequestContext, StorageError};
 
 /// Further prefetches are dropped. The next miss on their objects requests them again.
@@ -55,6 +54,12 @@ impl Prefetcher {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trigger {
+    Request,
+    Miss,
+}
+
 /// The prefetch of one object.
 #[derive(Default)]
 pub(super) struct PrefetchState {
@@ -74,6 +79,20 @@ impl CachedObject {
     /// Loads `ranges`, in order, in the background, up to half of the cache's capacity. It is nearly
     /// free when they were loaded before, or while a prefetch of this object is active.
     pub fn prefetch(&self, ranges: &[Range<u64>]) {
+        self.start_prefetch(ranges, Trigger::Request);
+    }
+
+    /// Like [`Self::prefetch`], but loads only a hot object while the active objects exceed the cache.
+    pub fn prefetch_after_miss(&self, ranges: &[Range<u64>]) {
+        self.start_prefetch(ranges, Trigger::Miss);
+    }
+
+    /// Returns whether a prefetch of this object is queued or running.
+    pub fn is_prefetching(&self) -> bool {
+        self.object.prefetch.lock().task.is_some()
+    }
+
+    fn start_prefetch(&self, ranges: &[Range<u64>], trigger: Trigger) {
         let mut state = self.object.prefetch.lock();
         if state.task.is_some() || state.completed_ranges == ranges {
             return;
@@ -83,11 +102,11 @@ impl CachedObject {
         };
         let (handle, token, ranges) = (self.clone(), FillToken::new(&self.object), ranges.to_vec());
         let task = async move {
-            let result = handle.load_ranges(&ranges, &token).await;
+            let result = handle.load_ranges(&ranges, trigger, &token).await;
             let result = result.inspect_err(|error| tracing::debug!(%error, "prefetch failed"));
             let mut state = handle.object.prefetch.lock();
             if token.is_valid() {
-                let completed_ranges = result.map(|()| ranges).unwrap_or_default();
+                let completed_ranges = if result == Ok(true) { ranges } else { Vec::new() };
                 *state = PrefetchState { task: None, completed_ranges };
             }
             drop(active);
@@ -95,69 +114,95 @@ impl CachedObject {
         state.task = Some(self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, task));
     }
 
-    /// Returns whether a prefetch of this object is queued or running.
-    pub fn is_prefetching(&self) -> bool {
-        self.object.prefetch.lock().task.is_some()
-    }
-
+    /// Returns whether `ranges` were loaded, as opposed to not admitted.
     async fn load_ranges(
         &self,
         ranges: &[Range<u64>],
+        trigger: Trigger,
         token: &FillToken,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
         ranges.iter().try_for_each(|range| self.check_range(range))?;
-        if self.plan_prefetch(ranges).is_empty() {
-            return Ok(());
+        let mut chunks = self.list_chunks(ranges);
+        chunks.retain(|(chunk, _)| {
+            !self.find_missing(slice::from_ref(chunk), &self.object.pending_reads.lock()).is_empty()
+        });
+        if chunks.is_empty() {
+            return Ok(true);
         }
         let _running = self.tiers.prefetcher.running_objects.acquire().await;
-        stream::iter(self.plan_prefetch(ranges))
-            .map(|(range, is_for_memory)| self.load_range(range, is_for_memory, token))
+        let length = chunks.iter().map(|(chunk, _)| get_length(chunk)).sum();
+        let storage = &self.tiers.storage;
+        if trigger == Trigger::Miss
+            && !self.tiers.fill_budget.can_afford(length, storage.get_runtime().now())
+            && !self.is_hot(storage.get_pressure(&self.object.key))
+        {
+            return Ok(false);
+        }
+        stream::iter(chunks)
+            .map(|(chunk, fill)| self.load_chunk(chunk, fill, token))
             .buffer_unordered(MAX_CONCURRENT_READS)
-            .try_collect()
-            .await
+            .try_collect::<()>()
+            .await?;
+        Ok(true)
     }
 
-    /// Returns the GETs for the missing parts of `ranges`, and whether each belongs in memory.
-    fn plan_prefetch(&self, ranges: &[Range<u64>]) -> Vec<(Range<u64>, bool)> {
+    /// Splits the part of `ranges` that fits the cache into chunks.
+    fn list_chunks(&self, ranges: &[Range<u64>]) -> Vec<(Range<u64>, Fill)> {
         let limits = self.tiers.get_fill_limits();
+        let chunk_length = self.create_chunk_grid().get_chunk_length();
         let mut preceding_bytes = 0;
-        let mut reads = Vec::new();
+        let mut chunks = Vec::new();
         for range in ranges {
             let length = get_length(range).min(limits.total_bytes - preceding_bytes);
             if length == 0 {
                 continue;
             }
             let pages = align_range(&(range.start..range.start + length), self.object.length);
-            for read in
-                CostModel::BACKGROUND.plan_reads(&self.find_missing(slice::from_ref(&pages)))
-            {
-                let is_for_memory =
-                    preceding_bytes + (read.start - pages.start) < limits.memory_bytes;
-                reads.push((read, is_for_memory || self.tiers.disk.is_none()));
+            for chunk in split_at_multiples(pages.clone(), chunk_length) {
+                let is_for_memory = self.tiers.disk.is_none()
+                    || preceding_bytes + (chunk.start - pages.start) < limits.memory_bytes;
+                chunks.push((chunk, if is_for_memory { Fill::Memory } else { Fill::Nothing }));
             }
             preceding_bytes += length;
         }
-        reads
+        chunks
     }
 
-    async fn load_range(
+    /// Reads what is still missing of `chunk`, and writes it to disk.
+    async fn load_chunk(
         &self,
-        range: Range<u64>,
-        is_for_memory: bool,
+        chunk: Range<u64>,
+        fill: Fill,
         token: &FillToken,
     ) -> Result<(), StorageError> {
         let prefetcher = &self.tiers.prefetcher;
-        let _read = prefetcher.reads.acquire().await;
-        let deadline = self.tiers.storage.get_runtime().now() + READ_TIMEOUT;
-        let context = RequestContext::new(Priority::Prefetch, self.object.id as u64, deadline);
-        let blocks = self.read_from_store(range.clone(), &context).await?;
-        prefetcher.loaded_bytes.fetch_add(get_length(&range), Ordering::Relaxed);
-        if is_for_memory {
-            self.tiers.memory.insert_blocks(token, &blocks, QueueKind::Probation);
-        }
+        let _permit = prefetcher.reads.acquire().await;
+        let Some(pending) = self.start_chunk_read(chunk, fill, token) else { return Ok(()) };
+        // While `pending` exists, queries can take the blocks from it.
+        let blocks = pending.read.clone().await?;
+        prefetcher.loaded_bytes.fetch_add(get_length(&pending.range), Ordering::Relaxed);
         if let Some(disk) = &self.tiers.disk {
             disk.clone().write_blocks(token.clone(), blocks).await;
         }
+        drop(pending);
+        self.object.pending_reads.lock().remove_finished();
         Ok(())
+    }
+
+    fn start_chunk_read(
+        &self,
+        chunk: Range<u64>,
+        fill: Fill,
+        token: &FillToken,
+    ) -> Option<PendingRead> {
+        let mut pending = self.object.pending_reads.lock();
+        let missing = self.find_missing(slice::from_ref(&chunk), &pending);
+        let range = missing.first()?.start..missing.last()?.end;
+        let deadline = self.tiers.storage.get_runtime().now() + READ_TIMEOUT;
+        let context = RequestContext::new(Priority::Prefetch, self.object.id as u64, deadline);
+        self.record_fill(&range);
+        let read = self.spawn_read(range, fill, token, &context);
+        pending.register_read(&read, Granularity::Chunk);
+        Some(read)
     }
 }

@@ -17,6 +17,7 @@ use super::object::FillToken;
 use super::pages::{Block, PAGE_SIZE, PageCodec, compute_encoded_length, split_at_multiples};
 use super::{BlockCache, CachedObject, UploadSource};
 use crate::backend::{Operation, Response};
+use crate::scheduler::Promotion;
 use crate::{BackendError, ETag, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
@@ -137,7 +138,10 @@ impl Upload<'_> {
             Err(StorageError::NotFound { .. }) => {
                 let (storage, end) =
                     (&self.destination.tiers.storage, compute_encoded_length(length));
-                storage.get_range(self.get_key(), end - 1..end, self.context).await.map(drop)
+                storage
+                    .get_range(self.get_key(), end - 1..end, self.context, &Promotion::new())
+                    .await
+                    .map(drop)
             }
             result => result.map(drop),
         }
@@ -195,7 +199,8 @@ impl Upload<'_> {
             }
             Source::Stored(_) if range.is_empty() => Ok(Bytes::new()),
             Source::Stored(source) => {
-                let blocks = source.read_from_store(range.clone(), self.context).await?;
+                let blocks =
+                    source.read_from_store(range.clone(), self.context, &Promotion::new()).await?;
                 Ok(concatenate_blocks(&blocks, &range))
             }
         }

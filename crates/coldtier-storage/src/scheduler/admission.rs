@@ -1,170 +1,169 @@
-//! Bounds the requests and bytes in flight, by priority.
-//!
-//! Queries and commits share the configured limits and ignore background traffic, so they never
-//! wait for it. Prefetch and compaction each get what queries and commits leave of a smaller limit.
+//! The three resources that an attempt needs: its partition, the network link and a connection.
 
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use std::array;
 
 use super::StorageConfig;
-use super::fair_queue::{FairQueue, Ticket};
-use crate::Priority;
+use super::gate::{Claim, Class, Gate, Limits, Permit};
 
-/// The priorities that need a permit, in the order in which they are served.
-const PRIORITIES: [Priority; 4] =
-    [Priority::Query, Priority::Commit, Priority::Prefetch, Priority::Compaction];
-/// Eight reads of 8 MiB with their checksums: 390 MB/s.
-const BACKGROUND_BYTES: u64 = 65 << 20;
-const BACKGROUND_REQUESTS: u64 = 32;
-/// Commits may always use this fraction of the limits, so that queries cannot starve them.
-const COMMIT_RESERVE_DIVISOR: u64 = 8;
+/// Eight reads of 16 MiB with their checksums: 500 MB/s.
+const BACKGROUND_BYTES: u64 = 129 << 20;
+/// The link carries the bytes in flight in this time. It is about two round trips, which keeps the
+/// link busy and leaves the backlog in a queue that is fair between tenants.
+const LINK_WINDOW_SECONDS: f64 = 0.16;
+/// Reads up to this length, such as heads and single rows, do not wait for the link.
+const SMALL_READ_BYTES: u64 = 384 << 10;
 
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    requests: u64,
-    bytes: u64,
+/// One group for each hexadecimal digit, and one for all other keys.
+const PARTITION_GROUP_COUNT: usize = 17;
+/// About 50 requests a second.
+const MIN_PARTITION_WINDOW: u64 = 4;
+/// A partition's queue holds about 5 s of requests.
+const QUEUED_ROUND_TRIPS: usize = 64;
+
+/// The unit of throttling: the reads or the writes of the keys with one first character. A store
+/// may split it further, which costs only some unneeded pacing while it throttles.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Partition {
+    group: usize,
+    is_read: bool,
 }
 
-struct Waiter {
-    bytes: u64,
-    grant: oneshot::Sender<()>,
+impl Partition {
+    pub(super) fn new(key: &str, is_read: bool) -> Self {
+        let digit = key.chars().next().and_then(|character| character.to_digit(16));
+        Self { group: digit.map_or(PARTITION_GROUP_COUNT - 1, |digit| digit as usize), is_read }
+    }
 }
 
-struct Class {
-    usage: Usage,
-    queue: FairQueue<Waiter>,
+/// The reason why requests are scarce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pressure {
+    None,
+    /// Queries use over half of the connections.
+    Connections,
+    /// The partition has answered with 503 recently.
+    Throttling,
 }
 
 pub(super) struct Admission {
     config: StorageConfig,
-    classes: Mutex<[Class; 4]>,
+    partitions: [[Gate; 2]; PARTITION_GROUP_COUNT],
+    link: Gate,
+    connections: Gate,
 }
 
-/// A position in the queue, and then the right to have one request in flight.
-pub(super) struct Permit<'a> {
-    admission: &'a Admission,
-    priority: Priority,
-    bytes: u64,
-    ticket: Option<Ticket>,
+/// The right to send one attempt.
+pub(super) struct Permits<'a> {
+    partition: Permit<'a>,
+    _link: Option<Permit<'a>>,
+    _connection: Permit<'a>,
+}
+
+impl<'a> Permits<'a> {
+    /// Releases the link and the connection.
+    pub(super) fn into_partition_permit(self) -> Permit<'a> {
+        self.partition
+    }
 }
 
 impl Admission {
     pub(super) fn new(config: StorageConfig) -> Self {
-        let classes =
-            PRIORITIES.map(|_| Class { usage: Usage::default(), queue: FairQueue::new() });
-        Self { config, classes: Mutex::new(classes) }
+        let connections = Limits {
+            requests: config.max_in_flight_requests,
+            bytes: config.max_in_flight_bytes,
+            background_bytes: BACKGROUND_BYTES,
+            queue_length: config.max_queued_requests,
+        };
+        let bytes = (config.bytes_per_second as f64 * LINK_WINDOW_SECONDS) as u64;
+        let link = Limits { bytes, background_bytes: bytes.min(BACKGROUND_BYTES), ..connections };
+        let partition = Limits { bytes: u64::MAX, background_bytes: u64::MAX, ..connections };
+        Self {
+            config,
+            partitions: array::from_fn(|_| array::from_fn(|_| Gate::new(partition))),
+            link: Gate::new(link),
+            connections: Gate::new(connections),
+        }
     }
 
-    /// Returns a permit if one is available without waiting.
-    pub(super) fn try_acquire(&self, priority: Priority, bytes: u64) -> Option<Permit<'_>> {
-        let mut classes = self.classes.lock();
-        let usages = get_usages(&classes);
-        let class = &mut classes[get_index(priority)];
-        (class.queue.len() == 0 && self.can_start(&usages, priority, bytes)).then(|| {
-            class.usage.add_request(bytes);
-            Permit { admission: self, priority, bytes, ticket: None }
+    pub(super) fn get_config(&self) -> &StorageConfig {
+        &self.config
+    }
+
+    /// Returns permits if they are available without waiting.
+    pub(super) fn try_acquire(&self, partition: Partition, claim: Claim) -> Option<Permits<'_>> {
+        Some(Permits {
+            partition: self.get_gate(partition).try_acquire(claim)?,
+            _link: match needs_link(partition, claim) {
+                true => Some(self.link.try_acquire(claim)?),
+                false => None,
+            },
+            _connection: self.connections.try_acquire(claim)?,
         })
     }
 
-    /// Waits for a permit. Returns `None` at once if the queue is full.
-    pub(super) async fn acquire(
-        &self,
-        priority: Priority,
-        tenant: u64,
-        bytes: u64,
-    ) -> Option<Permit<'_>> {
-        if let Some(permit) = self.try_acquire(priority, bytes) {
-            return Some(permit);
-        }
-        let (grant, granted) = oneshot::channel();
-        let permit = {
-            let mut classes = self.classes.lock();
-            let queue = &mut classes[get_index(priority)].queue;
-            if !queue.has_capacity(tenant, self.config.max_queued_requests) {
-                return None;
-            }
-            let ticket = Some(queue.push(tenant, Waiter { bytes, grant }));
-            self.dispatch_waiters(&mut classes);
-            Permit { admission: self, priority, bytes, ticket }
-        };
-        granted.await.ok().map(|()| permit)
+    /// Waits for permits, or returns `None` if a queue is full. The partition comes first, so a
+    /// throttled one holds nothing that others need. A retry passes the permit that it has kept.
+    pub(super) async fn acquire<'a>(
+        &'a self,
+        partition: Partition,
+        claim: Claim,
+        kept_permit: Option<Permit<'a>>,
+    ) -> Option<Permits<'a>> {
+        Some(Permits {
+            partition: match kept_permit {
+                Some(permit) => permit,
+                None => self.get_gate(partition).acquire(claim).await?,
+            },
+            _link: match needs_link(partition, claim) {
+                true => Some(self.link.acquire(claim).await?),
+                false => None,
+            },
+            _connection: self.connections.acquire(claim).await?,
+        })
     }
 
-    /// Returns whether queries use a larger share of the request limit than of the byte limit, and
-    /// more than half of it.
+    /// Allows one more request in flight, which doubles a full window in each round trip.
+    pub(super) fn widen_window(&self, partition: Partition) {
+        self.resize_window(partition, |window, _| window + 1);
+    }
+
+    /// Removes one request from the window, and the part of the window that is unused.
+    pub(super) fn narrow_window(&self, partition: Partition) {
+        self.resize_window(partition, |window, in_flight_count| {
+            window.min(in_flight_count).saturating_sub(1).max(MIN_PARTITION_WINDOW)
+        });
+    }
+
+    /// Returns whether queries use over half of the connections.
     pub(super) fn is_request_limited(&self) -> bool {
-        let usage = self.classes.lock()[get_index(Priority::Query)].usage;
-        let request_share = usage.requests as f64 / self.config.max_in_flight_requests as f64;
-        request_share > (usage.bytes as f64 / self.config.max_in_flight_bytes as f64).max(0.5)
+        2 * self.connections.count_queries() > self.config.max_in_flight_requests
+    }
+
+    /// Returns the bytes of promoted reads that wait for the link or use it.
+    pub(super) fn sum_promoted_bytes(&self) -> u64 {
+        self.link.sum_pending_bytes(Class::Promoted)
     }
 
     /// Returns the numbers of requests in flight and in the queues.
     pub(super) fn count_requests(&self) -> (u64, u64) {
-        let classes = self.classes.lock();
-        let in_flight_count = classes.iter().map(|class| class.usage.requests).sum();
-        (in_flight_count, classes.iter().map(|class| class.queue.len() as u64).sum())
+        let gates = self.partitions.iter().flatten().chain([&self.link, &self.connections]);
+        (self.connections.count_in_flight(), gates.map(Gate::count_queued).sum())
     }
 
-    fn dispatch_waiters(&self, classes: &mut [Class; 4]) {
-        for priority in PRIORITIES {
-            loop {
-                let usages = get_usages(classes);
-                let class = &mut classes[get_index(priority)];
-                let is_ready = |waiter: &Waiter| self.can_start(&usages, priority, waiter.bytes);
-                let Some(waiter) = class.queue.pop_if(is_ready) else { break };
-                class.usage.add_request(waiter.bytes);
-                // If the receiver is gone, its `Permit` is being dropped and releases the usage.
-                let _ = waiter.grant.send(());
-            }
-        }
+    fn resize_window(&self, partition: Partition, resize: impl FnOnce(u64, u64) -> u64) {
+        let StorageConfig { max_in_flight_requests, max_queued_requests, .. } = self.config;
+        self.get_gate(partition).update_limits(|limits, in_flight_count| {
+            limits.requests = resize(limits.requests, in_flight_count).min(max_in_flight_requests);
+            limits.queue_length =
+                (limits.requests as usize * QUEUED_ROUND_TRIPS).min(max_queued_requests);
+        });
     }
 
-    fn can_start(&self, usages: &[Usage; 4], priority: Priority, bytes: u64) -> bool {
-        let [query, commit, ..] = *usages;
-        let own = usages[get_index(priority)];
-        let foreground_bytes = query.bytes + commit.bytes;
-        // One request of any size always starts, so no priority starves.
-        if own.requests == 0 {
-            return true;
-        }
-        if priority.is_background() {
-            return own.requests < BACKGROUND_REQUESTS
-                && own.bytes + foreground_bytes + bytes <= BACKGROUND_BYTES;
-        }
-        let StorageConfig { max_in_flight_requests, max_in_flight_bytes, .. } = self.config;
-        let is_in_reserve = priority == Priority::Commit
-            && own.requests < max_in_flight_requests / COMMIT_RESERVE_DIVISOR
-            && own.bytes + bytes <= max_in_flight_bytes / COMMIT_RESERVE_DIVISOR;
-        is_in_reserve
-            || (query.requests + commit.requests < max_in_flight_requests
-                && foreground_bytes + bytes <= max_in_flight_bytes)
+    fn get_gate(&self, partition: Partition) -> &Gate {
+        &self.partitions[partition.group][usize::from(partition.is_read)]
     }
 }
 
-impl Usage {
-    fn add_request(&mut self, bytes: u64) {
-        self.requests += 1;
-        self.bytes += bytes;
-    }
-}
-
-impl Drop for Permit<'_> {
-    fn drop(&mut self) {
-        let mut classes = self.admission.classes.lock();
-        let class = &mut classes[get_index(self.priority)];
-        let was_granted = self.ticket.and_then(|ticket| class.queue.remove(ticket)).is_none();
-        if was_granted {
-            class.usage.requests -= 1;
-            class.usage.bytes -= self.bytes;
-        }
-        self.admission.dispatch_waiters(&mut classes);
-    }
-}
-
-fn get_index(priority: Priority) -> usize {
-    priority as usize - Priority::Query as usize
-}
-
-fn get_usages(classes: &[Class; 4]) -> [Usage; 4] {
-    classes.each_ref().map(|class| class.usage)
+fn needs_link(partition: Partition, claim: Claim) -> bool {
+    partition.is_read && claim.bytes > SMALL_READ_BYTES
 }

@@ -1,16 +1,19 @@
 //! A queue that serves tenants in turn.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::time::Duration;
 
-/// Identifies a queued item. Sequence numbers order the items of one tenant.
+use coldtier_runtime::Instant;
+
+/// Identifies a queued item. Deadlines, then sequence numbers, order the items of one tenant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Ticket {
     tenant: u64,
+    deadline: Instant,
     sequence: u64,
 }
 
-/// Round robin between tenants, first in first out within each.
+/// Round robin between tenants, earliest deadline first within each.
 pub(super) struct FairQueue<T> {
     items: BTreeMap<Ticket, T>,
     tenant_lengths: BTreeMap<u64, usize>,
@@ -32,6 +35,10 @@ impl<T> FairQueue<T> {
         self.items.len()
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.values()
+    }
+
     /// Returns whether `tenant` may add an item. Beyond `capacity`, only tenants below half an
     /// equal share may, up to twice the capacity, so one tenant's backlog does not refuse others.
     pub(super) fn has_capacity(&self, tenant: u64, capacity: usize) -> bool {
@@ -41,8 +48,8 @@ impl<T> FairQueue<T> {
                 && 2 * tenant_length * self.tenant_lengths.len() < capacity)
     }
 
-    pub(super) fn push(&mut self, tenant: u64, item: T) -> Ticket {
-        let ticket = Ticket { tenant, sequence: self.next_sequence };
+    pub(super) fn push(&mut self, tenant: u64, deadline: Instant, item: T) -> Ticket {
+        let ticket = Ticket { tenant, deadline, sequence: self.next_sequence };
         self.next_sequence += 1;
         *self.tenant_lengths.entry(tenant).or_default() += 1;
         self.items.insert(ticket, item);
@@ -51,9 +58,9 @@ impl<T> FairQueue<T> {
 
     /// Removes the next item if `is_ready` accepts it.
     pub(super) fn pop_if(&mut self, is_ready: impl FnOnce(&T) -> bool) -> Option<T> {
-        let last = Ticket { tenant: self.last_served_tenant, sequence: u64::MAX };
-        let mut following = self.items.range((Bound::Excluded(last), Bound::Unbounded));
-        let next = following.next().or(self.items.first_key_value());
+        let tenant = self.last_served_tenant.wrapping_add(1);
+        let first = Ticket { tenant, deadline: Instant::from_origin(Duration::ZERO), sequence: 0 };
+        let next = self.items.range(first..).next().or(self.items.first_key_value());
         let (&ticket, _) = next.filter(|(_, item)| is_ready(item))?;
         self.last_served_tenant = ticket.tenant;
         self.remove(ticket)

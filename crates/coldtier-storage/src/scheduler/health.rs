@@ -5,8 +5,12 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use rustc_hash::FxHashMap;
 
+use super::admission::Partition;
+
 /// The nominal transfer rate of one connection.
-const BYTES_PER_SECOND: f64 = 90e6;
+const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
+/// A read is expected to share the node's link with this many others.
+const LINK_SHARE_DIVISOR: f64 = 4.0;
 const INITIAL_MEDIAN_LATENCY: Duration = Duration::from_millis(100);
 /// The relative step by which each sample moves the median estimate towards itself.
 const MEDIAN_STEP: f64 = 0.01;
@@ -23,19 +27,8 @@ const MAX_RETRY_TOKENS: f64 = 200.0;
 
 const MIN_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
-
-/// The unit that the store throttles: reads or writes below a two-character prefix.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Partition {
-    prefix: [u8; 2],
-    is_read: bool,
-}
-
-impl Partition {
-    pub(super) fn new(key: &str, is_read: bool) -> Self {
-        Self { prefix: key.as_bytes().first_chunk().copied().unwrap_or_default(), is_read }
-    }
-}
+/// Reads stay few and large for this long after a 503, or the next burst would cause another.
+const THROTTLING_MEMORY: Duration = Duration::from_secs(10);
 
 /// A partition counts as throttled for twice `pause` after `start`.
 struct Backoff {
@@ -44,6 +37,8 @@ struct Backoff {
 }
 
 pub(super) struct Health {
+    /// The expected transfer rate of one read.
+    bytes_per_second: f64,
     median_latency: Duration,
     hedge_tokens: f64,
     retry_tokens: f64,
@@ -52,8 +47,10 @@ pub(super) struct Health {
 }
 
 impl Health {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant, link_bytes_per_second: u64) -> Self {
+        let link_share = link_bytes_per_second as f64 / LINK_SHARE_DIVISOR;
         Self {
+            bytes_per_second: link_share.min(CONNECTION_BYTES_PER_SECOND),
             median_latency: INITIAL_MEDIAN_LATENCY,
             hedge_tokens: MAX_HEDGE_TOKENS,
             retry_tokens: MAX_RETRY_TOKENS,
@@ -68,7 +65,7 @@ impl Health {
     }
 
     pub(super) fn record_read_latency(&mut self, latency: Duration, byte_count: u64) {
-        let is_above = latency > self.median_latency + estimate_transfer(byte_count);
+        let is_above = latency > self.median_latency + self.estimate_transfer(byte_count);
         let factor = if is_above { 1.0 + MEDIAN_STEP } else { 1.0 - MEDIAN_STEP };
         let min_median = MIN_HEDGE_DELAY.div_f64(HEDGE_DELAY_FACTOR);
         self.median_latency = self.median_latency.mul_f64(factor).max(min_median);
@@ -89,8 +86,13 @@ impl Health {
         self.get_backoff(partition, now).map(|backoff| backoff.pause)
     }
 
+    /// Returns whether `partition` throttled within [`THROTTLING_MEMORY`].
+    pub(super) fn was_throttled(&self, partition: Partition, now: Instant) -> bool {
+        self.backoffs.get(&partition).is_some_and(|backoff| now < backoff.start + THROTTLING_MEMORY)
+    }
+
     pub(super) fn compute_hedge_delay(&self, expected_bytes: u64) -> Duration {
-        (self.median_latency + estimate_transfer(expected_bytes)).mul_f64(HEDGE_DELAY_FACTOR)
+        (self.median_latency + self.estimate_transfer(expected_bytes)).mul_f64(HEDGE_DELAY_FACTOR)
     }
 
     pub(super) fn try_spend_hedge(&mut self, partition: Partition, now: Instant) -> bool {
@@ -104,6 +106,10 @@ impl Health {
         try_spend_token(&mut self.retry_tokens)
     }
 
+    fn estimate_transfer(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
+    }
+
     fn get_backoff(&self, partition: Partition, now: Instant) -> Option<&Backoff> {
         self.backoffs.get(&partition).filter(|backoff| now < backoff.start + 2 * backoff.pause)
     }
@@ -115,8 +121,4 @@ fn try_spend_token(tokens: &mut f64) -> bool {
         *tokens -= 1.0;
     }
     is_available
-}
-
-fn estimate_transfer(byte_count: u64) -> Duration {
-    Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
 }

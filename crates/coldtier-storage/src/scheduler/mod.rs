@@ -3,6 +3,7 @@
 
 mod admission;
 mod fair_queue;
+mod gate;
 mod health;
 mod outage;
 mod policy;
@@ -14,10 +15,15 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use self::admission::{Admission, Permit};
 use self::health::{Health, Partition};
 use self::outage::OutageDetector;
+pub(crate) use self::admission::Pressure;
+use self::admission::{Admission, Partition, Permits};
+use self::gate::{Claim, Class, Permit};
+use self::health::Health;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
 
@@ -31,9 +37,11 @@ pub struct StorageConfig {
     pub max_in_flight_requests: u64,
     /// The bound on the body bytes of requests in flight.
     pub max_in_flight_bytes: u64,
-    /// The queue length of one priority at which requests are refused. At the default limits,
-    /// 2,048 requests drain in four round trips.
+    /// The queue length of one priority at which a caller's first request is refused. At the
+    /// default limits, 2,048 requests drain in four round trips.
     pub max_queued_requests: usize,
+    /// The rate at which this node can receive from the store. It must be positive.
+    pub bytes_per_second: u64,
 }
 
 impl Default for StorageConfig {
@@ -42,9 +50,13 @@ impl Default for StorageConfig {
             max_in_flight_requests: 512,
             max_in_flight_bytes: 192 << 20,
             max_queued_requests: 2048,
+            bytes_per_second: 1_250_000_000,
         }
     }
 }
+
+/// Is set when a query starts to wait for a large read, which then precedes prefetch and is hedged.
+pub(crate) type Promotion = SetOnce<()>;
 
 pub(crate) struct Scheduler {
     backend: Arc<dyn Backend>,
@@ -60,13 +72,29 @@ struct Call<'a> {
     key: &'a str,
     operation: Operation,
     context: &'a RequestContext,
+    promotion: &'a Promotion,
     partition: Partition,
     expected_bytes: u64,
 }
 
+impl Call<'_> {
+    fn create_claim(&self) -> Claim {
+        let RequestContext { priority, tenant, deadline, ref counters } = *self.context;
+        let class = match priority {
+            _ if self.promotion.initialized() => Class::Promoted,
+            Priority::Lease | Priority::Query => Class::Query,
+            Priority::Commit => Class::Commit,
+            Priority::Prefetch => Class::Prefetch,
+            Priority::Compaction => Class::Compaction,
+        };
+        let is_admitted = counters.count_storage_waits() > 0;
+        Claim { class, tenant, deadline, bytes: self.expected_bytes, is_admitted }
+    }
+}
+
 impl Scheduler {
     pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
-        let health = Mutex::new(Health::new(runtime.now()));
+        let health = Mutex::new(Health::new(runtime.now(), config.bytes_per_second));
         Self {
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
             backend,
@@ -84,6 +112,7 @@ impl Scheduler {
         key: &str,
         operation: Operation,
         context: &RequestContext,
+        promotion: &Promotion,
     ) -> Outcome {
         let is_interactive_read = policy::is_read(&operation)
             && matches!(context.priority, Priority::Query | Priority::Commit);
@@ -102,23 +131,42 @@ impl Scheduler {
     ) -> Outcome {
         let partition = Partition::new(key, policy::is_read(&operation));
         let expected_bytes = policy::estimate_bytes(&operation);
-        let call = Call { key, operation, context, partition, expected_bytes };
-        let mut delay = Duration::ZERO;
+        let call = Call { key, operation, context, promotion, partition, expected_bytes };
+        let mut kept_permit = None;
         let mut failure_count = 0;
         loop {
-            let permit = self.wait_for_admission(&call, delay).await?;
-            let error = match self.send_hedged(&call, permit, failure_count).await {
+            let permits = self.wait_for_admission(&call, kept_permit).await?;
+            let error = match self.send_hedged(&call, failure_count).await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };
+            // A throttled request occupies its partition's window during the backoff, which paces
+            // the partition and keeps the request ahead of newer ones.
+            let is_paced =
+                error == BackendError::Throttled && call.create_claim().class.has_waiting_client();
+            kept_permit = permits.filter(|_| is_paced).map(Permits::into_partition_permit);
             failure_count += 1;
-            delay = self.plan_retry(&call, &error, failure_count).ok_or(error)?;
+            let delay = self.plan_retry(&call, &error, failure_count).ok_or(error)?;
+            self.runtime.sleep(delay).await;
         }
     }
 
-    pub(crate) fn is_request_limited(&self, key: &str) -> bool {
-        let pause = self.health.lock().get_pause(Partition::new(key, true), self.runtime.now());
-        pause.is_some() || self.admission.is_request_limited()
+    pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
+        if self.health.lock().was_throttled(Partition::new(key, true), self.runtime.now()) {
+            Pressure::Throttling
+        } else if self.admission.is_request_limited() {
+            Pressure::Connections
+        } else {
+            Pressure::None
+        }
+    }
+
+    pub(crate) fn sum_promoted_bytes(&self) -> u64 {
+        self.admission.sum_promoted_bytes()
+    }
+
+    pub(crate) fn get_config(&self) -> &StorageConfig {
+        self.admission.get_config()
     }
 
     pub(crate) fn get_metrics(&self) -> StorageMetrics {
@@ -130,31 +178,41 @@ impl Scheduler {
         &self.runtime
     }
 
-    /// Waits for `delay`, for the partition's backoff and for a permit. A lease needs no permit.
-    async fn wait_for_admission(
-        &self,
+    /// Waits for the permits of an attempt. A lease needs none.
+    async fn wait_for_admission<'a>(
+        &'a self,
         call: &Call<'_>,
-        mut delay: Duration,
-    ) -> Result<Option<Permit<'_>>, BackendError> {
-        let RequestContext { priority, tenant, deadline, .. } = *call.context;
-        if priority.is_background()
-            && let Some(pause) = self.health.lock().get_pause(call.partition, self.runtime.now())
-        {
-            delay += self.runtime.add_jitter(pause);
-        }
-        if !delay.is_zero() {
-            self.runtime.sleep(delay.min(deadline - self.runtime.now())).await;
-        }
-        if priority == Priority::Lease {
+        kept_permit: Option<Permit<'a>>,
+    ) -> Result<Option<Permits<'a>>, BackendError> {
+        if call.context.priority == Priority::Lease {
             return Ok(None);
         }
-        let acquire = self.admission.acquire(priority, tenant, call.expected_bytes);
-        let permit = self.runtime.run_until(deadline, acquire).await.ok().flatten();
-        if permit.is_none() {
+        let acquire = async {
+            if !call.create_claim().class.has_waiting_client() {
+                tokio::select! {
+                    biased;
+                    permits = self.wait_in_background(call) => return permits,
+                    _ = call.promotion.wait() => {}
+                }
+            }
+            self.admission.acquire(call.partition, call.create_claim(), kept_permit).await
+        };
+        let permits = self.runtime.run_until(call.context.deadline, acquire).await.ok().flatten();
+        if permits.is_none() {
             self.metrics.lock().overload_count += 1;
             return Err(BackendError::Throttled);
         }
-        Ok(permit)
+        Ok(permits)
+    }
+
+    /// Leaves a throttled partition to queries and commits for a while, and then waits for permits.
+    async fn wait_in_background(&self, call: &Call<'_>) -> Option<Permits<'_>> {
+        let claim = call.create_claim();
+        let pause = self.health.lock().get_pause(call.partition, self.runtime.now());
+        if let Some(pause) = pause {
+            self.runtime.sleep(self.runtime.add_jitter(pause)).await;
+        }
+        self.admission.acquire(call.partition, claim, None).await
     }
 
     /// Returns the delay before the next attempt, or `None` if `error` is final.
@@ -177,33 +235,28 @@ impl Scheduler {
     }
 
     /// Sends an attempt, and a second one if the first is a slow read that a client waits for.
-    async fn send_hedged(
-        &self,
-        call: &Call<'_>,
-        permit: Option<Permit<'_>>,
-        failure_count: u32,
-    ) -> Outcome {
+    async fn send_hedged(&self, call: &Call<'_>, failure_count: u32) -> Outcome {
         let start = self.runtime.now();
         let timeout = policy::compute_timeout(&call.operation, failure_count);
         let deadline = call.context.deadline.min(start + timeout);
-        let mut first = pin!(self.send_attempt(call, permit, deadline));
-        if !matches!(call.operation, Operation::Get { .. }) || call.context.priority.is_background()
-        {
+        let mut first = pin!(self.send_attempt(call, deadline));
+        if !matches!(call.operation, Operation::Get { .. }) {
             return first.await;
         }
-        let hedge_delay = self.health.lock().compute_hedge_delay(call.expected_bytes);
-        if let Ok(outcome) = self.runtime.run_until(start + hedge_delay, &mut first).await {
-            return outcome;
+        tokio::select! {
+            biased;
+            outcome = &mut first => return outcome,
+            () = self.wait_for_hedge_time(call, start) => {}
         }
-        let permit = match call.context.priority {
+        let _permits = match call.context.priority {
             Priority::Lease => None,
             _ => match self.admit_hedge(call) {
                 None => return first.await,
-                permit => permit,
+                permits => permits,
             },
         };
         self.metrics.lock().hedge_count += 1;
-        let second = pin!(self.send_attempt(call, permit, deadline));
+        let second = pin!(self.send_attempt(call, deadline));
         let (Either::Left((outcome, other)) | Either::Right((outcome, other))) =
             select(first, second).await;
         match outcome {
@@ -212,17 +265,20 @@ impl Scheduler {
         }
     }
 
-    fn admit_hedge(&self, call: &Call) -> Option<Permit<'_>> {
-        let permit = self.admission.try_acquire(call.context.priority, call.expected_bytes)?;
-        self.health.lock().try_spend_hedge(call.partition, self.runtime.now()).then_some(permit)
+    async fn wait_for_hedge_time(&self, call: &Call<'_>, start: Instant) {
+        if call.context.priority.is_background() {
+            call.promotion.wait().await;
+        }
+        let delay = self.health.lock().compute_hedge_delay(call.expected_bytes);
+        self.runtime.sleep_until(start + delay).await;
     }
 
-    async fn send_attempt(
-        &self,
-        call: &Call<'_>,
-        _permit: Option<Permit<'_>>,
-        deadline: Instant,
-    ) -> Outcome {
+    fn admit_hedge(&self, call: &Call) -> Option<Permits<'_>> {
+        let permits = self.admission.try_acquire(call.partition, call.create_claim())?;
+        self.health.lock().try_spend_hedge(call.partition, self.runtime.now()).then_some(permits)
+    }
+
+    async fn send_attempt(&self, call: &Call<'_>, deadline: Instant) -> Outcome {
         let start = self.runtime.now();
         if start >= deadline {
             return Err(BackendError::NotSent("the deadline has passed".into()));
@@ -245,6 +301,10 @@ impl Scheduler {
     }
 
     fn record_outcome(&self, call: &Call, outcome: &Outcome, start: Instant) {
+        match outcome {
+            Err(BackendError::Throttled) => self.admission.narrow_window(call.partition),
+            _ => self.admission.widen_window(call.partition),
+        }
         let now = self.runtime.now();
         let mut metrics = self.metrics.lock();
         let totals = metrics.select_operation(&call.operation);

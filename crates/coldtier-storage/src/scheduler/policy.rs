@@ -19,8 +19,10 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A store that refuses connections fails a request after 310 ms of backoff.
 const MAX_ATTEMPTS: u32 = 6;
-/// A partition that throttles every attempt fails a request after 2.1 s of backoff.
-const MAX_THROTTLED_ATTEMPTS: u32 = 10;
+/// The partition's window paces these retries, so a longer backoff would only leave it idle.
+const MAX_THROTTLED_BACKOFF: Duration = Duration::from_millis(80);
+/// A partition that throttles every attempt fails a request after 3 s of backoff.
+const MAX_THROTTLED_ATTEMPTS: u32 = 40;
 
 pub(super) fn is_read(operation: &Operation) -> bool {
     matches!(operation, Operation::Get { .. } | Operation::List { .. })
@@ -76,6 +78,8 @@ pub(super) fn compute_backoff(
         }
         BackendError::Throttled => MAX_THROTTLED_ATTEMPTS,
     };
+    let max_backoff =
+        if *error == BackendError::Throttled { MAX_THROTTLED_BACKOFF } else { MAX_BACKOFF };
     (failure_count < max_attempts)
-        .then(|| MAX_BACKOFF.min(INITIAL_BACKOFF * (1 << (failure_count - 1))))
+        .then(|| max_backoff.min(INITIAL_BACKOFF * 2u32.saturating_pow(failure_count - 1)))
 }

@@ -1,0 +1,127 @@
+//! Decides when the queries of one object stop reading their own ranges and share large reads.
+//!
+//! Each cold query costs about a dozen GETs, and so does all of a 100 MB object. Reading ranges
+//! until that has cost as much as reading the object bounds the total at twice the optimum. The
+//! measurements are in `journal/cache-loss.md`.
+
+use std::ops::Range;
+
+use coldtier_runtime::Instant;
+
+use super::extent_map::normalize_ranges;
+use super::pages::{PAGE_SIZE, split_at_multiples};
+use crate::scheduler::Pressure;
+
+/// A GET counts for this long, on average.
+const DECAY_SECONDS: f64 = 1.0;
+/// Below this count, the next miss starts a new period of demand.
+const IDLE_REQUEST_COUNT: f64 = 0.5;
+/// A little more than the GETs of one cold query.
+const MIN_ALLOWED_REQUESTS: f64 = 16.0;
+/// The GETs that are worth one second of the node's bandwidth.
+const REQUESTS_PER_LINK_SECOND: f64 = 160.0;
+/// Scales the allowed GETs while the partition throttles.
+const THROTTLING_FACTOR: f64 = 0.125;
+/// Scales the allowed GETs while the active objects exceed the cache.
+const EVICTION_FACTOR: f64 = 4.0;
+
+/// A chunk takes about this fraction of a second of the node's bandwidth.
+const CHUNKS_PER_SECOND: u64 = 64;
+const MIN_CHUNK_LENGTH: u64 = 4 << 20;
+/// 266 ms with the first byte, which is the longest that a query waits for a shared read.
+const MAX_CHUNK_LENGTH: u64 = 16 << 20;
+
+/// The cost of reading a whole object.
+#[derive(Clone, Copy)]
+pub(super) struct LoadCost {
+    /// The time that the node's link needs for it and for the other hot objects.
+    pub(super) seconds: f64,
+    pub(super) evicts_active_data: bool,
+}
+
+/// The recent misses of queries on one object.
+#[derive(Default)]
+pub(super) struct Demand {
+    /// The GETs that they took or, while the object was hot, would have taken.
+    request_count: f64,
+    updated_at: Option<Instant>,
+    /// The deadline of the first query in this period of demand.
+    earliest_deadline: Option<Instant>,
+}
+
+impl Demand {
+    pub(super) fn record_round(&mut self, request_count: usize, deadline: Instant, now: Instant) {
+        let earlier_count = self.count_requests(now);
+        let earliest = self.earliest_deadline.filter(|_| earlier_count >= IDLE_REQUEST_COUNT);
+        *self = Self {
+            request_count: earlier_count + request_count as f64,
+            updated_at: Some(now),
+            earliest_deadline: Some(earliest.map_or(deadline, |earliest| earliest.min(deadline))),
+        };
+    }
+
+    /// Returns whether a query with `deadline` arrived before the others.
+    pub(super) fn is_first_query(&self, deadline: Instant) -> bool {
+        self.earliest_deadline == Some(deadline)
+    }
+
+    /// Returns whether the recent GETs are worth more than `cost`.
+    pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
+        let allowance = MIN_ALLOWED_REQUESTS.max(cost.seconds * REQUESTS_PER_LINK_SECOND);
+        let factor = match pressure {
+            Pressure::Throttling => THROTTLING_FACTOR,
+            _ if cost.evicts_active_data => EVICTION_FACTOR,
+            _ => 1.0,
+        };
+        self.count_requests(now) > allowance * factor
+    }
+
+    fn count_requests(&self, now: Instant) -> f64 {
+        let age_seconds = self.updated_at.map_or(0.0, |time| (now - time).as_secs_f64());
+        self.request_count * (-age_seconds / DECAY_SECONDS).exp()
+    }
+}
+
+/// Divides an object into equal chunks, the units of prefetch and of the reads of a hot object.
+#[derive(Clone, Copy)]
+pub(super) struct ChunkGrid {
+    chunk_length: u64,
+    object_length: u64,
+}
+
+impl ChunkGrid {
+    pub(super) fn new(object_length: u64, bytes_per_second: u64) -> Self {
+        let max_length =
+            (bytes_per_second / CHUNKS_PER_SECOND).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
+        let chunk_length = object_length.div_ceil(object_length.div_ceil(max_length).max(1));
+        Self { chunk_length: chunk_length.max(1).next_multiple_of(PAGE_SIZE), object_length }
+    }
+
+    pub(super) fn get_chunk_length(self) -> u64 {
+        self.chunk_length
+    }
+
+    /// Returns the union of the chunks that overlap `ranges`.
+    pub(super) fn align_ranges(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let align = |range: &Range<u64>| {
+            let end = range.end.next_multiple_of(self.chunk_length).min(self.object_length);
+            range.start / self.chunk_length * self.chunk_length..end
+        };
+        normalize_ranges(ranges.iter().map(align).collect())
+    }
+
+    /// Returns one GET for each chunk that overlaps `ranges`, which are sorted and disjoint.
+    pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let split = |range: &Range<u64>| split_at_multiples(range.clone(), self.chunk_length);
+        let mut reads: Vec<_> = ranges.iter().flat_map(split).collect();
+        reads.dedup_by(|next, previous| {
+            let is_same_chunk =
+                next.start / self.chunk_length == previous.start / self.chunk_length;
+            if is_same_chunk {
+                previous.end = next.end;
+            }
+            is_same_chunk
+        });
+        reads
+    }
+}

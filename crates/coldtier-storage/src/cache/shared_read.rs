@@ -1,0 +1,157 @@
+//! GETs of an object that several callers may wait for.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_runtime::{BlockingClass, TaskClass};
+use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
+
+use super::CachedObject;
+use super::extent_map::{ExtentMap, get_length};
+use super::memory::QueueKind;
+use super::object::FillToken;
+use super::pages::{Block, PageCodec, compute_encoded_length};
+use crate::scheduler::Promotion;
+use crate::{BackendError, RequestContext, StorageError};
+
+/// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
+const MAX_VERIFY_ATTEMPTS: u32 = 3;
+/// Verifying more takes over a millisecond, which would stall an executor thread.
+const MAX_INLINE_VERIFY_LENGTH: u64 = 2 << 20;
+
+type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
+/// A GET in a task of its own, which is cancelled when its last waiter is.
+pub(super) type SharedRead = Shared<ReadHandle>;
+
+/// What a GET reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Granularity {
+    /// The ranges of one round, in a GET that is short enough for any query to wait for.
+    Ranges,
+    /// The missing part of a chunk. Only the queries of a hot object wait for it.
+    Chunk,
+}
+
+/// The tiers that a GET fills.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fill {
+    Nothing,
+    Memory,
+    MemoryAndDisk,
+}
+
+/// A GET that is queued or in flight.
+#[derive(Clone)]
+pub(super) struct PendingRead {
+    pub(super) range: Range<u64>,
+    pub(super) read: SharedRead,
+    promotion: Arc<Promotion>,
+}
+
+impl PendingRead {
+    /// Tells the scheduler that a query waits for this chunk.
+    pub(super) fn promote_read(&self) {
+        // An error means that another waiter has done so.
+        let _ = self.promotion.set(());
+    }
+}
+
+struct Entry {
+    range: Range<u64>,
+    read: WeakShared<ReadHandle>,
+    promotion: Arc<Promotion>,
+    granularity: Granularity,
+}
+
+/// The GETs of one object that have a waiter.
+#[derive(Default)]
+pub(super) struct PendingReads(Vec<Entry>);
+
+impl PendingReads {
+    pub(super) fn register_read(&mut self, pending: &PendingRead, granularity: Granularity) {
+        let (range, promotion) = (pending.range.clone(), pending.promotion.clone());
+        let read = pending.read.downgrade();
+        self.0.extend(read.map(|read| Entry { range, read, promotion, granularity }));
+    }
+
+    /// Returns the reads that have not failed and that a read of `granularity` may wait for.
+    pub(super) fn index_reads(&self, granularity: Granularity) -> ExtentMap<PendingRead> {
+        let mut reads = ExtentMap::default();
+        for entry in &self.0 {
+            if (granularity == Granularity::Chunk || entry.granularity == granularity)
+                && let Some(read) = entry.read.upgrade()
+                && read.peek().is_none_or(Result::is_ok)
+            {
+                let (range, promotion) = (entry.range.clone(), entry.promotion.clone());
+                reads.insert(range.clone(), PendingRead { range, read, promotion });
+            }
+        }
+        reads
+    }
+
+    pub(super) fn remove_finished(&mut self) {
+        self.0.retain(|entry| entry.read.upgrade().is_some());
+        self.0.shrink_to_fit();
+    }
+}
+
+impl CachedObject {
+    /// Starts a GET of the page-aligned `range`.
+    pub(super) fn spawn_read(
+        &self,
+        range: Range<u64>,
+        fill: Fill,
+        token: &FillToken,
+        context: &RequestContext,
+    ) -> PendingRead {
+        let promotion = Arc::new(Promotion::new());
+        let (handle, token, context) = (self.clone(), token.clone(), context.clone());
+        let (read_range, read_promotion) = (range.clone(), promotion.clone());
+        let read = async move {
+            let blocks = handle.read_from_store(read_range, &context, &read_promotion).await?;
+            if fill != Fill::Nothing {
+                handle.tiers.memory.insert_blocks(&token, &blocks, QueueKind::Probation);
+            }
+            if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
+                disk.queue_write(token, blocks.clone());
+            }
+            Ok(blocks)
+        };
+        let read = self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared();
+        PendingRead { range, read, promotion }
+    }
+
+    /// Reads and verifies the page-aligned `range` with one GET, bypassing the cache.
+    pub(super) async fn read_from_store(
+        &self,
+        range: Range<u64>,
+        context: &RequestContext,
+        promotion: &Promotion,
+    ) -> Result<Vec<Block>, StorageError> {
+        let (storage, key) = (&self.tiers.storage, &self.object.key);
+        let codec = PageCodec::for_store(self.object.length);
+        let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
+        let is_inline = get_length(&range) <= MAX_INLINE_VERIFY_LENGTH;
+        let mut attempt_count = 0;
+        loop {
+            let encoded = match storage.get_range(key, stored_range.clone(), context, promotion).await {
+                // The object is truncated, which the decoder reports.
+                Err(StorageError::Unavailable { source: BackendError::RangeNotSatisfiable, .. }) => Bytes::new(),
+                result => result?,
+            };
+            let range = range.clone();
+            let decode = move || codec.decode(range, &encoded);
+            let decoded = if is_inline {
+                decode()
+            } else {
+                storage.get_runtime().run_blocking(BlockingClass::Disk, decode).await
+            };
+            attempt_count += 1;
+            if decoded.is_ok() || attempt_count == MAX_VERIFY_ATTEMPTS {
+                return decoded
+                    .map_err(|offset| StorageError::Corrupt { key: key.clone(), offset });
+            }
+        }
+    }
+}
