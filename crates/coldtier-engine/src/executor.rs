@@ -80,10 +80,15 @@ impl Engine {
         segments: &[HeadSegment],
         executor: &Executor,
     ) {
-        if executor.round_trip_count > 0
-            && self.ownership.get_activation_time(namespace.slot).is_some()
+        if executor.round_trip_count == 0
+            || self.ownership.get_confirmed_period(namespace.slot).is_none()
         {
-            self.prefetch_segments(&namespace.name, segments);
+            return;
+        }
+        for segment in segments {
+            if let Some((_, object)) = self.open_object(&namespace.name, segment) {
+                object.prefetch_after_miss(&segment.live.segment.get_prefetch_ranges());
+            }
         }
     }
 }
@@ -125,14 +130,12 @@ impl Executor {
 
     async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
         let counters = &self.context.counters;
-        let count_storage_waits =
-            || counters.get_request_count() + counters.get_shared_read_count();
-        let earlier_wait_count = count_storage_waits();
+        let earlier_wait_count = counters.count_storage_waits();
         let fetches = round
             .iter()
             .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));
         let results = try_join_all(fetches).await?;
-        if count_storage_waits() > earlier_wait_count {
+        if counters.count_storage_waits() > earlier_wait_count {
             self.round_trip_count += 1;
         }
         for ((&name, ranges), blocks) in round.iter().zip(results) {

@@ -24,7 +24,8 @@ pub trait Ownership: Send + Sync {
     fn get_activation_time(&self, slot: u16) -> Option<Instant>;
 
     /// Returns a past period in which only this node could acknowledge writes to `slot`. Unlike
-    /// the lease, it outlasts an outage of storage.
+    /// the lease, it outlasts an outage of storage. It is empty until the tenure is activated, and
+    /// `None` if this node has no tenure of `slot`.
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>>;
 
     /// Waits until `deadline` for an active, leased tenure of `slot`. Fails at once if another

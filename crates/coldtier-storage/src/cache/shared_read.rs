@@ -135,11 +135,15 @@ impl CachedObject {
         let is_inline = get_length(&range) <= MAX_INLINE_VERIFY_LENGTH;
         let mut attempt_count = 0;
         loop {
-            let encoded = match storage.get_range(key, stored_range.clone(), context, promotion).await {
-                // The object is truncated, which the decoder reports.
-                Err(StorageError::Unavailable { source: BackendError::RangeNotSatisfiable, .. }) => Bytes::new(),
-                result => result?,
-            };
+            let encoded =
+                match storage.get_range(key, stored_range.clone(), context, promotion).await {
+                    // The object is truncated, which the decoder reports.
+                    Err(StorageError::Unavailable {
+                        source: BackendError::RangeNotSatisfiable,
+                        ..
+                    }) => Bytes::new(),
+                    result => result?,
+                };
             let range = range.clone();
             let decode = move || codec.decode(range, &encoded);
             let decoded = if is_inline {

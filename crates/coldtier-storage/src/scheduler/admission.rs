@@ -60,9 +60,9 @@ pub(super) struct Permits<'a> {
 }
 
 impl<'a> Permits<'a> {
-    /// Releases the link and the connection.
-    pub(super) fn into_partition_permit(self) -> Permit<'a> {
-        self.partition
+    /// Releases the link and the connection, and the partition too if its window is exceeded.
+    pub(super) fn keep_partition_permit(self) -> Option<Permit<'a>> {
+        Some(self.partition).filter(Permit::is_within_limit)
     }
 }
 

@@ -207,6 +207,14 @@ impl Usage {
     }
 }
 
+impl Permit<'_> {
+    /// Returns whether the gate's limit, which may have fallen, still covers all its permits.
+    pub(super) fn is_within_limit(&self) -> bool {
+        let state = self.gate.0.lock();
+        state.count_in_flight() <= state.limits.requests
+    }
+}
+
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let (mut state, index) = (self.gate.0.lock(), self.class as usize);

@@ -17,13 +17,11 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use self::admission::{Admission, Permit};
-use self::health::{Health, Partition};
-use self::outage::OutageDetector;
 pub(crate) use self::admission::Pressure;
 use self::admission::{Admission, Partition, Permits};
 use self::gate::{Claim, Class, Permit};
 use self::health::Health;
+use self::outage::OutageDetector;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
 
@@ -78,6 +76,13 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// Completes when a client waits for the request.
+    async fn wait_for_client(&self) {
+        if self.context.priority.is_background() {
+            self.promotion.wait().await;
+        }
+    }
+
     fn create_claim(&self) -> Claim {
         let RequestContext { priority, tenant, deadline, ref counters } = *self.context;
         let class = match priority {
@@ -114,29 +119,27 @@ impl Scheduler {
         context: &RequestContext,
         promotion: &Promotion,
     ) -> Outcome {
-        let is_interactive_read = policy::is_read(&operation)
-            && matches!(context.priority, Priority::Query | Priority::Commit);
-        tokio::select! {
-            biased;
-            outcome = self.send_with_retries(key, operation, context) => outcome,
-            error = self.outage_detector.wait_for_outage(key), if is_interactive_read => Err(error),
-        }
-    }
-
-    async fn send_with_retries(
-        &self,
-        key: &str,
-        operation: Operation,
-        context: &RequestContext,
-    ) -> Outcome {
         let partition = Partition::new(key, policy::is_read(&operation));
         let expected_bytes = policy::estimate_bytes(&operation);
         let call = Call { key, operation, context, promotion, partition, expected_bytes };
+        let wait_for_outage = async {
+            call.wait_for_client().await;
+            self.outage_detector.wait_for_outage(key).await
+        };
+        let is_data_read = policy::is_read(&call.operation) && context.priority != Priority::Lease;
+        tokio::select! {
+            biased;
+            outcome = self.send_with_retries(&call) => outcome,
+            error = wait_for_outage, if is_data_read => Err(error),
+        }
+    }
+
+    async fn send_with_retries(&self, call: &Call<'_>) -> Outcome {
         let mut kept_permit = None;
         let mut failure_count = 0;
         loop {
-            let permits = self.wait_for_admission(&call, kept_permit).await?;
-            let error = match self.send_hedged(&call, failure_count).await {
+            let permits = self.wait_for_admission(call, kept_permit).await?;
+            let error = match self.send_hedged(call, failure_count).await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };
@@ -144,9 +147,9 @@ impl Scheduler {
             // the partition and keeps the request ahead of newer ones.
             let is_paced =
                 error == BackendError::Throttled && call.create_claim().class.has_waiting_client();
-            kept_permit = permits.filter(|_| is_paced).map(Permits::into_partition_permit);
+            kept_permit = permits.filter(|_| is_paced).and_then(Permits::keep_partition_permit);
             failure_count += 1;
-            let delay = self.plan_retry(&call, &error, failure_count).ok_or(error)?;
+            let delay = self.plan_retry(call, &error, failure_count).ok_or(error)?;
             self.runtime.sleep(delay).await;
         }
     }
@@ -266,9 +269,7 @@ impl Scheduler {
     }
 
     async fn wait_for_hedge_time(&self, call: &Call<'_>, start: Instant) {
-        if call.context.priority.is_background() {
-            call.promotion.wait().await;
-        }
+        call.wait_for_client().await;
         let delay = self.health.lock().compute_hedge_delay(call.expected_bytes);
         self.runtime.sleep_until(start + delay).await;
     }

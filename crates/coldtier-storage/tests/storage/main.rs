@@ -1,6 +1,7 @@
 //! Integration tests of the storage crate.
 #![allow(clippy::single_range_in_vec_init, reason = "the cache takes slices of ranges")]
 
+mod cache_loss;
 mod conformance;
 mod disk_cache;
 mod fetch;

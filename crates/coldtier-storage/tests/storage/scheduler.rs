@@ -135,7 +135,7 @@ async fn throttling_delays_only_background_requests_of_that_partition() {
     let ((_, query), (_, same_partition), (_, other_partition)) = tokio::join!(
         time_get(&client, "00bb/a", Priority::Query, 0),
         time_get(&client, "00bb/a", Priority::Prefetch, 0),
-        time_get(&client, "01aa/a", Priority::Prefetch, 0),
+        time_get(&client, "10aa/a", Priority::Prefetch, 0),
     );
     assert_eq!((query, other_partition), (LATENCY, LATENCY));
     assert!(same_partition > 2 * LATENCY);
@@ -169,6 +169,38 @@ async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
     let refusal = (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO);
     assert_eq!(results.iter().filter(|result| **result == refusal).count(), 112);
     assert_eq!(results.iter().filter(|(result, _)| result.is_ok()).count(), 88);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_queue_refuses_only_callers_that_have_cost_nothing() {
+    let client = create_limited_client(&ModelStore::new(), 2, 4);
+    let admitted = client.create_context(Priority::Query);
+    client.storage.get(KEY, None, &admitted).await.unwrap();
+    let backlog = join_all((0..6).map(|_| time_get(&client, KEY, Priority::Query, 0)));
+    let (_, refused, later_round) = tokio::join!(
+        biased;
+        backlog,
+        time_get(&client, KEY, Priority::Query, 0),
+        join_all((0..8).map(|_| client.storage.get(KEY, None, &admitted))),
+    );
+    assert_eq!(refused, (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO));
+    assert!(later_round.iter().all(Result::is_ok));
+    assert_eq!(time_get(&client, KEY, Priority::Query, 0).await.1, LATENCY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_partition_is_paced_and_recovers() {
+    let store = ModelStore::new();
+    let throttling_end = Instant::now() + Duration::from_secs(2);
+    store.set_script(move |_| match Instant::now() < throttling_end {
+        true => Behavior::Fail(BackendError::Throttled),
+        false => Behavior::NORMAL,
+    });
+    let client = Client::new(store.clone());
+    let send_burst = || join_all((0..100).map(|_| time_get(&client, KEY, Priority::Query, 0)));
+    assert!(send_burst().await.iter().all(|(result, _)| result.is_ok()));
+    assert!(client.storage.get_metrics().get.throttle_count < 200);
+    assert!(send_burst().await.iter().all(|(_, duration)| *duration == LATENCY));
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,7 +33,7 @@ impl Ownership for TestOwnership {
     }
 
     fn get_confirmed_period(&self, _: u16) -> Option<Range<Instant>> {
-        None
+        self.activated_at.lock().map(|time| time..time)
     }
 
     async fn acquire_commit_permit(

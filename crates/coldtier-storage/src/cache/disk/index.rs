@@ -100,6 +100,15 @@ impl DiskIndex {
         self.objects.get(&object_id)
     }
 
+    pub(super) fn contains_record(&self, position: u64) -> bool {
+        self.records.contains_key(&position)
+    }
+
+    /// Returns whether `record` is in the quarter of the ring that is overwritten next.
+    pub(super) fn is_expiring(&self, record: &Record) -> bool {
+        self.next_position - record.position > self.geometry.data_size / 4 * 3
+    }
+
     /// Returns the position of `length` contiguous bytes, and evicts the records that they overwrite.
     pub(super) fn allocate_space(&mut self, length: u64) -> Option<u64> {
         let data_size = self.geometry.data_size;
@@ -165,6 +174,6 @@ impl DiskIndex {
     }
 }
 
-fn get_encoded_length(record: &Record) -> u64 {
+pub(super) fn get_encoded_length(record: &Record) -> u64 {
     compute_encoded_length(get_length(&record.range))
 }

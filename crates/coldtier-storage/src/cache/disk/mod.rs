@@ -4,6 +4,7 @@
 //! write, a concurrent overwrite or a corrupt disk causes a miss. Nothing is synced or locked.
 
 mod index;
+mod retention;
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -42,6 +43,8 @@ pub(super) struct DiskCache {
     index_file: File,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
+    /// Held while records are moved.
+    retention: Arc<Semaphore>,
     read_bytes: AtomicU64,
     error_count: AtomicU64,
 }
@@ -71,6 +74,7 @@ impl DiskCache {
             index_file,
             index: Mutex::new(DiskIndex::recover(geometry, &slots)),
             write_backlog: Arc::new(Semaphore::new(MAX_WRITE_BACKLOG)),
+            retention: Arc::new(Semaphore::new(1)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
         })
@@ -105,14 +109,7 @@ impl DiskCache {
         ranges: &[Range<u64>],
         deadline: Instant,
     ) -> Vec<Block> {
-        let mut reads = Vec::new();
-        if let Some(extents) = self.index.lock().get_extents(object_id) {
-            extents.subtract_from(ranges, |range, extent| {
-                let record =
-                    Record { object_id, range: extent.range.clone(), position: extent.value };
-                reads.push(DiskRead { range, record });
-            });
-        }
+        let reads = self.plan_reads(object_id, ranges);
         let deadline = deadline.min(self.runtime.now() + READ_TIMEOUT);
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
@@ -159,6 +156,25 @@ impl DiskCache {
         }
     }
 
+    /// Returns the cached parts of `ranges`, and retains those that would soon be overwritten.
+    fn plan_reads(self: &Arc<Self>, object_id: u128, ranges: &[Range<u64>]) -> Vec<DiskRead> {
+        let (index, mut reads) = (self.index.lock(), Vec::new());
+        if let Some(extents) = index.get_extents(object_id) {
+            extents.subtract_from(ranges, |range, extent| {
+                let record =
+                    Record { object_id, range: extent.range.clone(), position: extent.value };
+                reads.push(DiskRead { range, record });
+            });
+        }
+        let records = reads.iter().map(|read| &read.record);
+        let old: Vec<_> = records.filter(|record| index.is_expiring(record)).cloned().collect();
+        drop(index);
+        if !old.is_empty() {
+            self.retain_records(old);
+        }
+        reads
+    }
+
     /// Returns the blocks of `read`. A failure removes the record and returns none.
     fn read_pages(&self, DiskRead { range, record }: &DiskRead) -> Vec<Block> {
         let position = record.position + compute_encoded_length(range.start - record.range.start);
@@ -180,13 +196,26 @@ impl DiskCache {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
         let object_id = token.object.id;
         let encoded = PageCodec::for_disk(object_id).encode(blocks);
+        let range = first.start..last.get_range().end;
+        self.append_record(object_id, range, &encoded, |_| token.is_valid())
+    }
+
+    /// Writes `encoded`, and publishes it if `prepare_index` then returns true.
+    fn append_record(
+        &self,
+        object_id: u128,
+        range: Range<u64>,
+        encoded: &[u8],
+        prepare_index: impl FnOnce(&mut DiskIndex) -> bool,
+    ) -> io::Result<()> {
         let Some(position) = self.index.lock().allocate_space(encoded.len() as u64) else {
             return Ok(());
         };
-        self.data_file.write_all_at(&encoded, position % self.geometry.data_size)?;
-        let record = Record { object_id, range: first.start..last.get_range().end, position };
+        self.data_file.write_all_at(encoded, position % self.geometry.data_size)?;
+        let record = Record { object_id, range, position };
         let mut index = self.index.lock();
-        let sequence = if token.is_valid() { index.publish_record(record.clone()) } else { None };
+        let sequence =
+            if prepare_index(&mut index) { index.publish_record(record.clone()) } else { None };
         drop(index);
         let Some(sequence) = sequence else { return Ok(()) };
         let slot_offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
