@@ -5,6 +5,7 @@
 
 mod filter;
 mod json;
+mod number;
 mod query;
 mod ranking;
 mod response;

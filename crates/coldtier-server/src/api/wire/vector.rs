@@ -10,6 +10,7 @@ use serde::de::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::json::{Json, parse_nested_json};
+use super::number::parse_number;
 
 /// A value that should be a vector. Any other value stays generic, for binding to reject.
 pub(super) struct VectorField(pub(super) Json);
@@ -38,7 +39,7 @@ fn parse_number_array(text: &[u8]) -> Option<(Vec<f32>, &[u8])> {
     let mut elements = Vec::new();
     loop {
         remaining = remaining.trim_ascii_start();
-        let (element, length) = fast_float2::parse_partial::<f32, _>(remaining).ok()?;
+        let (element, length) = parse_number(remaining)?;
         elements.push(Some(element).filter(|element| element.is_finite())?);
         match remaining[length..].trim_ascii_start().split_first()? {
             (b',', rest) => remaining = rest,
