@@ -94,8 +94,7 @@ impl HeadSegment {
 
     pub(crate) fn delete_rows(&mut self, ordinals: &RoaringBitmap) {
         if !ordinals.is_empty() {
-            let deleted = Arc::new(&*self.live.deleted | ordinals);
-            self.live = LiveSegment::new(self.live.segment.clone(), deleted);
+            self.live = self.live.without_rows(ordinals);
         }
     }
 }

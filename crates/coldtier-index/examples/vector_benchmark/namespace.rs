@@ -9,8 +9,8 @@ use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Round, SegmentCache, SegmentName};
 use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
 use coldtier_index::vector::{Neighbor, VectorSearch, search_vectors};
+use fixedbitset::FixedBitSet;
 use half::f16;
-use roaring::RoaringBitmap;
 
 use crate::corpus::Corpus;
 
@@ -66,7 +66,7 @@ impl Namespace {
     }
 
     /// Returns, for each segment, the ordinals of the corpus rows for which `is_match` is true.
-    pub(crate) fn select_rows(&self, is_match: &[bool]) -> Vec<RoaringBitmap> {
+    pub(crate) fn select_rows(&self, is_match: &[bool]) -> Vec<FixedBitSet> {
         let select_ordinals = |rows: &Vec<usize>| {
             (0..).zip(rows).filter(|(_, row)| is_match[**row]).map(|(ordinal, _)| ordinal).collect()
         };
@@ -79,7 +79,7 @@ impl Namespace {
         cache: Arc<dyn SegmentCache>,
         vector: &[f32],
         top_k: usize,
-        matches: Option<Vec<RoaringBitmap>>,
+        matches: Option<Vec<FixedBitSet>>,
     ) -> Result<(Vec<Neighbor>, Vec<Round>)> {
         let metric = DistanceMetric::CosineDistance;
         let search =

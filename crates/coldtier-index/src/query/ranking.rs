@@ -136,7 +136,7 @@ async fn find_neighbors(
         if filter.is_none() {
             return Ok(None);
         }
-        Ok(Some(read_matches(context, filter).await?.iter().map(RowSet::to_bitmap).collect()))
+        Ok(Some(read_matches(context, filter).await?.into_iter().map(RowSet::into_bits).collect()))
     };
     let neighbors = search_vectors(context.snapshot, context.reader, &search, matches).await?;
     let hits = neighbors.into_iter().map(|neighbor| Hit {

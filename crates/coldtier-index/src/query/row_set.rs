@@ -1,11 +1,20 @@
 //! Dense sets of ordinals. Scoring tests membership once per posting, which takes one load here
 //! and a binary search in a compressed bitmap.
 
+use std::ops::Range;
+
 use fixedbitset::FixedBitSet;
 use roaring::RoaringBitmap;
 
 use crate::model::Result;
-use crate::segment::{LiveSegment, Postings};
+use crate::segment::{ColumnValues, LiveSegment, Postings};
+use crate::vector::{Simd, compute_mask, iterate_set_bits};
+
+/// The number of rows in a word of a set.
+pub(super) const WORD_ROW_COUNT: usize = 64;
+
+/// The number of elements of a column that are unpacked at once.
+const BATCH_ROW_COUNT: usize = 16 * WORD_ROW_COUNT;
 
 /// A set of rows of one segment.
 #[derive(Clone)]
@@ -20,12 +29,32 @@ impl RowSet {
         Self::create_empty(row_count).into_complement()
     }
 
-    pub(super) fn from_predicate(row_count: u32, is_member: impl Fn(u32) -> bool) -> Self {
-        let words = (0..row_count).step_by(usize::BITS as usize).map(|start| {
-            let ordinals = start..row_count.min(start.saturating_add(usize::BITS));
-            ordinals.rev().fold(0, |word, ordinal| word << 1 | usize::from(is_member(ordinal)))
-        });
-        Self(FixedBitSet::with_capacity_and_blocks(row_count as usize, words))
+    /// Returns the rows whose element of `column` satisfies `is_member`. An element is 0 for a
+    /// missing value, and otherwise the value plus 1.
+    pub(super) fn from_column(
+        column: &ColumnValues,
+        row_count: u32,
+        is_member: impl Fn(u32) -> bool,
+    ) -> Self {
+        let mut rows = Self::create_empty(row_count);
+        let words = rows.0.as_mut_slice();
+        let mut buffer = [[0; WORD_ROW_COUNT]; BATCH_ROW_COUNT / WORD_ROW_COUNT];
+        for (words, start) in words.chunks_mut(buffer.len()).zip((0..).step_by(BATCH_ROW_COUNT)) {
+            column.unpack_elements(start, buffer[..words.len()].as_flattened_mut());
+            Simd::detect().vectorize(
+                #[inline(always)]
+                || {
+                    for (word, elements) in words.iter_mut().zip(&buffer) {
+                        *word = compute_mask(elements, &is_member) as usize;
+                    }
+                },
+            );
+        }
+        let last_word_row_count = row_count as usize % WORD_ROW_COUNT;
+        if let Some(word) = words.last_mut().filter(|_| last_word_row_count > 0) {
+            *word &= (1 << last_word_row_count) - 1;
+        }
+        rows
     }
 
     pub(super) fn from_live_rows(live: &LiveSegment) -> Self {
@@ -33,7 +62,9 @@ impl RowSet {
     }
 
     pub(super) fn without_deleted_rows(mut self, live: &LiveSegment) -> Self {
-        live.deleted.range(..live.segment.row_count()).for_each(|ordinal| self.remove(ordinal));
+        if let Some(live_rows) = live.get_live_rows() {
+            self.0.intersect_with(live_rows);
+        }
         self
     }
 
@@ -53,7 +84,13 @@ impl RowSet {
     }
 
     pub(super) fn insert_postings(&mut self, postings: &Postings) -> Result<()> {
-        postings.for_each_block(|ordinals| self.0.extend(ordinals.iter().map(|&o| o as usize)))
+        let words = self.0.as_mut_slice();
+        postings.for_each_block(|ordinals| {
+            for &ordinal in ordinals {
+                words[ordinal as usize / WORD_ROW_COUNT] |=
+                    1 << (ordinal as usize % WORD_ROW_COUNT);
+            }
+        })
     }
 
     pub(super) fn remove(&mut self, ordinal: u32) {
@@ -71,12 +108,32 @@ impl RowSet {
     }
 
     pub(super) fn count_rows(&self) -> usize {
-        self.0.count_ones(..)
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || self.get_words().iter().map(|word| word.count_ones() as usize).sum(),
+        )
+    }
+
+    /// Returns a bit for each row, in words of [`WORD_ROW_COUNT`] rows.
+    #[inline]
+    pub(super) fn get_words(&self) -> &[usize] {
+        self.0.as_slice()
     }
 
     /// Returns the ordinals in ascending order.
     pub(super) fn iter(&self) -> impl Iterator<Item = u32> {
         self.0.ones().map(|ordinal| ordinal as u32)
+    }
+
+    /// Returns the members of `ordinals`, whose bounds are those of words or of the segment.
+    pub(super) fn iter_range(&self, ordinals: Range<u32>) -> impl Iterator<Item = u32> {
+        let words = &self.get_words()[ordinals.start as usize / WORD_ROW_COUNT..];
+        let words = ordinals.step_by(WORD_ROW_COUNT).zip(words);
+        words.flat_map(|(start, &word)| iterate_set_bits(word as u64).map(move |bit| start + bit))
+    }
+
+    pub(super) fn into_bits(self) -> FixedBitSet {
+        self.0
     }
 
     pub(super) fn to_bitmap(&self) -> RoaringBitmap {

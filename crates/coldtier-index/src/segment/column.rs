@@ -48,7 +48,7 @@ impl StoredArray {
     ) -> Result<Vec<u64>> {
         let whole = self.get_byte_range();
         if whole.end - whole.start <= indexes.len() as u64 * SPARSE_READ_SPACING {
-            let array = self.read_array(data, 0..self.length).await?;
+            let array = self.read_array(data).await?;
             return Ok(indexes.iter().map(|&index| array.get(index)).collect());
         }
         let locate = |&index: &u32| self.locate_elements(index..index.saturating_add(1));
@@ -61,13 +61,8 @@ impl StoredArray {
             .collect())
     }
 
-    /// Reads the elements at `indexes`, whose start must be a multiple of 8.
-    async fn read_array(
-        &self,
-        data: SegmentReader<'_>,
-        indexes: Range<u32>,
-    ) -> Result<PackedArray> {
-        let range = self.locate_elements(indexes);
+    async fn read_array(&self, data: SegmentReader<'_>) -> Result<PackedArray> {
+        let range = self.get_byte_range();
         if range.is_empty() {
             return Ok(PackedArray::EMPTY);
         }
@@ -105,14 +100,7 @@ impl Column<'_> {
 
     /// Reads the whole column in at most one round.
     pub async fn read_all(&self) -> Result<ColumnValues> {
-        self.read_range(0..self.array.length).await
-    }
-
-    /// Reads the values of a range of rows in at most one round.
-    pub async fn read_range(&self, ordinals: Range<u32>) -> Result<ColumnValues> {
-        let first_ordinal = ordinals.start - ordinals.start % 8;
-        let array = self.array.read_array(self.data, first_ordinal..ordinals.end).await?;
-        Ok(ColumnValues { array, first_ordinal })
+        self.array.read_array(self.data).await.map(ColumnValues)
     }
 
     /// Reads the values of `ordinals` in at most one round, without the rest of a large column.
@@ -122,19 +110,26 @@ impl Column<'_> {
     }
 }
 
-/// The values of a range of rows.
+/// The values of all rows.
 #[derive(Clone, Debug)]
-pub struct ColumnValues {
-    array: PackedArray,
-    first_ordinal: u32,
-}
+pub struct ColumnValues(PackedArray);
 
 impl ColumnValues {
-    /// Returns the value of `ordinal`, which must be in the range that was read, or `None` if the
-    /// row lacks the attribute.
+    /// Returns the value of `ordinal`, or `None` if the row lacks the attribute.
     #[inline]
     pub fn get(&self, ordinal: u32) -> Option<u32> {
-        decode_element(self.array.get(ordinal.wrapping_sub(self.first_ordinal)))
+        decode_element(self.0.get(ordinal))
+    }
+
+    /// Writes the *element* of each of `ordinals`: 0 for a missing value, else the value plus 1.
+    pub(crate) fn gather_elements(&self, ordinals: &[u32], output: &mut [u32]) {
+        self.0.gather_elements(ordinals, output);
+    }
+
+    /// Fills `output` with the elements from `first_ordinal` on, which must be a multiple of 8.
+    pub(crate) fn unpack_elements(&self, first_ordinal: u32, output: &mut [u32]) {
+        debug_assert!(first_ordinal.is_multiple_of(8));
+        self.0.unpack_elements(first_ordinal / 8, output);
     }
 }
 

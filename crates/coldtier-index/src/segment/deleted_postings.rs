@@ -5,73 +5,91 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::{END_ORDINAL, Postings, Term};
+use super::{LiveSegment, Postings, Term};
 use crate::model::{AttributeId, Result};
 
 /// Only longer posting lists are cached, so the cache is under 2% of the size of the postings.
 const MIN_CACHED_POSTING_COUNT: u32 = 1024;
 
 /// One seek costs about as much as testing this many postings against a bit set.
-const SEEK_COST: u64 = 16;
+const SEEK_COST: usize = 32;
 
-/// The counts for one set of deletions, by attribute and term rank.
-pub(super) type DeletedPostingCache = Mutex<FxHashMap<(AttributeId, u32), u32>>;
+/// After this many further deletions, updating a count is no faster than computing it.
+const MAX_LOG_LENGTH: usize = 2048;
 
-/// Intersects the posting lists of one query with the deleted rows.
-pub(super) struct DeletedPostingCounter<'a> {
-    deleted: &'a RoaringBitmap,
-    row_count: u32,
-    cache: &'a DeletedPostingCache,
-    /// `deleted` as a bit set, built on first use.
-    dense_deleted: Option<FixedBitSet>,
+/// Counts by attribute and term rank. They outlive a write, which deletes few rows.
+#[derive(Debug, Default)]
+pub(super) struct DeletedPostingCache {
+    /// The rows that were deleted since the cache was created, in the order of deletion.
+    log: Vec<u32>,
+    counts: Mutex<FxHashMap<(AttributeId, u32), CachedCount>>,
 }
 
-impl<'a> DeletedPostingCounter<'a> {
-    pub(super) fn new(
-        deleted: &'a RoaringBitmap,
-        row_count: u32,
-        cache: &'a DeletedPostingCache,
-    ) -> Self {
-        Self { deleted, row_count, cache, dense_deleted: None }
+#[derive(Clone, Copy, Debug)]
+struct CachedCount {
+    count: u32,
+    /// The length of the log's prefix that `count` includes.
+    log_length: u32,
+}
+
+impl DeletedPostingCache {
+    /// Returns the cache of the snapshot that also deletes `ordinals`, which are live in this one.
+    pub(super) fn create_successor(&self, ordinals: &RoaringBitmap) -> Self {
+        let counts = self.counts.lock();
+        if counts.is_empty() || self.log.len() + ordinals.len() as usize > MAX_LOG_LENGTH {
+            return Self::default();
+        }
+        let log = self.log.iter().copied().chain(ordinals).collect();
+        Self { log, counts: Mutex::new(counts.clone()) }
     }
 
-    pub(super) fn count_postings(&mut self, attribute_id: AttributeId, term: &Term) -> Result<u32> {
-        if self.deleted.is_empty() {
-            return Ok(0);
-        }
-        let (key, posting_count) = ((attribute_id, term.rank), term.postings.document_count());
-        if let Some(&count) = self.cache.lock().get(&key) {
-            return Ok(count);
-        }
-        let count = if self.deleted.len() * SEEK_COST < posting_count.into() {
-            self.count_by_seeking(&term.postings)?
-        } else {
-            self.count_by_scanning(&term.postings)?
+    /// Returns the number of postings of `term` that belong to the deleted rows of `live`.
+    pub(super) fn count_postings(
+        &self,
+        live: &LiveSegment,
+        attribute_id: AttributeId,
+        term: &Term,
+    ) -> Result<u32> {
+        let Some(live_rows) = live.get_live_rows() else { return Ok(0) };
+        let (key, postings) = ((attribute_id, term.rank), &term.postings);
+        let posting_count = postings.document_count();
+        let is_seeking_faster = |row_count: usize| row_count * SEEK_COST < posting_count as usize;
+        let is_cacheable = posting_count >= MIN_CACHED_POSTING_COUNT;
+        let cached = is_cacheable.then(|| self.counts.lock().get(&key).copied()).flatten();
+        let count = match cached.map(|c| (c.count, &self.log[c.log_length as usize..])) {
+            Some((count, [])) => return Ok(count),
+            Some((count, uncounted)) if is_seeking_faster(uncounted.len()) => {
+                let mut ordinals = uncounted.to_vec();
+                ordinals.sort_unstable();
+                count + count_by_seeking(postings, ordinals.into_iter())?
+            }
+            _ if is_seeking_faster(live.deleted.len() as usize) => {
+                count_by_seeking(postings, live.deleted.range(..live.segment.row_count()))?
+            }
+            _ => posting_count - count_by_scanning(postings, live_rows)?,
         };
-        if posting_count >= MIN_CACHED_POSTING_COUNT {
-            self.cache.lock().insert(key, count);
+        if is_cacheable {
+            let log_length = self.log.len() as u32;
+            self.counts.lock().insert(key, CachedCount { count, log_length });
         }
         Ok(count)
     }
+}
 
-    fn count_by_seeking(&self, postings: &Postings) -> Result<u32> {
-        let (mut cursor, mut count) = (postings.open_cursor()?, 0);
-        for ordinal in self.deleted.range(..END_ORDINAL) {
-            count += u32::from(cursor.seek(ordinal)? == ordinal);
-        }
-        Ok(count)
+/// Counts the postings of `ordinals`, which ascend.
+fn count_by_seeking(postings: &Postings, ordinals: impl Iterator<Item = u32>) -> Result<u32> {
+    let (mut cursor, mut count) = (postings.open_cursor()?, 0);
+    for ordinal in ordinals {
+        count += u32::from(cursor.seek(ordinal)? == ordinal);
     }
+    Ok(count)
+}
 
-    fn count_by_scanning(&mut self, postings: &Postings) -> Result<u32> {
-        let deleted = self.dense_deleted.get_or_insert_with(|| {
-            let mut bits = FixedBitSet::with_capacity(self.row_count as usize);
-            self.deleted.range(..self.row_count).for_each(|ordinal| bits.insert(ordinal as usize));
-            bits
-        });
-        let mut count = 0;
-        postings.for_each_block(|ordinals| {
-            count += ordinals.iter().filter(|&&ordinal| deleted.contains(ordinal as usize)).count();
-        })?;
-        Ok(count as u32)
-    }
+/// Counts the postings of `rows`.
+fn count_by_scanning(postings: &Postings, rows: &FixedBitSet) -> Result<u32> {
+    let mut count = 0;
+    postings.for_each_block(|ordinals| {
+        count += ordinals.iter().filter(|&&ordinal| rows.contains(ordinal as usize)).count();
+    })?;
+    Ok(count as u32)
 }

@@ -11,6 +11,11 @@ pub(super) fn corruption_error(message: impl Into<String>) -> IndexError {
     IndexError::Corrupt(message.into())
 }
 
+#[cold]
+fn create_overflow_error(value: u64) -> IndexError {
+    corruption_error(format!("{value} exceeds 32 bits"))
+}
+
 /// Appends `value` in LEB128.
 pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -73,8 +78,20 @@ impl<'a> Decoder<'a> {
         Ok(*array)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_varint(&mut self) -> Result<u64> {
+        if let [byte @ ..0x80, remaining @ ..] = self.remaining {
+            self.remaining = remaining;
+            return Ok((*byte).into());
+        }
+        // The copy lets the caller keep `self` in registers.
+        let mut decoder = *self;
+        let value = decoder.read_long_varint()?;
+        *self = decoder;
+        Ok(value)
+    }
+
+    fn read_long_varint(&mut self) -> Result<u64> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let [byte] = self.read_array()?;
@@ -86,21 +103,21 @@ impl<'a> Decoder<'a> {
         Err(corruption_error("varint exceeds 64 bits"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_varint_u32(&mut self) -> Result<u32> {
         let value = self.read_varint()?;
-        u32::try_from(value).map_err(|_| corruption_error(format!("{value} exceeds 32 bits")))
+        u32::try_from(value).map_err(move |_| create_overflow_error(value))
     }
 
     /// Reads the output of [`write_slice`].
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_slice(&mut self) -> Result<&'a [u8]> {
         let length = self.read_varint_u32()?;
         self.read_bytes(length as usize)
     }
 
     #[cold]
-    fn truncation_error(&self, length: usize) -> IndexError {
+    fn truncation_error(self, length: usize) -> IndexError {
         corruption_error(format!("expected {length} bytes, found {}", self.remaining.len()))
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::column::{Column, StoredArray};
 use super::key::KeyRange;
 use super::prefetch::request_uncached_range;
-use super::term_block::{BlockIndex, Term, TermBlock};
+use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
 use crate::model::Result;
 use crate::plan::SegmentReader;
 
@@ -102,11 +102,7 @@ impl<'a> Field<'a> {
         }
         let indexes = keys.iter().map(|key| self.layout.blocks.find_block(key.as_ref()));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
-        let find_term = |(key, block): (&K, &TermBlock)| {
-            let cursor = block.seek_key(key.as_ref())?;
-            (cursor.get_key() == Some(key.as_ref())).then(|| cursor.get_term()).transpose()
-        };
-        keys.iter().zip(blocks.iter()).map(find_term).collect()
+        keys.iter().zip(blocks.iter()).map(|(key, block)| block.find_term(key.as_ref())).collect()
     }
 
     /// Calls `visit` with each key in `range` and its term, in key order.
@@ -115,10 +111,34 @@ impl<'a> Field<'a> {
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], Term) -> Result<()> + Send,
     ) -> Result<()> {
-        for block in self.read_blocks(self.find_blocks(range)?.collect()).await?.iter() {
+        self.scan_entries(range, |key, cursor| visit(key, cursor.get_term()?)).await
+    }
+
+    /// Calls `visit` with each key in `range` and its rank, in key order.
+    pub async fn scan_keys(
+        &self,
+        range: &KeyRange,
+        mut visit: impl FnMut(&[u8], u32) + Send,
+    ) -> Result<()> {
+        let visit_entry = |key: &[u8], cursor: &TermCursor<'_>| {
+            visit(key, cursor.rank);
+            Ok(())
+        };
+        self.scan_entries(range, visit_entry).await
+    }
+
+    async fn scan_entries(
+        &self,
+        range: &KeyRange,
+        mut visit: impl FnMut(&[u8], &TermCursor<'_>) -> Result<()> + Send,
+    ) -> Result<()> {
+        let blocks = self.read_blocks(self.find_blocks(range)?.collect()).await?.blocks;
+        for (index, block) in blocks.iter().enumerate() {
+            // Only the last block can have keys after the range.
+            let end = range.end.as_deref().filter(|_| index + 1 == blocks.len());
             let mut cursor = block.seek_key(&range.start)?;
-            while let Some(key) = cursor.get_key().filter(|key| range.contains(key)) {
-                visit(key, cursor.get_term()?)?;
+            while let Some(key) = cursor.get_key().filter(|&key| end.is_none_or(|end| key < end)) {
+                visit(key, &cursor)?;
                 cursor.advance()?;
             }
         }

@@ -27,6 +27,7 @@ mod snapshot;
 mod term_block;
 #[cfg(test)]
 mod tests;
+mod unpack;
 
 pub use build::{BuiltSegment, SegmentBuilder};
 pub use column::{Column, ColumnValues};

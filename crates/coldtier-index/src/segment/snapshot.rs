@@ -1,11 +1,12 @@
 //! Segments with their deletions.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use super::deleted_postings::{DeletedPostingCache, DeletedPostingCounter};
+use super::deleted_postings::DeletedPostingCache;
 use super::{FieldTotals, Segment, Term};
 use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
@@ -27,8 +28,15 @@ pub struct LiveSegment {
     pub segment: Arc<Segment>,
     /// The ordinals that are not live.
     pub deleted: Arc<RoaringBitmap>,
-    cached_totals: Arc<Mutex<Vec<CachedTotals>>>,
-    deleted_postings: Arc<DeletedPostingCache>,
+    cache: Arc<DeletionCache>,
+}
+
+/// What queries have derived from the deletions.
+#[derive(Debug, Default)]
+struct DeletionCache {
+    live_rows: OnceLock<FixedBitSet>,
+    totals: Mutex<Vec<CachedTotals>>,
+    deleted_postings: DeletedPostingCache,
 }
 
 #[derive(Debug)]
@@ -42,7 +50,30 @@ struct CachedTotals {
 impl LiveSegment {
     /// Returns `segment` without the `deleted` ordinals.
     pub fn new(segment: Arc<Segment>, deleted: Arc<RoaringBitmap>) -> Self {
-        Self { segment, deleted, cached_totals: Arc::default(), deleted_postings: Arc::default() }
+        Self { segment, deleted, cache: Arc::default() }
+    }
+
+    /// Returns this segment without `ordinals` too. It keeps the cached document frequencies.
+    pub fn without_rows(&self, ordinals: &RoaringBitmap) -> Self {
+        let newly_deleted = ordinals - &*self.deleted;
+        let deleted_postings = self.cache.deleted_postings.create_successor(&newly_deleted);
+        Self {
+            segment: self.segment.clone(),
+            deleted: Arc::new(&*self.deleted | newly_deleted),
+            cache: Arc::new(DeletionCache { deleted_postings, ..DeletionCache::default() }),
+        }
+    }
+
+    /// Returns the rows that are not deleted, or `None` if that is all of them.
+    pub(crate) fn get_live_rows(&self) -> Option<&FixedBitSet> {
+        let compute_rows = || {
+            let row_count = self.segment.row_count();
+            let mut rows = FixedBitSet::with_capacity(row_count as usize);
+            self.deleted.range(..row_count).for_each(|ordinal| rows.insert(ordinal as usize));
+            rows.toggle_range(..);
+            rows
+        };
+        (!self.deleted.is_empty()).then(|| self.cache.live_rows.get_or_init(compute_rows))
     }
 
     /// Returns the totals of a full-text attribute over the live rows. The first call reads the
@@ -66,7 +97,7 @@ impl LiveSegment {
             totals.document_count = totals.document_count.saturating_sub(1);
             totals.token_count = totals.token_count.saturating_sub(length.into());
         }
-        let mut cache = self.cached_totals.lock();
+        let mut cache = self.cache.totals.lock();
         cache.retain(|entry| entry.attribute_id != attribute.id);
         cache.push(CachedTotals {
             attribute_id: attribute.id,
@@ -83,18 +114,17 @@ impl LiveSegment {
         attribute_id: AttributeId,
         terms: &[Option<Term>],
     ) -> Result<Vec<u32>> {
-        let row_count = self.segment.row_count();
-        let mut counter =
-            DeletedPostingCounter::new(&self.deleted, row_count, &self.deleted_postings);
         let count_live = |term: &Option<Term>| {
             let Some(term) = term else { return Ok(0) };
-            Ok(term.postings.document_count() - counter.count_postings(attribute_id, term)?)
+            let deleted_count =
+                self.cache.deleted_postings.count_postings(self, attribute_id, term)?;
+            Ok(term.postings.document_count() - deleted_count)
         };
         terms.iter().map(count_live).collect()
     }
 
     fn get_cached_totals(&self, attribute_id: AttributeId) -> Option<FieldTotals> {
-        let cache = self.cached_totals.lock();
+        let cache = self.cache.totals.lock();
         let entry = cache.iter().find(|entry| entry.attribute_id == attribute_id)?;
         Arc::ptr_eq(&entry.deleted, &self.deleted).then_some(entry.totals)
     }

@@ -4,6 +4,7 @@
 //! prefix-compressed key and the term's postings. Every [`RESTART_INTERVAL`]th key is stored
 //! whole, for binary search.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -76,7 +77,7 @@ impl BlockIndex {
     pub(super) fn find_block(&self, key: &[u8]) -> Result<u32> {
         let end = find_partition_point(self.block_count, |block| {
             let [start, end] = [block, block + 1].map(|i| self.separator_offsets.get(i) as usize);
-            Ok(self.separators[start..end] <= *key)
+            Ok(compare_keys(&self.separators[start..end], key).1.is_le())
         })?;
         Ok(end.saturating_sub(1))
     }
@@ -90,6 +91,36 @@ impl BlockIndex {
             return Err(corruption_error(format!("rank {rank} exceeds {term_count} terms")));
         }
         Ok(block)
+    }
+}
+
+/// Returns the length of the common prefix and the order of two keys. Keys usually differ in their
+/// first bytes, where this is faster than a call of `memcmp`.
+#[inline]
+fn compare_keys(left: &[u8], right: &[u8]) -> (usize, Ordering) {
+    match left.iter().zip(right).position(|(left, right)| left != right) {
+        Some(index) => (index, left[index].cmp(&right[index])),
+        None => (left.len().min(right.len()), left.len().cmp(&right.len())),
+    }
+}
+
+/// A stored term. Its key is the first `shared_length` bytes of the previous key, then `suffix`.
+struct Entry<'a> {
+    shared_length: usize,
+    suffix: &'a [u8],
+    document_count: u32,
+    postings: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    #[inline(always)]
+    fn read(decoder: &mut Decoder<'a>) -> Result<Self> {
+        Ok(Self {
+            shared_length: decoder.read_varint_u32()? as usize,
+            suffix: decoder.read_slice()?,
+            document_count: decoder.read_varint_u32()?,
+            postings: decoder.read_slice()?,
+        })
     }
 }
 
@@ -110,15 +141,35 @@ pub(super) struct TermBlock {
 }
 
 impl TermBlock {
+    /// Returns the term of `key`, without assembling the keys that precede it.
+    pub(super) fn find_term(&self, key: &[u8]) -> Result<Option<Term>> {
+        let restart = self.find_restart(key)?;
+        let mut decoder = self.decode_restart(restart)?;
+        let ranks = self.ranks.start + restart * RESTART_INTERVAL..self.ranks.end;
+        // The previous key is less than `key`, and has this many bytes in common with it.
+        let mut matched_length = 0;
+        for rank in ranks.take(RESTART_INTERVAL as usize) {
+            let entry = Entry::read(&mut decoder)?;
+            let (common_length, order) = match entry.shared_length.cmp(&matched_length) {
+                Ordering::Less => break,
+                Ordering::Equal => compare_keys(entry.suffix, &key[matched_length..]),
+                Ordering::Greater => continue,
+            };
+            match order {
+                Ordering::Less => matched_length += common_length,
+                Ordering::Equal => {
+                    return self.create_term(rank, entry.document_count, entry.postings).map(Some);
+                }
+                Ordering::Greater => break,
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns a cursor at the first term whose key is at least `key`.
     pub(super) fn seek_key(&self, key: &[u8]) -> Result<TermCursor<'_>> {
-        let end = find_partition_point(self.get_restart_count(), |restart| {
-            let mut decoder = self.decode_restart(restart)?;
-            let _shared_length = decoder.read_varint()?;
-            Ok(decoder.read_slice()? <= key)
-        })?;
-        let mut cursor = self.open_cursor(end.saturating_sub(1))?;
-        while cursor.get_key().is_some_and(|current| current < key) {
+        let mut cursor = self.open_cursor(self.find_restart(key)?)?;
+        while cursor.get_key().is_some_and(|current| compare_keys(current, key).1.is_lt()) {
             cursor.advance()?;
         }
         Ok(cursor)
@@ -133,11 +184,25 @@ impl TermBlock {
         Ok(cursor.key)
     }
 
+    /// Returns the last restart whose key is at most `key`, or else the first.
+    fn find_restart(&self, key: &[u8]) -> Result<u32> {
+        find_partition_point(self.get_restart_count().saturating_sub(1), |restart| {
+            let mut decoder = self.decode_restart(restart + 1)?;
+            let _shared_length = decoder.read_varint()?;
+            Ok(compare_keys(decoder.read_slice()?, key).1.is_le())
+        })
+    }
+
+    fn create_term(&self, rank: u32, document_count: u32, postings: &[u8]) -> Result<Term> {
+        let bytes = self.bytes.slice_ref(postings);
+        Ok(Term { rank, postings: Postings::new(bytes, document_count, self.row_count)? })
+    }
+
     fn get_restart_count(&self) -> u32 {
         (self.ranks.end - self.ranks.start).div_ceil(RESTART_INTERVAL)
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
         let entries_start = self.get_restart_count() as usize * size_of::<u32>();
         Decoder::at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
@@ -174,9 +239,7 @@ impl TermCursor<'_> {
     }
 
     pub(super) fn get_term(&self) -> Result<Term> {
-        let bytes = self.block.bytes.slice_ref(self.postings);
-        let postings = Postings::new(bytes, self.document_count, self.block.row_count)?;
-        Ok(Term { rank: self.rank, postings })
+        self.block.create_term(self.rank, self.document_count, self.postings)
     }
 
     #[inline]
@@ -187,10 +250,10 @@ impl TermCursor<'_> {
 
     #[inline]
     fn read_entry(&mut self) -> Result<()> {
-        self.key.truncate(self.decoder.read_varint_u32()? as usize);
-        self.key.extend_from_slice(self.decoder.read_slice()?);
-        self.document_count = self.decoder.read_varint_u32()?;
-        self.postings = self.decoder.read_slice()?;
+        let entry = Entry::read(&mut self.decoder)?;
+        self.key.truncate(entry.shared_length);
+        self.key.extend_from_slice(entry.suffix);
+        (self.document_count, self.postings) = (entry.document_count, entry.postings);
         Ok(())
     }
 }

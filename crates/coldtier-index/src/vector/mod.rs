@@ -21,3 +21,4 @@ pub use build::{BuiltVectorIndex, VectorLayout, VectorSource};
 pub use distance::ExactScorer;
 pub use index::VectorIndex;
 pub use search::{Neighbor, VectorSearch, search_vectors};
+pub(crate) use simd::{Simd, compute_mask, iterate_set_bits};

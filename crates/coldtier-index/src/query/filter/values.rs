@@ -1,9 +1,6 @@
 //! Conditions on attribute values. Each is a set of dictionary keys and a rule for missing values.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::ops::Range;
-
-use fixedbitset::FixedBitSet;
 
 use super::pattern::{Matcher, Pattern};
 use crate::model::{Comparison, Result, Value, ValueType};
@@ -105,30 +102,30 @@ impl ValueCondition {
         {
             return scan_key_rows(field, range, matcher, row_count).await;
         }
-        let (ranks, column) =
-            futures::try_join!(read_matching_ranks(field, range, matcher), column.read_all())?;
-        let is_match = |row| column.get(row).is_some_and(|rank| ranks.contains(rank as usize));
-        Ok(RowSet::from_predicate(row_count, is_match))
+        let Some(matcher) = matcher else {
+            let (ranks, column) = futures::try_join!(field.find_ranks(range), column.read_all())?;
+            let (first_element, element_count) = (ranks.start + 1, ranks.end - ranks.start);
+            let is_match = move |element: u32| element.wrapping_sub(first_element) < element_count;
+            return Ok(RowSet::from_column(&column, row_count, is_match));
+        };
+        let (matches, column) =
+            futures::try_join!(match_elements(field, range, matcher), column.read_all())?;
+        let is_match = |element| matches.get(element as usize).is_some_and(|&is_match| is_match);
+        Ok(RowSet::from_column(&column, row_count, is_match))
     }
 }
 
-async fn read_matching_ranks(
+/// Reports for each element of the column whether its key is in `range` and matches.
+async fn match_elements(
     field: Field<'_>,
     range: &KeyRange,
-    matcher: Option<&Matcher>,
-) -> Result<FixedBitSet> {
-    let mut ranks = FixedBitSet::with_capacity(field.term_count() as usize);
-    let Some(matcher) = matcher else {
-        let Range { start, end } = field.find_ranks(range).await?;
-        ranks.insert_range(start as usize..end as usize);
-        return Ok(ranks);
-    };
-    let scan = field.scan_terms(range, |key, term| {
-        ranks.set(term.rank as usize, matcher.matches_key(key));
-        Ok(())
-    });
+    matcher: &Matcher,
+) -> Result<Vec<bool>> {
+    let mut matches = vec![false; field.term_count() as usize + 1];
+    let scan =
+        field.scan_keys(range, |key, rank| matches[rank as usize + 1] = matcher.matches_key(key));
     scan.await?;
-    Ok(ranks)
+    Ok(matches)
 }
 
 /// Returns the rows that lack the attribute of `field`.
@@ -137,7 +134,7 @@ pub(super) async fn read_missing_rows(field: Field<'_>, row_count: u32) -> Resul
         return Ok(RowSet::create_empty(row_count));
     }
     let column = field.column().read_all().await?;
-    Ok(RowSet::from_predicate(row_count, |ordinal| column.get(ordinal).is_none()))
+    Ok(RowSet::from_column(&column, row_count, |element| element == 0))
 }
 
 /// Returns the rows that have one of `keys`.

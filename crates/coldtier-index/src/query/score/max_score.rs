@@ -10,13 +10,12 @@ use std::ops::Range;
 use super::weighted_sum::{BlockScorer, ClauseCursor, WeightedSum};
 use crate::model::Result;
 use crate::query::hits::{Hit, retain_best_hits};
-use crate::query::row_set::RowSet;
+use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
+use crate::segment::BLOCK_LENGTH;
+use crate::vector::{Simd, compute_mask, iterate_set_bits};
 
 /// Rows per window. It bounds the partial scores at 512 KiB, whatever the segment's size.
 const WINDOW_ROW_COUNT: u32 = 1 << 16;
-
-/// The number of partial scores that are tested for candidates at once.
-const GROUP_LENGTH: usize = 8;
 
 /// Inflates the remaining weight by more than the rounding error of any sum.
 const ROUNDING_MARGIN: f64 = 1.0 + 1e-9;
@@ -115,7 +114,7 @@ impl<'a> Window<'a> {
             remaining_weights,
             count,
             threshold: 0.0,
-            scores: vec![0.0; length.next_multiple_of(GROUP_LENGTH)],
+            scores: vec![0.0; length.next_multiple_of(WORD_ROW_COUNT)],
             block_scorer: BlockScorer::new(matches),
             leaders: Vec::new(),
             selection_buffer: Vec::new(),
@@ -148,22 +147,16 @@ impl<'a> Window<'a> {
     }
 
     fn scan_clause(&mut self, cursor: &mut ClauseCursor<'_>, ordinals: Range<u32>) -> Result<()> {
-        let window_start = ordinals.start;
+        let (start, threshold) = (ordinals.start, self.threshold);
+        let mut previous_scores = [0.0; BLOCK_LENGTH];
         cursor.scan_rows(ordinals, &mut self.block_scorer, |ordinals, scores| {
-            // Locals stay in registers across the stores.
-            let (partial_scores, start, threshold) =
-                (&mut self.scores[..], window_start, self.threshold);
-            for (&ordinal, &score) in ordinals.iter().zip(scores) {
-                let offset = (ordinal - start) as usize;
-                let previous = partial_scores[offset];
-                partial_scores[offset] = previous + score;
-                if previous + score > threshold
-                    && previous <= threshold
-                    && self.matches.contains(ordinal)
-                {
-                    self.leaders.push(offset);
+            let previous_scores = &mut previous_scores[..ordinals.len()];
+            add_scores(&mut self.scores, start, ordinals, scores, previous_scores);
+            for_each_crossing(previous_scores, scores, threshold, |index| {
+                if self.matches.contains(ordinals[index]) {
+                    self.leaders.push((ordinals[index] - start) as usize);
                 }
-            }
+            });
         })?;
         self.selection_buffer.clear();
         self.selection_buffer.extend(self.leaders.iter().map(|&offset| self.scores[offset]));
@@ -190,16 +183,21 @@ impl<'a> Window<'a> {
     fn take_candidates(&mut self, start: u32, index: usize) -> Vec<(u32, f64)> {
         let min_score = self.get_min_partial_score(index).max(f64::MIN_POSITIVE);
         let mut candidates = Vec::new();
-        let (groups, _) = self.scores.as_chunks_mut::<GROUP_LENGTH>();
-        for (group, group_start) in groups.iter_mut().zip((start..).step_by(GROUP_LENGTH)) {
-            // `fold` has no early exit, so it vectorizes.
-            if group.iter().fold(false, |found, &score| found | (score >= min_score)) {
-                let rows =
-                    (group_start..).zip(*group).filter(|&(row, _)| self.matches.contains(row));
-                candidates.extend(rows.filter(|&(_, score)| score >= min_score));
-            }
-            *group = [0.0; _];
-        }
+        let groups = self.scores.as_chunks_mut::<WORD_ROW_COUNT>().0.iter_mut();
+        let words = &self.matches.get_words()[start as usize / WORD_ROW_COUNT..];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (group_index, (group, &word)) in groups.zip(words).enumerate() {
+                    let group_start = start + (group_index * WORD_ROW_COUNT) as u32;
+                    let mask = compute_mask(group, |score| score >= min_score) & word as u64;
+                    for bit in iterate_set_bits(mask) {
+                        candidates.push((group_start + bit, group[bit as usize]));
+                    }
+                    *group = [0.0; _];
+                }
+            },
+        );
         self.leaders.clear();
         candidates
     }
@@ -211,5 +209,47 @@ impl<'a> Window<'a> {
         self.raise_threshold();
         let min_score = self.get_min_partial_score(index);
         candidates.retain(|&(_, score)| score >= min_score);
+    }
+}
+
+/// Adds `scores` to the `partial_scores` of `ordinals`, and writes what those were before.
+/// `partial_scores` begins at ordinal `start`.
+#[inline(never)]
+fn add_scores(
+    partial_scores: &mut [f64],
+    start: u32,
+    ordinals: &[u32],
+    scores: &[f64],
+    previous_scores: &mut [f64],
+) {
+    for ((&ordinal, score), previous) in ordinals.iter().zip(scores).zip(previous_scores) {
+        let partial_score = &mut partial_scores[(ordinal - start) as usize];
+        *previous = *partial_score;
+        *partial_score = *previous + score;
+    }
+}
+
+/// Calls `visit` with each index at which adding the score crosses `threshold`. Testing in a pass
+/// of its own replaces an unpredictable branch per posting with vector comparisons.
+fn for_each_crossing(
+    previous_scores: &[f64],
+    scores: &[f64],
+    threshold: f64,
+    mut visit: impl FnMut(usize),
+) {
+    let chunks = previous_scores.chunks(u64::BITS as usize).zip(scores.chunks(u64::BITS as usize));
+    for (chunk_index, (previous_scores, scores)) in chunks.enumerate() {
+        let mask = Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                let mut mask = 0;
+                for (index, (&previous, &score)) in previous_scores.iter().zip(scores).enumerate() {
+                    let crosses = (previous <= threshold) & (previous + score > threshold);
+                    mask |= u64::from(crosses) << index;
+                }
+                mask
+            },
+        );
+        iterate_set_bits(mask).for_each(|bit| visit(chunk_index * 64 + bit as usize));
     }
 }

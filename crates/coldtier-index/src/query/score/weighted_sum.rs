@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::model::Result;
 use crate::query::row_set::RowSet;
 use crate::segment::{BLOCK_LENGTH, ColumnValues, PostingCursor, Postings};
+use crate::vector::Simd;
 
 /// The clauses are in descending order of weight per row, so the last ones are those that save the
 /// most work when skipped. The order depends only on the live rows, and every scoring path adds
@@ -45,7 +46,7 @@ impl LengthNorms {
     }
 
     /// Returns `frequency / (frequency + norm)`, which is at most 1.
-    #[inline]
+    #[inline(always)]
     fn saturate_frequency(&self, frequency: u32, length: u32) -> f64 {
         // Both are below 2^31, and SSE2 converts only signed integers.
         let (frequency, length) =
@@ -61,7 +62,7 @@ pub(super) struct BlockScorer<'a> {
     filter: Option<&'a RowSet>,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
-    lengths: [u32; BLOCK_LENGTH],
+    length_elements: [u32; BLOCK_LENGTH],
     scores: [f64; BLOCK_LENGTH],
 }
 
@@ -72,7 +73,7 @@ impl<'a> BlockScorer<'a> {
             filter: is_selective.then_some(matches),
             ordinals: [0; _],
             frequencies: [0; _],
-            lengths: [0; _],
+            length_elements: [0; _],
             scores: [0.0; _],
         }
     }
@@ -93,15 +94,18 @@ impl<'a> BlockScorer<'a> {
             }
             (ordinals, frequencies) = (&self.ordinals[..count], &self.frequencies[..count]);
         }
-        for (length, &ordinal) in self.lengths.iter_mut().zip(ordinals) {
-            *length = norms.get_length(ordinal);
-        }
+        norms.lengths.gather_elements(ordinals, &mut self.length_elements);
         let scores = &mut self.scores[..ordinals.len()];
-        for (score, (&frequency, &length)) in
-            scores.iter_mut().zip(frequencies.iter().zip(&self.lengths))
-        {
-            *score = weight * norms.saturate_frequency(frequency, length);
-        }
+        let inputs = frequencies.iter().zip(&self.length_elements);
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (score, (&frequency, &element)) in scores.iter_mut().zip(inputs) {
+                    *score =
+                        weight * norms.saturate_frequency(frequency, element.saturating_sub(1));
+                }
+            },
+        );
         (ordinals, scores)
     }
 }
@@ -163,7 +167,8 @@ pub(super) struct ClauseCursor<'a> {
 }
 
 impl ClauseCursor<'_> {
-    /// Calls `visit` with the ordinals and the scores of at least the matching rows in `ordinals`.
+    /// Calls `visit` with the ordinals and the scores of at least the matching rows in `ordinals`,
+    /// at most [`BLOCK_LENGTH`] at a time.
     pub(super) fn scan_rows(
         &mut self,
         ordinals: Range<u32>,
@@ -174,15 +179,23 @@ impl ClauseCursor<'_> {
         let (cursor, norms) = match self.source {
             Source::Term(postings, norms) => (open_lazily(&mut self.postings, postings)?, norms),
             Source::Rows(rows) => {
-                let selected = ordinals.filter(|&row| rows.contains(row));
-                selected.for_each(|ordinal| visit(&[ordinal], &[weight]));
+                let mut selected = rows.iter_range(ordinals).peekable();
+                let mut block = Vec::with_capacity(BLOCK_LENGTH);
+                while selected.peek().is_some() {
+                    block.clear();
+                    block.extend(selected.by_ref().take(BLOCK_LENGTH));
+                    visit(&block, &[weight; BLOCK_LENGTH][..block.len()]);
+                }
                 return Ok(());
             }
         };
         cursor.seek(ordinals.start)?;
         while cursor.ordinal() < ordinals.end {
             let (block, frequencies) = cursor.get_block();
-            let length = block.partition_point(|&ordinal| ordinal < ordinals.end);
+            let length = match block.last() {
+                Some(&last) if last < ordinals.end => block.len(),
+                _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
+            };
             let postings = (&block[..length], frequencies);
             let (rows, scores) = scorer.score_postings(postings, weight, norms);
             visit(rows, scores);

@@ -20,6 +20,8 @@ pub struct PostingCursor {
     length: usize,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
+    /// The bit width of the block's frequencies, until they are unpacked on first use.
+    packed_frequency_width: Option<u8>,
 }
 
 impl PostingCursor {
@@ -33,6 +35,7 @@ impl PostingCursor {
             length: 0,
             ordinals: [0; BLOCK_LENGTH],
             frequencies: [0; BLOCK_LENGTH],
+            packed_frequency_width: None,
         };
         cursor.decode_block()?;
         Ok(cursor)
@@ -46,13 +49,21 @@ impl PostingCursor {
 
     /// Returns the term frequency of the current posting.
     #[inline]
-    pub fn frequency(&self) -> u32 {
+    pub fn frequency(&mut self) -> u32 {
+        self.unpack_frequencies();
         self.frequencies[self.position % BLOCK_LENGTH]
+    }
+
+    /// Returns the ordinals from the current posting to the end of its block.
+    #[inline]
+    pub fn get_ordinals(&self) -> &[u32] {
+        &self.ordinals[self.position..self.length]
     }
 
     /// Returns the ordinals and frequencies from the current posting to the end of its block.
     #[inline]
-    pub fn get_block(&self) -> (&[u32], &[u32]) {
+    pub fn get_block(&mut self) -> (&[u32], &[u32]) {
+        self.unpack_frequencies();
         let range = self.position..self.length;
         (&self.ordinals[range.clone()], &self.frequencies[range])
     }
@@ -90,7 +101,7 @@ impl PostingCursor {
                 self.decode_block()?;
             }
         }
-        self.advance_by(self.get_block().0.partition_point(|&ordinal| ordinal < target))
+        self.advance_by(self.get_ordinals().partition_point(|&ordinal| ordinal < target))
     }
 
     /// Returns the bounds of the block in which [`Self::seek`] would search for `target`, using
@@ -113,19 +124,15 @@ impl PostingCursor {
         let remaining =
             (self.postings.document_count as usize).saturating_sub(index * BLOCK_LENGTH);
         (self.position, self.length) = (0, remaining.min(BLOCK_LENGTH));
+        self.packed_frequency_width = None;
         if self.length == 0 {
             (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
             return Ok(());
         }
         let bytes = Decoder::at(&self.postings.bytes, start)?.read_bytes(end - start)?;
         if let Some(entry) = self.postings.get_skip_entry(index) {
-            unpack_block(
-                bytes,
-                &entry,
-                previous_ordinal,
-                &mut self.ordinals,
-                &mut self.frequencies,
-            )?;
+            unpack_ordinals(bytes, &entry, previous_ordinal, &mut self.ordinals)?;
+            self.packed_frequency_width = Some(entry.frequency_bit_width);
         } else {
             let (mut decoder, mut ordinal) = (Decoder::new(bytes), previous_ordinal.unwrap_or(0));
             for position in 0..self.length {
@@ -136,6 +143,17 @@ impl PostingCursor {
             }
         }
         self.validate_ordinals()
+    }
+
+    #[inline]
+    fn unpack_frequencies(&mut self) {
+        if let Some(bit_width) = self.packed_frequency_width.take() {
+            // The frequencies end the block, whose bounds `decode_block` has checked.
+            let start = self.block.end - BitPacker4x::compressed_block_size(bit_width);
+            let bytes = &self.postings.bytes[start..];
+            BitPacker4x::new().decompress(bytes, &mut self.frequencies, bit_width);
+            self.frequencies.iter_mut().for_each(|value| *value = value.wrapping_add(1));
+        }
     }
 
     fn validate_ordinals(&self) -> Result<()> {
@@ -156,25 +174,17 @@ impl PostingCursor {
     }
 }
 
-fn unpack_block(
+fn unpack_ordinals(
     bytes: &[u8],
     entry: &SkipEntry,
     previous_ordinal: Option<u32>,
     ordinals: &mut [u32; BLOCK_LENGTH],
-    frequencies: &mut [u32; BLOCK_LENGTH],
 ) -> Result<()> {
     let bit_width = entry.ordinal_bit_width.max(entry.frequency_bit_width);
     if u32::from(bit_width) > u32::BITS {
         return Err(corruption_error(format!("posting bit width {bit_width} exceeds 32")));
     }
     let packer = BitPacker4x::new();
-    let size = packer.decompress_strictly_sorted(
-        previous_ordinal,
-        bytes,
-        ordinals,
-        entry.ordinal_bit_width,
-    );
-    packer.decompress(&bytes[size..], frequencies, entry.frequency_bit_width);
-    frequencies.iter_mut().for_each(|frequency| *frequency = frequency.wrapping_add(1));
+    packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, entry.ordinal_bit_width);
     Ok(())
 }

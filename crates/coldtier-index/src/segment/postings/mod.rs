@@ -81,8 +81,19 @@ impl SkipEntry {
 }
 
 /// Reads the posting after the one with `previous_ordinal`, which is 0 for the first.
-#[inline]
+#[inline(always)]
 pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) -> Result<Posting> {
+    // The lengths are unpredictable, so a gap of up to 2 bytes and a frequency of 1 byte are
+    // decoded without branching on them.
+    if let Some(word) = decoder.remaining.first_chunk().copied().map(u32::from_le_bytes) {
+        let (is_long, has_frequency) = (word >> 7 & 1, word & 1);
+        let gap = (word >> 1 & 0x3f) | ((word >> 2 & 0x1fc0) * is_long);
+        let frequency = (word >> (8 + 8 * is_long) & 0xff) * has_frequency + (1 - has_frequency);
+        if (word >> 15 & is_long) | (frequency >> 7) == 0 {
+            decoder.remaining = &decoder.remaining[(1 + is_long + has_frequency) as usize..];
+            return Ok(Posting { ordinal: previous_ordinal.wrapping_add(gap), frequency });
+        }
+    }
     let code = decoder.read_varint()?;
     let frequency = if code & 1 == 1 { decoder.read_varint_u32()? } else { 1 };
     Ok(Posting { ordinal: previous_ordinal.wrapping_add((code >> 1) as u32), frequency })
@@ -135,12 +146,24 @@ impl Postings {
 
     /// Calls `visit` with each block's ordinals, in ascending order.
     pub fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
+        if self.document_count == 1 {
+            return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
+        }
         let mut cursor = self.open_cursor()?;
         while cursor.ordinal() != END_ORDINAL {
-            visit(cursor.get_block().0);
+            visit(cursor.get_ordinals());
             cursor.advance_block()?;
         }
         Ok(())
+    }
+
+    /// Decodes a list of one posting, which is common enough to be worth avoiding a cursor.
+    fn read_only_ordinal(&self) -> Result<u32> {
+        let mut decoder = Decoder::at(&self.bytes, self.get_first_block()?.start)?;
+        let ordinal = read_varint_posting(&mut decoder, 0)?.ordinal;
+        (ordinal < self.row_count).then_some(ordinal).ok_or_else(|| {
+            corruption_error(format!("posting ordinal {ordinal} exceeds {} rows", self.row_count))
+        })
     }
 
     fn get_skip_table_size(&self) -> usize {

@@ -85,10 +85,8 @@ async fn assert_column(field: Field<'_>, expected: &[Option<u32>]) -> Result<()>
     let row_count = expected.len() as u32;
     let ordinals: Vec<_> = (0..row_count).collect();
     assert_eq!(field.column().read_values(&ordinals).await?, expected);
-    for mut range in [0..row_count, row_count / 3..row_count / 2] {
-        let values = field.column().read_range(range.clone()).await?;
-        assert!(range.all(|ordinal| values.get(ordinal) == expected[ordinal as usize]));
-    }
+    let values = field.column().read_all().await?;
+    assert!((0..row_count).all(|ordinal| values.get(ordinal) == expected[ordinal as usize]));
     assert_eq!(field.totals().document_count as usize, expected.iter().flatten().count());
     Ok(())
 }

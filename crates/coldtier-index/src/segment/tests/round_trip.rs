@@ -142,3 +142,38 @@ fn text_totals_exclude_deleted_rows() {
         assert_eq!((totals, rounds.len()), (expected, expected_round_count));
     }
 }
+
+#[test]
+fn live_posting_counts_follow_successive_deletions() {
+    let fixture = &Fixture::generate(5, 6000);
+    let (segment, text) = (&fixture.segment, fixture.get_attribute("text"));
+    let (terms, _) = fixture.run_plan(|reader| async move {
+        let mut terms = Vec::new();
+        let collect_term = |_: &[u8], term| {
+            terms.push(Some(term));
+            Ok(())
+        };
+        let field = segment.open_text_field(&reader, "text", text)?;
+        field.scan_terms(&Default::default(), collect_term).await?;
+        Ok(terms)
+    });
+    let list_ordinals = |term: &crate::segment::Term| {
+        let mut ordinals = RoaringBitmap::new();
+        term.postings.for_each_block(|block| ordinals.extend(block)).unwrap();
+        ordinals
+    };
+    let postings: Vec<_> = terms.iter().flatten().map(list_ordinals).collect();
+    assert!(postings.iter().any(|ordinals| ordinals.len() >= 1024), "expected a cached term");
+
+    // The sets overlap, and the last but one overflows the log. Some snapshots get no query.
+    let mut live = LiveSegment::new(segment.clone(), Arc::default());
+    for (step, is_queried) in
+        [(1000, true), (700, false), (500, true), (20, true), (900, true), (2, true), (701, true)]
+    {
+        live = live.without_rows(&(0..6000).step_by(step).collect());
+        if is_queried {
+            let expected = postings.iter().map(|rows| rows.difference_len(&live.deleted) as u32);
+            assert!(live.count_live_postings(text.id, &terms).unwrap().into_iter().eq(expected));
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use roaring::RoaringBitmap;
+use fixedbitset::FixedBitSet;
 
 use super::mask::BitMask;
 use super::{Neighbor, VectorSearch, retain_nearest};
@@ -89,15 +89,10 @@ impl<'a> Column<'a> {
     /// Selects the positions of `matches`, or of all live rows.
     pub(super) async fn select_rows(
         &'a self,
-        matches: Option<&RoaringBitmap>,
+        matches: Option<&FixedBitSet>,
         is_approximate: bool,
     ) -> Result<MatchingRows<'a>> {
-        let row_count = self.live.segment.row_count();
-        let mut mask = match matches {
-            Some(matches) => Some(BitMask::from_bitmap(matches, row_count)),
-            None if self.live.deleted.is_empty() => None,
-            None => Some(BitMask::from_bitmap(&self.live.deleted, row_count).invert()),
-        };
+        let mut mask = matches.or_else(|| self.live.get_live_rows()).map(BitMask::from_bit_set);
         let mut ordinals = None;
         if self.index.header.has_ordinals {
             let (data, range) = (self.open_data(), self.index.get_ordinals_range());

@@ -16,7 +16,7 @@ use std::future::Future;
 use std::pin::pin;
 use std::task::Poll;
 
-use roaring::RoaringBitmap;
+use fixedbitset::FixedBitSet;
 
 use self::approximate::search_approximately;
 use self::column::{Column, MatchingRows};
@@ -59,7 +59,7 @@ pub async fn search_vectors(
     snapshot: &Snapshot,
     reader: &Reader,
     search: &VectorSearch<'_>,
-    filter: impl Future<Output = Result<Option<Vec<RoaringBitmap>>>>,
+    filter: impl Future<Output = Result<Option<Vec<FixedBitSet>>>>,
 ) -> Result<Vec<Neighbor>> {
     let columns = Column::open_all(snapshot, reader, search)?;
     let mut query = search.vector.to_vec();

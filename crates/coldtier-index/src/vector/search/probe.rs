@@ -6,13 +6,12 @@ use bytes::Bytes;
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
-use super::mask::iterate_set_bits;
 use crate::model::Result;
 use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
 use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{Directory, decode_cluster};
 use crate::vector::rotation::rotate_vector;
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, iterate_set_bits, prefetch_bytes};
 use crate::vector::space::add_scaled;
 
 /// The bytes of the next cluster that are prefetched; the hardware prefetcher continues from there.

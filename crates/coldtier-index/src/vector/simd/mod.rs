@@ -60,7 +60,7 @@ enum InstructionSet {
 
 /// The kernels of an instruction set that this processor supports.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Simd(InstructionSet);
+pub(crate) struct Simd(InstructionSet);
 
 /// Calls the function of the given name in the module of the instruction set.
 macro_rules! dispatch {
@@ -79,7 +79,7 @@ macro_rules! dispatch {
 
 impl Simd {
     /// Returns the fastest supported instruction set.
-    pub(super) fn detect() -> Self {
+    pub(crate) fn detect() -> Self {
         static FASTEST: LazyLock<Simd> = LazyLock::new(|| Simd::list_supported()[0]);
         *FASTEST
     }
@@ -98,7 +98,7 @@ impl Simd {
 
     /// Runs `function`, which must be `#[inline(always)]`, compiled for this instruction set.
     #[inline]
-    pub(super) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+    pub(crate) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
         dispatch!(self, vectorize(function))
     }
 
@@ -165,6 +165,27 @@ impl Simd {
 #[inline(always)]
 fn add_halves<const LENGTH: usize>(values: &[f32]) -> [f32; LENGTH] {
     std::array::from_fn(|lane| values[lane] + values[lane + LENGTH])
+}
+
+/// Returns the word whose bit `i` is `predicate(values[i])`, for at most 64 `values`. It is
+/// vectorized inside [`Simd::vectorize`].
+#[inline(always)]
+pub(crate) fn compute_mask<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> u64 {
+    let mut mask = 0;
+    for (index, &value) in values.iter().enumerate() {
+        mask |= u64::from(predicate(value)) << index;
+    }
+    mask
+}
+
+/// Iterates over the indexes of the set bits of `word`, in ascending order.
+#[inline]
+pub(crate) fn iterate_set_bits(mut word: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros());
+        word &= word.wrapping_sub(1);
+        bit
+    })
 }
 
 /// Starts loading `bytes` into the processor's cache.

@@ -112,7 +112,8 @@ impl Fixture {
                 if matches.is_some() {
                     self.snapshot.segments[0].segment.open_data(&reader).read_range(0..1).await?;
                 }
-                Ok(matches)
+                let convert = |rows: &RoaringBitmap| rows.iter().map(|row| row as usize).collect();
+                Ok(matches.map(|matches| matches.iter().map(convert).collect()))
             };
             search_vectors(&self.snapshot, &reader, search, filter).await
         });
