@@ -51,7 +51,8 @@ impl LocalClusterConfig {
 }
 
 /// The state of a node's disk cache after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
 pub enum Disk {
     /// As the previous process left it.
     Kept,

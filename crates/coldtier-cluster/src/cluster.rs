@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use crate::context::Context;
 use crate::lease::Tenure;
-use crate::map::{Incarnation, Member, RoutingMap};
+use crate::map::{Incarnation, Member, RoutingMap, SlotTransfer};
 use crate::peer::{Peers, SECRET_HEADER, encode_message, encode_secret};
 use crate::state::{AdmissionError, Phase, State};
 use crate::tasks::spawn_tasks;
@@ -54,8 +54,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts to join, or create, the cluster of `storage`. Joining completes only once
-    /// [`CONTROL_PATH`](crate::CONTROL_PATH) is served at the configured address.
+    /// Starts to read the map of `storage`. The node is no member until [`Self::join`].
     pub fn start(
         config: ClusterConfig,
         runtime: Runtime,
@@ -76,6 +75,30 @@ impl Cluster {
             runtime,
         });
         Self { _tasks: Arc::new(spawn_tasks(&context)), context }
+    }
+
+    /// Waits for the first read of the map, and returns the slots that a join would bring.
+    pub async fn predict_join(&self) -> Vec<SlotTransfer> {
+        let read_map = self.context.wait_for(|state, now| {
+            state.leases.is_valid(now).then(|| (state.map.clone(), state.identity.clone()))
+        });
+        let (map, identity) = read_map.await;
+        map.predict_join(&identity)
+    }
+
+    /// Starts to join, or create, the cluster, unless the node is shutting down. Joining completes
+    /// only once [`CONTROL_PATH`](crate::CONTROL_PATH) is served at the configured address.
+    pub fn join(&self) {
+        self.context.update_state(|state, _| {
+            if state.phase == Phase::Starting {
+                state.phase = Phase::Serving;
+            }
+        });
+    }
+
+    /// Returns the slots that [`Self::drain`] would move.
+    pub fn predict_drain(&self) -> Vec<SlotTransfer> {
+        self.get_map().predict_drain(self.get_incarnation())
     }
 
     /// Returns the newest map that this node has seen.
@@ -124,6 +147,15 @@ impl Cluster {
     pub fn get_confirmed_period(&self, key_slot: u16) -> Option<Range<Instant>> {
         let state = self.context.state.read();
         Some(state.leases.get_activation(state.get_tenure(key_slot))?..state.confirmed_at)
+    }
+
+    /// Completes when this node holds the lease of one of `key_slots`. It notices an activation
+    /// that follows a release at once, and any other at the next read of the map.
+    pub async fn wait_for_any_lease(&self, key_slots: &[u16]) {
+        let is_any_leased = |state: &State, now| {
+            key_slots.iter().any(|&slot| state.leases.is_leased(state.get_tenure(slot), now))
+        };
+        self.context.wait_until(is_any_leased).await;
     }
 
     /// Waits for the activation and the lease of this node's tenure on the slot.

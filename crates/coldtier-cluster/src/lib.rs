@@ -21,7 +21,7 @@ mod timing;
 mod transport;
 
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
-pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot};
+pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer};
 pub use peer::{CONTROL_PATH, SECRET_HEADER};
 pub use state::AdmissionError;
 pub use timing::LEASE_DURATION;

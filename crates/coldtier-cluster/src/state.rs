@@ -26,6 +26,8 @@ pub enum AdmissionError {
 /// The membership that the node aims for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
+    /// The node reads the map, but does not join yet.
+    Starting,
     Serving,
     Draining,
     Leaving,
@@ -60,7 +62,7 @@ impl State {
     pub(crate) fn new(identity: Member, map: RoutingMap, now: Instant) -> Self {
         Self {
             identity,
-            phase: Phase::Serving,
+            phase: Phase::Starting,
             map: Arc::new(map),
             etag: None,
             leases: LeaseTable::default(),

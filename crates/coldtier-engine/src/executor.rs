@@ -54,7 +54,7 @@ impl Engine {
         }
     }
 
-    fn open_object(
+    pub(crate) fn open_object(
         &self,
         namespace: &NamespaceName,
         segment: &HeadSegment,

@@ -21,6 +21,7 @@ mod metadata;
 mod name;
 mod namespace;
 mod ownership;
+mod preload;
 mod query;
 mod recall;
 mod registry;

@@ -2,13 +2,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use coldtier_storage::keys;
+use serde::{Deserialize, Serialize};
 
 use crate::{EngineError, Result};
 
 const NAME_LENGTH_MAX: usize = 128;
 
 /// A valid namespace name: 1 to 128 characters from `A-Z a-z 0-9 - _ .`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
 pub struct NamespaceName(Arc<str>);
 
 impl NamespaceName {
@@ -32,6 +34,14 @@ impl NamespaceName {
     /// Returns the slot that determines the namespace's key prefix and owner.
     pub fn compute_slot(&self) -> u16 {
         keys::compute_slot(&self.0)
+    }
+}
+
+impl TryFrom<String> for NamespaceName {
+    type Error = EngineError;
+
+    fn try_from(name: String) -> Result<Self> {
+        Self::parse(&name)
     }
 }
 

@@ -52,6 +52,12 @@ impl Registry {
         namespace
     }
 
+    /// Returns all namespaces, without marking them as accessed.
+    pub(crate) fn list_namespaces(&self) -> Vec<Arc<Namespace>> {
+        let entries = self.entries.lock();
+        entries.eviction_order.iter().map(|name| entries.by_name[name].clone()).collect()
+    }
+
     /// Evicts every namespace, or invalidates its head if it is pinned.
     pub(crate) fn clear(&self) {
         let mut entries = self.entries.lock();

@@ -3,13 +3,15 @@
 use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use axum::Router;
 use coldtier_cluster::{Cluster, ClusterConfig, PeerTransport};
 use coldtier_engine::{Engine, EngineConfig};
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
+use futures::future::RemoteHandle;
 use serde_json::json;
 
 use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
@@ -28,6 +30,8 @@ pub struct NodeConfig {
     pub engine: EngineConfig,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
+    /// The longest time for which a join or a drain waits for caches to be filled.
+    pub handover_timeout: Duration,
 }
 
 impl NodeConfig {
@@ -44,20 +48,21 @@ impl NodeConfig {
             cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
             engine: EngineConfig::default(),
             api_keys: ApiKeys::allow_all(),
+            handover_timeout: Duration::from_secs(20),
         }
     }
 }
 
 /// A running node. Its tasks stop when it and all clones of its router are dropped.
 pub struct Node {
-    cluster: Cluster,
-    engine: Arc<Engine>,
+    routing: Arc<Routing>,
     router: Router,
+    _join_task: RemoteHandle<()>,
 }
 
 impl Node {
-    /// Starts a node. It answers reads at once, and joins the cluster as soon as requests to its
-    /// address reach [`Self::get_router`].
+    /// Starts a node. It answers reads at once, and joins the cluster when it has cached its future
+    /// namespaces and requests to its address reach [`Self::get_router`].
     pub fn start(
         config: NodeConfig,
         runtime: Runtime,
@@ -86,8 +91,20 @@ impl Node {
             node: Arc::new(Monitor { name, cluster: cluster.clone(), metrics: metrics.clone() }),
         });
         let handlers = api::build_router(api_state.clone());
-        let routing = Routing { runtime, cluster: cluster.clone(), transport, metrics, handlers };
-        Self { cluster, engine, router: routing::build_router(routing, api_state) }
+        let routing = Arc::new(Routing {
+            runtime: runtime.clone(),
+            handover_timeout: config.handover_timeout,
+            cluster,
+            engine,
+            transport,
+            metrics,
+            handlers,
+        });
+        Self {
+            _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
+            router: routing::build_router(routing.clone(), api_state),
+            routing,
+        }
     }
 
     /// Returns the service for all requests of clients and peers. A caller that has connections
@@ -98,22 +115,27 @@ impl Node {
 
     /// Returns the node's membership and leases.
     pub fn get_cluster(&self) -> &Cluster {
-        &self.cluster
+        &self.routing.cluster
+    }
+
+    /// Waits until the nodes that [`Self::drain`] would hand slots to have cached their namespaces.
+    pub async fn preload_successors(&self) {
+        self.routing.preload_successors().await;
     }
 
     /// Returns the node's namespaces.
     pub fn get_engine(&self) -> &Arc<Engine> {
-        &self.engine
+        &self.routing.engine
     }
 
     /// Hands the node's slots to the other members. The node goes on serving and forwarding.
     pub async fn drain(&self) {
-        self.cluster.drain().await;
+        self.get_cluster().drain().await;
     }
 
     /// Leaves the cluster. Call it after [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
-        self.cluster.leave().await;
+        self.get_cluster().leave().await;
     }
 }
 

@@ -58,6 +58,10 @@ pub struct ServeArgs {
     /// Threads for requests, and for each pool of computation [default: one per core].
     #[arg(long, env = "COLDTIER_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+    /// Longest wait for the next owners' caches to fill, before this node joins or drains.
+    #[arg(long, env = "COLDTIER_HANDOVER_TIMEOUT", value_name = "DURATION", default_value = "20s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub handover_timeout: Duration,
     /// Check storage on every strong query. This adds a storage round trip, and removes the
     /// assumption that the nodes' clock rates differ by under 10%.
     #[arg(long, env = "COLDTIER_VALIDATE_READS")]
@@ -123,6 +127,7 @@ pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
     listener.serve_until(stop_signal).await.map_err(convert_error)?;
 
     tracing::info!("draining");
+    listener.serve_until(node.preload_successors()).await.map_err(convert_error)?;
     listener.disable_keep_alive();
     listener.serve_until(node.drain()).await.map_err(convert_error)?;
     listener.shut_down().await;
@@ -153,6 +158,7 @@ impl ServeArgs {
         }
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.storage.bytes_per_second = self.storage_bandwidth.as_u64();
+        config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
         config.cache = CacheConfig {

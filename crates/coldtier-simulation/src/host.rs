@@ -110,6 +110,7 @@ impl Host {
         let Some(node) = self.get_node() else { return };
         let (executor, running) = (world.executor.clone(), node.clone());
         let shutdown = async move {
+            running.node.preload_successors().await;
             running.node.drain().await;
             running.is_listening.store(false, Ordering::Relaxed);
             let deadline = executor.get_time() + SHUTDOWN_TIMEOUT;

@@ -42,6 +42,7 @@ pub(crate) struct Scenario {
     memory_capacity: u64,
     disk_capacity: u64,
     blocking_ms_max: f64,
+    handover_timeout: Duration,
 }
 
 impl Scenario {
@@ -85,12 +86,14 @@ impl Scenario {
             memory_capacity: random.choose_item(&[0, 8000, 1 << 20]),
             disk_capacity: random.choose_item(&[8000, 256 << 10]),
             blocking_ms_max: random.choose_item(&[0.1, 5.0, 100.0]),
+            handover_timeout: random.sample_duration(10.0..=5000.0),
         }
     }
 
     pub(crate) fn create_node_config(&self, address: &str, disk: Option<&Path>) -> NodeConfig {
         let mut config = NodeConfig::new(address);
         config.cluster.slot_count = self.slot_count;
+        config.handover_timeout = self.handover_timeout;
         config.engine = self.engine.clone();
         config.storage = self.storage.clone();
         config.cache.memory_capacity = self.memory_capacity;

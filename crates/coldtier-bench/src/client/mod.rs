@@ -2,12 +2,13 @@
 
 mod wire;
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
@@ -20,6 +21,7 @@ use crate::random::Random;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CPU_METRIC: &str = "coldtier_process_cpu_seconds_total";
 
 /// A failed request.
@@ -61,6 +63,8 @@ impl RequestError {
 pub struct Client {
     http: reqwest::Client,
     node_urls: Arc<[String]>,
+    /// By node: whether it failed its last health check.
+    is_excluded: Arc<[AtomicBool]>,
     api_key: Option<Arc<str>>,
     choice_count: Arc<AtomicU64>,
 }
@@ -71,6 +75,7 @@ impl Client {
         Ok(Self {
             http: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
             node_urls: node_urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            is_excluded: node_urls.iter().map(|_| AtomicBool::new(false)).collect(),
             api_key: api_key.map(Arc::from),
             choice_count: Arc::default(),
         })
@@ -81,10 +86,28 @@ impl Client {
         self.node_urls.len()
     }
 
-    /// Returns a random node index.
+    /// Returns a random node index. It avoids the nodes that [`Self::monitor_readiness`] excludes.
     pub fn choose_node(&self) -> usize {
         let choice_index = self.choice_count.fetch_add(1, Ordering::Relaxed);
-        Random::new(0, choice_index).sample_index(self.node_urls.len())
+        let mut random = Random::new(0, choice_index);
+        let is_included = |index: &usize| !self.is_excluded[*index].load(Ordering::Relaxed);
+        loop {
+            let index = random.sample_index(self.node_urls.len());
+            if is_included(&index) || !(0..self.node_urls.len()).any(|other| is_included(&other)) {
+                return index;
+            }
+        }
+    }
+
+    /// Acts as a load balancer's health check: excludes each node while it is not ready.
+    pub async fn monitor_readiness(&self) -> Infallible {
+        let check_node = async |(index, is_excluded): (usize, &AtomicBool)| {
+            is_excluded.store(!self.is_ready(index).await, Ordering::Relaxed);
+        };
+        loop {
+            join_all(self.is_excluded.iter().enumerate().map(&check_node)).await;
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+        }
     }
 
     /// Sends a query once.

@@ -101,6 +101,7 @@ pub struct Traffic {
     sample_interval: AtomicU64,
     response_count: AtomicU64,
     cache_miss_count: AtomicU64,
+    stop_signal: CancellationToken,
 }
 
 impl Traffic {
@@ -119,6 +120,7 @@ impl Traffic {
             sample_interval: AtomicU64::new(1),
             response_count: AtomicU64::new(0),
             cache_miss_count: AtomicU64::new(0),
+            stop_signal: CancellationToken::new(),
         };
         traffic.plan_samples(traffic.shard_query_rate);
         Arc::new(traffic)
@@ -147,12 +149,17 @@ impl Traffic {
 
     /// Sends events at Poisson times in `window`, whatever the latency, and waits for them.
     pub async fn run_open_loop(self: &Arc<Self>, window: Range<Duration>) {
-        let (traffic, cancellation) = (Arc::clone(self), CancellationToken::new());
+        let (traffic, cancellation) = (Arc::clone(self), self.stop_signal.child_token());
         let _cancel_on_drop = cancellation.clone().drop_guard();
         // Tokio's timer would add up to a millisecond to every latency.
         let tasks =
             crate::run_blocking(move || traffic.schedule_events(window, &cancellation)).await;
         tasks.wait().await;
+    }
+
+    /// Makes [`Self::run_open_loop`] send no further events.
+    pub fn stop(&self) {
+        self.stop_signal.cancel();
     }
 
     /// Keeps `connection_count` queries in flight until `end`. Writes do not occupy a connection.

@@ -2,6 +2,7 @@
 
 mod cache_loss;
 mod cold;
+mod deploy;
 mod ingest;
 mod node_loss;
 mod steady;
@@ -39,6 +40,8 @@ pub(crate) enum Workload {
     CacheLoss(cache_loss::CacheLossArgs),
     /// The mix and a recorded history while nodes and the store fail.
     NodeLoss(node_loss::NodeLossArgs),
+    /// The mix while every node is replaced in turn.
+    Deploy(deploy::DeployArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
 }
@@ -128,6 +131,7 @@ impl Workload {
             Self::Steady(arguments) => ("steady", &arguments.common),
             Self::CacheLoss(arguments) => ("cache-loss", &arguments.common),
             Self::NodeLoss(arguments) => ("node-loss", &arguments.common),
+            Self::Deploy(arguments) => ("deploy", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
         }
     }
@@ -154,6 +158,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
             cache_loss::measure_cache_loss(&mut run, arguments).await?
         }
         Workload::NodeLoss(arguments) => node_loss::measure_node_loss(&mut run, arguments).await?,
+        Workload::Deploy(arguments) => deploy::measure_deploy(&mut run, arguments).await?,
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
     };
 

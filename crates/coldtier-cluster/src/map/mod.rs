@@ -5,6 +5,7 @@ mod edit;
 mod placement;
 #[cfg(test)]
 pub(crate) mod tests;
+mod transfer;
 
 use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use codec::MapDecodeError;
 pub(crate) use edit::Change;
+pub use transfer::SlotTransfer;
 
 /// The number of members that send heartbeats to each member.
 const OBSERVER_COUNT: usize = 4;
@@ -108,7 +110,8 @@ impl RoutingMap {
         self.slots[self.get_slot_index(key_slot)]
     }
 
-    pub(crate) fn get_slot_index(&self, key_slot: u16) -> usize {
+    /// Returns the index of that slot in [`Self::get_slots`].
+    pub fn get_slot_index(&self, key_slot: u16) -> usize {
         usize::from(key_slot) % self.slots.len()
     }
 

@@ -5,12 +5,15 @@
 
 mod forward;
 mod guard;
+mod handover;
 mod ownership;
+mod peer;
 mod read;
 mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -20,6 +23,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
+use coldtier_engine::Engine;
 use coldtier_runtime::Runtime;
 use http::request::Parts;
 use tower::ServiceExt;
@@ -29,9 +33,10 @@ use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
 use guard::Admission;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
+use peer::{PEER_PATH, handle_peer_message};
 
-/// The largest membership message is a release of all slots, at about 10 bytes each.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The largest message is a list of namespaces to hand over.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -45,6 +50,8 @@ pub(crate) struct RoutingMetrics {
 pub(crate) struct Routing {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,
     /// The API's handlers, which answer on this node.
@@ -52,12 +59,13 @@ pub(crate) struct Routing {
 }
 
 /// Returns the router of every route of a node.
-pub(crate) fn build_router(routing: Routing, api_state: ApiState) -> Router {
+pub(crate) fn build_router(routing: Arc<Routing>, api_state: ApiState) -> Router {
     let cluster = routing.cluster.clone();
-    let router = Router::new().fallback(route_request).with_state(Arc::new(routing));
+    let router = Router::new().fallback(route_request).with_state(routing.clone());
     api::add_request_layer(router, api_state)
         .layer(from_fn_with_state(cluster.clone(), inspect_arrival))
         .merge(build_control_router(cluster))
+        .route(PEER_PATH, post(handle_peer_message).with_state(routing))
 }
 
 /// Returns the router of the membership messages alone.
@@ -65,17 +73,21 @@ pub(crate) fn build_control_router(cluster: Cluster) -> Router {
     Router::new().route(CONTROL_PATH, post(handle_message)).with_state(cluster)
 }
 
-async fn handle_message(State(cluster): State<Cluster>, request: Request) -> Response {
+async fn handle_message(
+    State(cluster): State<Cluster>,
+    request: Request,
+) -> Result<Bytes, ApiError> {
+    let reply = cluster.handle_message(&receive_peer_body(&cluster, request).await?).await;
+    reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "malformed message"))
+}
+
+/// Authenticates a peer's message and returns its body.
+async fn receive_peer_body(cluster: &Cluster, request: Request) -> Result<Bytes, ApiError> {
     if !cluster.is_peer_request(request.headers()) {
-        return create_peer_error().into_response();
+        return Err(create_peer_error());
     }
-    match to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await {
-        Ok(body) => match cluster.handle_message(&body).await {
-            Some(reply) => reply.into_response(),
-            None => ApiError::new(ErrorKind::InvalidRequest, "malformed message").into_response(),
-        },
-        Err(error) => ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response(),
-    }
+    let body = to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await;
+    body.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
 }
 
 fn create_peer_error() -> ApiError {

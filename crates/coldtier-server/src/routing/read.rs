@@ -57,10 +57,10 @@ impl Routing {
         (!is_retryable).then_some(response)
     }
 
-    async fn wait_until_unavailable(&self, owner: &Member) {
+    pub(super) async fn wait_until_unavailable(&self, peer: &Member) {
         loop {
             self.runtime.sleep(STALL_CHECK_INTERVAL).await;
-            if !self.cluster.is_available(owner).await {
+            if !self.cluster.is_available(peer).await {
                 return;
             }
         }
@@ -72,6 +72,11 @@ impl Routing {
         header: ForwardHeader,
     ) -> Response {
         self.cluster.refresh_map(header.tenure_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
+        // The forwarder may not see a handover until its next read of the map. Epochs rise with
+        // each hop, so there is no cycle.
+        if self.cluster.get_map().get_slot(request.key_slot).epoch > header.tenure_epoch {
+            return self.route_read(request).await;
+        }
         self.serve_locally(request.parts, request.body).await
     }
 }

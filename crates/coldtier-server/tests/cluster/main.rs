@@ -3,6 +3,7 @@
 mod environment;
 mod failover;
 mod garbage;
+mod handover;
 mod harness;
 mod membership;
 mod outage;

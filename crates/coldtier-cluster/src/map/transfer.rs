@@ -1,0 +1,50 @@
+//! Predicts which slots a change moves, so that their next owners can fill their caches first.
+//!
+//! Placement is deterministic, so a prediction holds unless another change precedes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Change, Incarnation, Member, RoutingMap};
+
+/// The slots that move between this node and one other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotTransfer {
+    /// The slots' current owner in a join, and their next owner in a drain.
+    pub peer: Member,
+    /// Results of [`RoutingMap::get_slot_index`].
+    pub slot_indexes: BTreeSet<usize>,
+}
+
+impl RoutingMap {
+    /// Returns the slots that `joiner` would take from members that stay.
+    pub(crate) fn predict_join(&self, joiner: &Member) -> Vec<SlotTransfer> {
+        let changes = [Change::Join(joiner.clone())];
+        let next = self.apply_changes(joiner.incarnation, &changes, |_| true);
+        next.map_or_else(Vec::new, |next| next.group_slots(joiner.incarnation, self, &next))
+    }
+
+    /// Returns the slots of `drainer` by their next owner.
+    pub(crate) fn predict_drain(&self, drainer: Incarnation) -> Vec<SlotTransfer> {
+        let next = self.apply_changes(drainer, &[Change::Drain(drainer)], |_| false);
+        next.map_or_else(Vec::new, |next| self.group_slots(drainer, &next, &next))
+    }
+
+    /// Groups the slots of `owner` by their owner in `other`, if that is in `membership`.
+    fn group_slots(
+        &self,
+        owner: Incarnation,
+        other: &Self,
+        membership: &Self,
+    ) -> Vec<SlotTransfer> {
+        let mut indexes_by_peer = BTreeMap::<_, BTreeSet<_>>::new();
+        for (index, (slot, other_slot)) in self.slots.iter().zip(&other.slots).enumerate() {
+            if slot.owner == Some(owner) && other_slot.owner != slot.owner {
+                indexes_by_peer.entry(other_slot.owner).or_default().insert(index);
+            }
+        }
+        let create_transfer = |(peer, slot_indexes): (Option<_>, _)| {
+            Some(SlotTransfer { peer: membership.find_member(peer?)?.clone(), slot_indexes })
+        };
+        indexes_by_peer.into_iter().filter_map(create_transfer).collect()
+    }
+}

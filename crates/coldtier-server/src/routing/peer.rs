@@ -1,0 +1,77 @@
+//! The messages about namespaces that nodes exchange on their request threads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use coldtier_cluster::{Member, SECRET_HEADER};
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::Instant;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Routing, receive_peer_body};
+use crate::api::{ApiError, ErrorKind};
+
+/// The route of [`PeerMessage`].
+pub(super) const PEER_PATH: &str = "/internal/namespaces";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum PeerMessage {
+    /// Asks for the recently used namespaces of some slots. The reply is a `Vec<NamespaceName>`.
+    ListNamespaces { slot_indexes: BTreeSet<usize> },
+    /// Announces that `names` move to the receiver within `timeout`. The reply is `()`, and is sent
+    /// when they are cached.
+    Preload { names: Vec<NamespaceName>, timeout: Duration },
+}
+
+pub(super) async fn handle_peer_message(
+    State(routing): State<Arc<Routing>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let body = receive_peer_body(&routing.cluster, request).await?;
+    let message = postcard::from_bytes(&body).map_err(|error| {
+        ApiError::new(ErrorKind::InvalidRequest, format!("malformed message: {error}"))
+    })?;
+    let reply = match message {
+        PeerMessage::ListNamespaces { slot_indexes } => {
+            let recent_names = routing.list_recent_namespaces();
+            encode_message(&routing.select_namespaces(&recent_names, &slot_indexes))
+        }
+        PeerMessage::Preload { names, timeout } => {
+            routing.preload_namespaces(names, routing.runtime.now() + timeout).await;
+            encode_message(&())
+        }
+    };
+    Ok(reply.into_response())
+}
+
+fn encode_message(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("serializing into a vector does not fail").into()
+}
+
+impl Routing {
+    /// Returns the reply of `peer` to `message`, or `None` if there is none by `deadline`.
+    pub(super) async fn send_message<T: DeserializeOwned>(
+        &self,
+        peer: &Member,
+        message: &PeerMessage,
+        deadline: Instant,
+    ) -> Option<T> {
+        let request = http::Request::post(PEER_PATH)
+            .header(SECRET_HEADER, self.cluster.get_secret())
+            .body(encode_message(message));
+        let exchange = async {
+            tokio::select! {
+                biased;
+                response = self.transport.send(&peer.address, request.ok()?) => response.ok(),
+                () = self.wait_until_unavailable(peer) => None,
+            }
+        };
+        let response = self.runtime.run_until(deadline, exchange).await.ok()??;
+        postcard::from_bytes(response.status().is_success().then(|| response.body())?).ok()
+    }
+}

@@ -1,0 +1,59 @@
+//! Slots move to nodes that have cached their namespaces. All durations are virtual.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::environment::ProcessState;
+use crate::harness::TestCluster;
+
+const NAMESPACE_COUNT: u64 = 24;
+
+async fn write_namespaces(cluster: &TestCluster, offset: u64) {
+    for index in 0..NAMESPACE_COUNT {
+        let client = cluster.create_client(0, &format!("repository-{index}"));
+        client.write_value(index + offset).await.unwrap();
+    }
+}
+
+/// Reads every namespace through node 0, and returns the storage requests that this took.
+async fn read_namespaces(cluster: &TestCluster, offset: u64) -> u64 {
+    let count_requests = || cluster.environment.data_request_count.load(Ordering::Relaxed);
+    let earlier_count = count_requests();
+    for index in 0..NAMESPACE_COUNT {
+        let client = cluster.create_client(0, &format!("repository-{index}"));
+        assert_eq!(client.read_value().await, Ok(index + offset));
+    }
+    count_requests() - earlier_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn successors_answer_without_storage_and_see_writes_that_followed_the_preload() {
+    let cluster = TestCluster::start(3).await;
+    write_namespaces(&cluster, 0).await;
+    cluster.get_node(2).preload_successors().await;
+    write_namespaces(&cluster, 100).await;
+    cluster.get_node(2).drain().await;
+    assert_eq!(read_namespaces(&cluster, 100).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn joining_node_answers_without_storage() {
+    let mut cluster = TestCluster::start(2).await;
+    write_namespaces(&cluster, 0).await;
+    cluster.start_nodes(2..3);
+    cluster.wait_until_converged().await;
+    cluster.run_for(Duration::from_millis(200)).await;
+    assert_eq!(read_namespaces(&cluster, 0).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_successor_does_not_delay_a_drain_until_the_timeout() {
+    let cluster = TestCluster::start(3).await;
+    write_namespaces(&cluster, 0).await;
+    cluster.set_state(1, ProcessState::Paused);
+    let started_at = Instant::now();
+    cluster.get_node(2).preload_successors().await;
+    assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
+}
