@@ -135,6 +135,8 @@ impl Checker {
     pub(crate) fn record_map(&mut self, map: &RoutingMap, now: Time) {
         let evicted = self.members.iter().filter(|&&member| !map.has_member(member));
         self.eviction_times.extend(evicted.map(|&member| (member, now)));
+        // A node that missed both its admission and its eviction joins with the same incarnation.
+        self.eviction_times.retain(|&member, _| !map.has_member(member));
         self.members = map.get_members().iter().map(|member| member.incarnation).collect();
     }
 
