@@ -1,6 +1,5 @@
 //! Slots move to nodes that have cached their namespaces. All durations are virtual.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -18,14 +17,13 @@ async fn write_namespaces(cluster: &TestCluster, offset: u64) {
 }
 
 /// Reads every namespace through node 0, and returns the storage requests that this took.
-async fn read_namespaces(cluster: &TestCluster, offset: u64) -> u64 {
-    let count_requests = || cluster.environment.data_request_count.load(Ordering::Relaxed);
-    let earlier_count = count_requests();
+async fn read_namespaces(cluster: &TestCluster, offset: u64) -> usize {
+    cluster.take_requested_keys();
     for index in 0..NAMESPACE_COUNT {
         let client = cluster.create_client(0, &format!("repository-{index}"));
         assert_eq!(client.read_value().await, Ok(index + offset));
     }
-    count_requests() - earlier_count
+    cluster.take_requested_keys().len()
 }
 
 #[tokio::test(start_paused = true)]
