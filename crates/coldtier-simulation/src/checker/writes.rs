@@ -59,8 +59,8 @@ pub(super) struct Commit {
 #[derive(Debug, Default)]
 struct Attempt {
     sent_at: Time,
-    /// The member that received the request from the client.
-    entry: Option<Incarnation>,
+    /// The member that received the request from the client, and the epoch of its map.
+    entry: Option<(Incarnation, u64)>,
     /// The connections that carry the request and that their receivers see as open.
     open_connection_count: usize,
     last_closed_at: Time,
@@ -123,8 +123,10 @@ impl Checker {
         attempt.last_closed_at = now;
     }
 
-    pub(crate) fn record_arrival(&mut self, id: AttemptId, entry: Incarnation) {
-        self.get_attempt(id).entry = Some(entry);
+    /// Records that node `entry`, whose map is `map`, has read the request. A node that never saw
+    /// itself as a member rejoins under the same incarnation, so only later evictions count.
+    pub(crate) fn record_arrival(&mut self, id: AttemptId, entry: Incarnation, map: &RoutingMap) {
+        self.get_attempt(id).entry = map.has_member(entry).then_some((entry, map.get_epoch()));
     }
 
     /// Records a random `number` that the entry node generated while it handled the attempt.
@@ -134,9 +136,7 @@ impl Checker {
 
     pub(crate) fn record_map(&mut self, map: &RoutingMap, now: Time) {
         let evicted = self.members.iter().filter(|&&member| !map.has_member(member));
-        self.eviction_times.extend(evicted.map(|&member| (member, now)));
-        // A node that missed both its admission and its eviction joins with the same incarnation.
-        self.eviction_times.retain(|&member, _| !map.has_member(member));
+        self.eviction_times.extend(evicted.map(|&member| ((member, map.get_epoch()), now)));
         self.members = map.get_members().iter().map(|member| member.incarnation).collect();
     }
 
@@ -238,9 +238,11 @@ impl Checker {
             AttemptState::Abandoned(abandoned_at) => {
                 let closed_at =
                     (attempt.open_connection_count == 0).then_some(attempt.last_closed_at);
-                let evicted_at = attempt.entry.and_then(|entry| self.eviction_times.get(&entry));
+                let evicted_at = attempt.entry.and_then(|(entry, epoch)| {
+                    self.eviction_times.range((entry, epoch)..(entry, u64::MAX)).next()
+                });
                 let known_at = (closed_at.into_iter())
-                    .chain(evicted_at.map(|&time| time + EVICTION_VISIBILITY_DELAY))
+                    .chain(evicted_at.map(|(_, &time)| time + EVICTION_VISIBILITY_DELAY))
                     .fold(attempt.sent_at + WRITE_LIFETIME, Time::min);
                 Some(abandoned_at.max(known_at))
             }

@@ -179,10 +179,7 @@ impl Connection {
             };
             let checker = &self.world.checker;
             let cluster = node.node.get_cluster();
-            // A node that never saw itself as a member keeps its incarnation across an eviction.
-            if cluster.get_map().has_member(cluster.get_incarnation()) {
-                checker.lock().record_arrival(id, cluster.get_incarnation());
-            }
+            checker.lock().record_arrival(id, cluster.get_incarnation(), &cluster.get_map());
             let record = |number| checker.lock().record_commit_id_candidate(id, number);
             node.platform.trace_random_numbers(call, record).await
         };

@@ -35,7 +35,13 @@ impl Incident<'_> {
             executor.sleep_for(random.sample_duration(0.05..=200.0)).await;
             self.pause_node(PauseScope::AllTasks).await;
         };
-        join!(Incident { duration, ..self }.apply_rule(rule), pause);
+        // A link that fails between the forwarder's probe and its request holds the request.
+        let hold_request = async {
+            executor.sleep_for(Duration::from_micros(random.sample_range(500..2000))).await;
+            let is_blocked = random.sample_bool(0.4);
+            self.block_links(self.list_links(|link| is_blocked && link.0 == entry_index)).await;
+        };
+        join!(Incident { duration, ..self }.apply_rule(rule), pause, hold_request);
     }
 
     /// Blocks the node's links. It renews its lease until the moment at which it is replaced, and
