@@ -83,6 +83,17 @@ One run of 100 real processes (debug build, one 32-core machine with a load aver
 ready and balanced 3.0 s after the last process was started, in 9 edits, and 3.4 s after a restart
 that followed SIGKILL of all of them. Nobody was evicted.
 
+The ignored test `hundred_processes_converge_without_flapping` repeats this with 80 ms of storage
+latency. Its times run from the first spawn or kill until all nodes are ready with a balanced map;
+after the loss of half, writes to the moved slots wait another 2.5 s for activation. No running node
+was evicted, and no member or slot changed in the 10 s after each step.
+
+| Load average (32 cores) | Simultaneous start | Full restart | Half killed |
+|---|---|---|---|
+| 46 | 4.3 s | 6.1 s | 7.1 s |
+| 68 | 2.5 s | 5.2 s | 7.2 s |
+| 110 | 3.9 s | 5.9 s | 7.1 s |
+
 ## Known limits
 
 - A cluster of two has no majority after one failure, so it fails over by takeover in about 11 s.

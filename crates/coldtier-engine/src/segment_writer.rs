@@ -1,13 +1,13 @@
 //! Turns documents into a segment that a commit can add: inline if it fits the tail, else uploaded.
 
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, IntoInnerError};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::{Document, IndexError, Schema};
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{BuiltSegment, Segment, SegmentBuilder};
+use coldtier_index::segment::{BuiltSegment, ScratchFile, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestContext, UploadSource};
 use tempfile::{NamedTempFile, TempPath};
@@ -24,7 +24,7 @@ pub(crate) struct SegmentOutput {
 
 enum OutputData {
     Memory(Bytes),
-    File(TempPath),
+    File(ScratchFile, TempPath),
 }
 
 /// A segment that is ready to be committed.
@@ -55,10 +55,10 @@ impl SegmentOutput {
             return Ok(Self { built, data: OutputData::Memory(data.into()) });
         };
         let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
-        let mut writer = BufWriter::with_capacity(1 << 20, file);
+        let mut writer = BufWriter::with_capacity(1 << 20, ScratchFile::new(file));
         let built = builder.finish(&mut writer)?;
-        writer.flush()?;
-        Ok(Self { built, data: OutputData::File(path) })
+        let file = writer.into_inner().map_err(IntoInnerError::into_error)?;
+        Ok(Self { built, data: OutputData::File(file, path) })
     }
 }
 
@@ -93,13 +93,17 @@ impl Engine {
             _ => {
                 let source = match &data {
                     OutputData::Memory(bytes) => UploadSource::Bytes(bytes.clone()),
-                    OutputData::File(path) => UploadSource::File(path.to_path_buf()),
+                    OutputData::File(_, path) => UploadSource::File(path.to_path_buf()),
                 };
                 let key = ObjectName::Segment(name).get_key(&namespace.name);
                 self.block_cache.upload(&key, source, context).await?;
                 DataLocation::Object(name)
             }
         };
+        if let OutputData::File(file, _) = data {
+            let verify = move || file.verify_checksum().map_err(IndexError::from);
+            self.runtime.run_blocking(BlockingClass::Background, verify).await?;
+        }
         let segment = HeadSegment::new(name.nonce, Segment::open(built.root, location)?);
         Ok(NewSegment { segment, ordinals: built.ordinals.into() })
     }

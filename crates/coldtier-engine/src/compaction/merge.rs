@@ -51,8 +51,9 @@ impl Engine {
         };
         let scratch_directory =
             self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
+        let may_fall_back = scratch_directory.is_some() && live_bytes <= MEMORY_FALLBACK_BYTES_MAX;
         let output = match merge(scratch_directory).await {
-            Err(error) if is_scratch_failure(&error) && live_bytes <= MEMORY_FALLBACK_BYTES_MAX => {
+            Err(error) if may_fall_back && is_scratch_failure(&error) => {
                 tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
                 merge(None).await?
             }
@@ -97,7 +98,7 @@ impl Engine {
 fn is_scratch_failure(error: &EngineError) -> bool {
     matches!(
         error,
-        EngineError::Index(IndexError::Io(_))
+        EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_))
             | EngineError::Storage(StorageError::SourceFile { .. })
     )
 }

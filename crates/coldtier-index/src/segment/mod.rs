@@ -29,7 +29,7 @@ mod term_block;
 mod tests;
 mod unpack;
 
-pub use build::{BuiltSegment, SegmentBuilder};
+pub use build::{BuiltSegment, ScratchFile, SegmentBuilder};
 pub use column::{Column, ColumnValues};
 pub use field::{Field, FieldTotals};
 pub use key::{KeyRange, decode_key, encode_id_key, encode_key};

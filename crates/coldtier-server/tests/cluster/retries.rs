@@ -53,7 +53,7 @@ async fn concurrent_repeats_through_all_nodes_share_one_version() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeats_neither_recreate_nor_delete_a_later_incarnation() {
+async fn repeat_does_not_recreate_a_deleted_namespace() {
     let mut cluster = TestCluster::start(3).await;
     let client = cluster.create_client(0, "recreated");
     client.send_keyed_write("key", build_upsert(1)).await.unwrap();

@@ -27,5 +27,7 @@ async fn compaction_completes_without_its_scratch_directory() {
     sleep(Duration::from_secs(200)).await;
     let keys = cluster.list_data_keys();
     assert_eq!(keys.len(), 3, "expected a head, a segment and a marker: {keys:?}");
+    let get_length = |key: &String| cluster.environment.store.get_object(key).unwrap().len();
+    assert!(keys.iter().map(get_length).sum::<usize>() > 64 << 20, "the merge needed no file");
     assert_eq!(client.list_ids().await, Vec::from_iter(0..72));
 }

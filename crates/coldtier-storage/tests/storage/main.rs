@@ -7,6 +7,7 @@ mod disk_cache;
 mod fetch;
 mod keys;
 mod model_store;
+mod outage;
 mod prefetch;
 mod s3_faults;
 mod scheduler;

@@ -10,6 +10,7 @@ mod fields;
 mod invert;
 mod output;
 mod rows;
+mod scratch_file;
 mod spill;
 mod staging;
 mod vectors;
@@ -25,6 +26,7 @@ use self::fields::write_field;
 use self::invert::FieldSource;
 use self::output::DataWriter;
 use self::rows::RowWriter;
+pub use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;
 use self::staging::StagedRows;
 use self::vectors::VectorColumn;
@@ -121,6 +123,7 @@ impl SegmentBuilder {
             let section = column.cluster(&self.rows)?.write(&mut output, Some(&ordinals))?;
             root.attributes.entry(column.attribute_id).or_default().vector = Some(section);
         }
+        self.rows.spill.verify_checksum()?;
         output.flush()?;
         root.data_length = output.offset();
         Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
@@ -185,6 +188,7 @@ impl SegmentBuilder {
                 }
             }
         }
+        spill.verify_checksum()?;
         Ok(root)
     }
 }

@@ -1,10 +1,10 @@
 //! Temporary storage that moves from memory to a file as it grows.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+
+use super::ScratchFile;
 
 const MEMORY_LIMIT: usize = 32 << 20;
 
@@ -12,15 +12,14 @@ const MEMORY_LIMIT: usize = 32 << 20;
 pub(super) struct SpillBuffer {
     /// Without a directory, everything stays in memory.
     directory: Option<PathBuf>,
-    file: Option<File>,
-    file_length: u64,
+    file: Option<ScratchFile>,
     /// The records after those in the file.
     memory: Vec<u8>,
 }
 
 impl SpillBuffer {
     pub(super) fn new(directory: Option<PathBuf>) -> Self {
-        Self { directory, file: None, file_length: 0, memory: Vec::new() }
+        Self { directory, file: None, memory: Vec::new() }
     }
 
     /// Appends `record` and returns its range.
@@ -30,13 +29,12 @@ impl SpillBuffer {
         {
             let file = match &mut self.file {
                 Some(file) => file,
-                None => self.file.insert(tempfile::tempfile_in(directory)?),
+                None => self.file.insert(ScratchFile::new(tempfile::tempfile_in(directory)?)),
             };
             file.write_all(&self.memory)?;
-            self.file_length += self.memory.len() as u64;
             self.memory.clear();
         }
-        let start = self.file_length + self.memory.len() as u64;
+        let start = self.get_file_length() + self.memory.len() as u64;
         self.memory.extend_from_slice(record);
         Ok(start..start + record.len() as u64)
     }
@@ -44,9 +42,18 @@ impl SpillBuffer {
     /// Fills `output` from `offset`. The bytes must lie within one record.
     pub(super) fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         match &self.file {
-            Some(file) if offset < self.file_length => file.read_exact_at(output, offset),
-            _ => (&self.memory[(offset - self.file_length) as usize..]).read_exact(output),
+            Some(file) if offset < self.get_file_length() => file.read_at(offset, output),
+            _ => (&self.memory[(offset - self.get_file_length()) as usize..]).read_exact(output),
         }
+    }
+
+    /// Fails if the disk has changed the file. Call it after the last read.
+    pub(super) fn verify_checksum(&self) -> io::Result<()> {
+        self.file.as_ref().map_or(Ok(()), ScratchFile::verify_checksum)
+    }
+
+    fn get_file_length(&self) -> u64 {
+        self.file.as_ref().map_or(0, ScratchFile::get_length)
     }
 }
 
