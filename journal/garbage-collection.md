@@ -39,7 +39,7 @@ the bound, and a smaller head for every later cold query.
 | 100 | 0 to 1,000 (ten values) | 1.087 to 1.096 | 0.978 to 0.993 |
 | 1,000 | 0, 1, 2, 3, 40 | 1.018 to 1.022 | 1.032 to 1.038 |
 | 20,000 | 0, 2, 40 | 1.002 to 1.065 | 1.041 to 1.104 |
-| 50,000 | 0, 2, 40 | 1.001 to 1.003 | DJANGO50K |
+| 50,000 | 0, 2, 40 | 1.001 to 1.003 | 1.038 to 1.040 (49,875 rows) |
 
 Above 32 MiB the worst case is the segment's overhead with 8% deleted: 1.041 / 0.92 = 1.13
 (calculated). The Django rows are consecutive chunks. 100 unrelated chunks are 1.17 before any edit

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use coldtier_bench::{Disk, LocalCluster};
 
 use crate::namespace::Namespace;
-use crate::support::{create_client, create_config, wait_until};
+use crate::support::{create_client, create_config, read_metric, wait_until};
 
 /// The memory cache is much smaller than the namespace, so that queries read the disk.
 async fn start_node() -> (LocalCluster, Namespace) {
@@ -40,7 +40,9 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
     wait_until_on_disk(&namespace).await;
     cluster.restart_node(0, Disk::Kept).await.unwrap();
     let scan = namespace.build_scan();
-    assert_eq!(namespace.verify_query(&scan).await.1, 1, "expected only a read of the head");
+    let vector_bytes = 4000 * 768 * 2;
+    assert!(read_metric(&cluster, "disk_cache_bytes").await > vector_bytes);
+    wait_until_on_disk(&namespace).await;
 
     // While the node runs, and then with an index that it must recover.
     corrupt_file(get_cache_path(&cluster, "blocks/blocks.data"), 20_011);

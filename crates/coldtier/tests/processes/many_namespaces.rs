@@ -7,7 +7,7 @@ use coldtier_bench::LocalCluster;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
-use crate::support::{create_client, create_config, create_http_client};
+use crate::support::{create_client, create_config, create_http_client, parse_field, read_metric};
 
 const PHASE_COUNT: usize = 5;
 const CONCURRENCY: usize = 64;
@@ -43,8 +43,7 @@ async fn touch_namespaces(namespace_count: usize, cache_mib: u64) {
     for phase_index in 0..PHASE_COUNT {
         let ids = (phase_index..namespace_count).step_by(PHASE_COUNT);
         stream::iter(ids).for_each_concurrent(CONCURRENCY, touch_namespace).await;
-        let metrics = http.get(format!("{node_url}/metrics")).send().await.unwrap().text().await;
-        let head_count = parse_field(&metrics.unwrap(), "coldtier_cached_heads ");
+        let head_count = read_metric(&cluster, "cached_heads").await;
         let status = std::fs::read_to_string(format!("{process_path}/status")).unwrap();
         let resident_mib = parse_field(&status, "VmRSS:") >> 10;
         let descriptor_count = std::fs::read_dir(format!("{process_path}/fd")).unwrap().count();
@@ -54,10 +53,4 @@ async fn touch_namespaces(namespace_count: usize, cache_mib: u64) {
         head_counts.push(head_count);
     }
     assert!(head_counts[PHASE_COUNT - 1] <= head_counts[1] * 5 / 4, "{head_counts:?}");
-}
-
-/// Returns the integer part of the number on the line that starts with `prefix`.
-fn parse_field(text: &str, prefix: &str) -> u64 {
-    let value = text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
-    value.trim().split([' ', '.']).next().unwrap().parse().unwrap()
 }

@@ -83,3 +83,16 @@ pub(crate) async fn list_namespace_objects(
     objects.retain(|(key, _)| key.split(['/', '!']).nth(1) == Some(namespace));
     objects
 }
+
+/// Returns the integer part of the number on the line that starts with `prefix`.
+pub(crate) fn parse_field(text: &str, prefix: &str) -> u64 {
+    let value = text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
+    value.trim().split([' ', '.']).next().unwrap().parse().unwrap()
+}
+
+/// Returns the metric `name` of the first node.
+pub(crate) async fn read_metric(cluster: &LocalCluster, name: &str) -> u64 {
+    let url = format!("{}/metrics", cluster.get_node_urls()[0]);
+    let metrics = create_http_client().get(url).send().await.unwrap().text().await.unwrap();
+    parse_field(&metrics, &format!("coldtier_{name} "))
+}
