@@ -23,6 +23,7 @@ mod namespace;
 mod ownership;
 mod preload;
 mod query;
+mod query_cost;
 mod recall;
 mod registry;
 mod segment_writer;

@@ -2,20 +2,14 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::{Filter, IndexError, Predicate, Query, QueryRequest, Ranking};
+use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
+use crate::query_cost::is_expensive;
 use crate::{
     Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,
 };
-
-/// Up to these sizes an indexed query computes for about a millisecond at most, which does not
-/// justify a thread handoff.
-const INLINE_ROW_COUNT_MAX: u64 = 250_000;
-const INLINE_LIMIT_MAX: usize = 256;
-/// The same bound for a query that may visit every row.
-const INLINE_SCAN_ROW_COUNT_MAX: u64 = 2000;
 
 impl Engine {
     /// Answers a query. It is correct on any node, and free of storage requests only on the owner.
@@ -72,28 +66,5 @@ impl Engine {
         let stored = self.get_current_head(name).await?;
         self.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
         Ok(())
-    }
-}
-
-/// Reports whether `request` would delay the other tasks of the calling thread noticeably.
-fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
-    let is_query_expensive = |query: &Query| match query {
-        Query::Rows(query) if query.limit.saturating_add(query.offset) > INLINE_LIMIT_MAX => true,
-        Query::Rows(query) if query.filter.as_ref().is_some_and(scans_rows) => true,
-        Query::Rows(query) if !matches!(query.ranking, Ranking::ExactNearest(_)) => {
-            row_count > INLINE_ROW_COUNT_MAX
-        }
-        _ => row_count > INLINE_SCAN_ROW_COUNT_MAX,
-    };
-    request.queries.iter().any(is_query_expensive)
-}
-
-fn scans_rows(filter: &Filter) -> bool {
-    match filter {
-        Filter::And(filters) | Filter::Or(filters) => filters.iter().any(scans_rows),
-        Filter::Not(filter) => scans_rows(filter),
-        Filter::Attribute(_, predicate) => {
-            matches!(predicate, Predicate::Regex(_) | Predicate::ContainsTokenSequence(_))
-        }
     }
 }

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use super::context::{AttributeRef, Context};
+use super::context::Context;
 use super::filter::read_matches;
+use super::grouping::{KeyColumn, for_each_group};
 use super::row_set::RowSet;
-use super::values::{KeyTuple, ValueColumn, find_entry};
+use super::value_column::ValueColumn;
+use super::values::KeyTuple;
 use crate::model::{
-    Aggregate, AggregateQuery, NamedValues, QueryResult, Result, ScalarType, Value, ValueType,
+    Aggregate, AggregateQuery, NamedValues, QueryResult, Result, ScalarType, Value,
 };
 use crate::plan::try_join_all;
-use crate::segment::{ColumnValues, Field, KeyRange, LiveSegment, decode_key};
+use crate::segment::{LiveSegment, decode_key};
+
+/// The number of rows whose values are added at once.
+const BATCH_ROW_COUNT: usize = 4096;
 
 pub(super) async fn execute_aggregate(
     context: Context<'_>,
@@ -25,8 +30,8 @@ pub(super) async fn execute_aggregate(
         groups.insert(KeyTuple::new(), vec![Total::default(); query.aggregates.len()]);
     }
     for (segment, matches) in segments.iter().zip(&matches) {
-        for (ranks, totals) in segment.aggregate_rows(matches, query.limit.max(1))? {
-            let merged = groups.entry(segment.get_keys(&ranks)?).or_default();
+        for (keys, totals) in segment.aggregate_rows(matches, query.limit.max(1))? {
+            let merged = groups.entry(keys).or_default();
             merged.resize(totals.len(), Total::default());
             merged.iter_mut().zip(totals).for_each(|(merged, total)| merged.merge_total(total));
         }
@@ -71,15 +76,6 @@ struct Total {
 }
 
 impl Total {
-    fn add_value(&mut self, value: &Value) {
-        match *value {
-            Value::Int(value) => self.integer += i128::from(value),
-            Value::Uint(value) => self.integer += i128::from(value),
-            Value::Float(value) => self.add_float(value),
-            _ => {}
-        }
-    }
-
     fn add_float(&mut self, value: f64) {
         let sum = self.float + value;
         let (larger, smaller) =
@@ -108,14 +104,52 @@ impl Total {
     }
 }
 
-/// The dictionary rank of each part of a group key. `None` is the null group.
-type RankTuple = Vec<Option<u32>>;
+/// What an aggregate adds for each row of a segment. A missing value adds 0.
+enum Summand {
+    One,
+    Integer(ValueColumn<i128>),
+    Float(ValueColumn<f64>),
+}
+
+impl Summand {
+    async fn read(context: Context<'_>, aggregate: &Aggregate, live: &LiveSegment) -> Result<Self> {
+        let Aggregate::Sum(name) = aggregate else { return Ok(Self::One) };
+        let attribute = context.find_attribute(name)?;
+        let field = attribute.open_value_field(&live.segment, context.reader)?;
+        let scalar_type = attribute.get_scalar_type()?;
+        if scalar_type == ScalarType::Float {
+            let convert = |value: &Value| if let Value::Float(x) = value { *x } else { 0.0 };
+            return ValueColumn::read(field, scalar_type, convert).await.map(Self::Float);
+        }
+        let convert = |value: &Value| match *value {
+            Value::Int(value) => i128::from(value),
+            Value::Uint(value) => i128::from(value),
+            _ => 0,
+        };
+        ValueColumn::read(field, scalar_type, convert).await.map(Self::Integer)
+    }
+
+    fn compute_total(&self, rows: &[u32]) -> Result<Total> {
+        let mut total = Total::default();
+        for batch in rows.chunks(BATCH_ROW_COUNT) {
+            match self {
+                Self::One => total.integer += batch.len() as i128,
+                Self::Integer(column) => {
+                    total.integer += column.get_values(batch)?.into_iter().sum::<i128>();
+                }
+                Self::Float(column) => {
+                    column.get_values(batch)?.into_iter().for_each(|value| total.add_float(value));
+                }
+            }
+        }
+        Ok(total)
+    }
+}
 
 /// The inputs of an aggregate query in one segment.
 struct SegmentColumns {
     keys: Vec<KeyColumn>,
-    /// For each aggregate, the values to add; `None` counts rows.
-    summands: Vec<Option<ValueColumn>>,
+    summands: Vec<Summand>,
 }
 
 impl SegmentColumns {
@@ -124,129 +158,35 @@ impl SegmentColumns {
         query: &AggregateQuery,
         live: &LiveSegment,
     ) -> Result<Self> {
-        let (segment, reader) = (&*live.segment, context.reader);
         let keys = query.group_by.iter().map(|key| async move {
             let attribute = context.find_attribute(&key.attribute)?;
-            KeyColumn::read(attribute, attribute.open_value_field(segment, reader)?).await
+            let field = attribute.open_value_field(&live.segment, context.reader)?;
+            KeyColumn::read(attribute, field, live.segment.row_count()).await
         });
-        let summands = query.aggregates.iter().map(|(_, aggregate)| async move {
-            let Aggregate::Sum(name) = aggregate else { return Ok(None) };
-            let attribute = context.find_attribute(name)?;
-            let field = attribute.open_value_field(segment, reader)?;
-            ValueColumn::read(field, attribute.get_scalar_type()?).await.map(Some)
-        });
+        let aggregates = query.aggregates.iter();
+        let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));
         let (keys, summands) = futures::try_join!(try_join_all(keys), try_join_all(summands))?;
         Ok(Self { keys, summands })
     }
 
-    /// Returns the first `limit` groups. Ranks are ordered like keys, so no other group of this
-    /// segment can be in the result. It also bounds the work for a product of long arrays.
+    /// Returns the first `limit` groups. No other group of this segment can be in the result.
     fn aggregate_rows(
         &self,
         matches: &RowSet,
         limit: usize,
-    ) -> Result<BTreeMap<RankTuple, Vec<Total>>> {
-        if self.keys.is_empty() && self.summands.iter().all(Option::is_none) {
+    ) -> Result<Vec<(KeyTuple, Vec<Total>)>> {
+        if self.keys.is_empty() && self.summands.iter().all(|s| matches!(s, Summand::One)) {
             let count = Total { integer: matches.count_rows() as i128, ..Total::default() };
-            return Ok([(Vec::new(), vec![count; self.summands.len()])].into());
+            return Ok(vec![(KeyTuple::new(), vec![count; self.summands.len()])]);
         }
-        let (mut groups, mut ranks) = (BTreeMap::new(), RankTuple::new());
-        for ordinal in matches.iter() {
-            self.visit_groups(ordinal, &mut ranks, &mut |ranks| {
-                if !groups.contains_key(ranks) {
-                    groups.insert(ranks.clone(), vec![Total::default(); self.summands.len()]);
-                    if groups.len() > limit {
-                        groups.pop_last();
-                    }
-                }
-                let Some(totals) = groups.get_mut(ranks) else { return Ok(false) };
-                self.add_row(totals, ordinal).map(|()| true)
-            })?;
-        }
+        let mut groups = Vec::new();
+        let mut add_group = |keys: &KeyTuple, rows: &[u32]| {
+            let totals = self.summands.iter().map(|summand| summand.compute_total(rows));
+            groups.push((keys.clone(), totals.collect::<Result<_>>()?));
+            Ok(())
+        };
+        let rows = matches.list_rows();
+        for_each_group(&self.keys, &mut KeyTuple::new(), &rows, limit, &mut add_group)?;
         Ok(groups)
-    }
-
-    fn add_row(&self, totals: &mut [Total], ordinal: u32) -> Result<()> {
-        for (total, summand) in totals.iter_mut().zip(&self.summands) {
-            match summand {
-                Some(column) => total.add_value(column.get_value(ordinal)?),
-                None => total.integer += 1,
-            }
-        }
-        Ok(())
-    }
-
-    /// Calls `visit` with each extension of `ranks` to a whole group key of the row, in ascending
-    /// order, until it returns false. Returns false if it did.
-    fn visit_groups(
-        &self,
-        ordinal: u32,
-        ranks: &mut RankTuple,
-        visit: &mut impl FnMut(&RankTuple) -> Result<bool>,
-    ) -> Result<bool> {
-        let Some(key) = self.keys.get(ranks.len()) else { return visit(ranks) };
-        for rank in key.iter_ranks(ordinal) {
-            ranks.push(rank);
-            let continues = self.visit_groups(ordinal, ranks, visit)?;
-            ranks.pop();
-            if !continues {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    fn get_keys(&self, ranks: &RankTuple) -> Result<KeyTuple> {
-        let get_key = |(column, rank): (&KeyColumn, &Option<u32>)| {
-            rank.map(|rank| find_entry(&column.dictionary, rank).cloned()).transpose()
-        };
-        self.keys.iter().zip(ranks).map(get_key).collect()
-    }
-}
-
-/// One part of the group key, for every row of a segment.
-struct KeyColumn {
-    dictionary: Vec<Vec<u8>>,
-    ranks: KeyRanks,
-}
-
-enum KeyRanks {
-    Scalar(ColumnValues),
-    /// The ordinal and the rank of each distinct array element, in ascending order.
-    Elements(Vec<(u32, u32)>),
-}
-
-impl KeyColumn {
-    async fn read(attribute: AttributeRef<'_>, field: Field<'_>) -> Result<Self> {
-        let is_array = matches!(attribute.value_type, ValueType::Array(_));
-        let (mut dictionary, mut elements) = (Vec::new(), Vec::new());
-        let (all_keys, column) = (KeyRange::default(), field.column());
-        let scan = field.scan_terms(&all_keys, |key, term| {
-            dictionary.push(key.to_vec());
-            if !is_array {
-                return Ok(());
-            }
-            term.postings.for_each_block(|ordinals| {
-                elements.extend(ordinals.iter().map(|&ordinal| (ordinal, term.rank)));
-            })
-        });
-        let ((), column) = futures::try_join!(scan, column.read_all())?;
-        elements.sort_unstable();
-        let ranks = if is_array { KeyRanks::Elements(elements) } else { KeyRanks::Scalar(column) };
-        Ok(Self { dictionary, ranks })
-    }
-
-    /// A missing value and an empty array are in the null group.
-    fn iter_ranks(&self, ordinal: u32) -> impl Iterator<Item = Option<u32>> {
-        let (scalar, elements) = match &self.ranks {
-            KeyRanks::Scalar(column) => (column.get(ordinal), &[][..]),
-            KeyRanks::Elements(elements) => {
-                let start = elements.partition_point(|element| element.0 < ordinal);
-                let end = elements.partition_point(|element| element.0 <= ordinal);
-                (None, &elements[start..end])
-            }
-        };
-        let single = elements.is_empty().then_some(scalar);
-        single.into_iter().chain(elements.iter().map(|element| Some(element.1)))
     }
 }

@@ -1,8 +1,8 @@
 //! What every step of a query needs: the snapshot, the reader and resolved attributes.
 
 use crate::model::{
-    Attribute, Document, FullTextOptions, ID_ATTRIBUTE, IndexError, Result, ScalarType, Schema,
-    Value, ValueType, VectorType,
+    Attribute, AttributeId, Document, FullTextOptions, ID_ATTRIBUTE, IndexError, Result,
+    ScalarType, Schema, Value, ValueType, VectorType,
 };
 use crate::plan::{Reader, try_join_all};
 use crate::segment::{Field, LiveSegment, Segment, Snapshot};
@@ -66,6 +66,10 @@ impl<'a> AttributeRef<'a> {
 
     pub(super) fn get_definition(self) -> Result<&'a Attribute> {
         self.definition.ok_or_else(|| self.create_type_error("an attribute other than the id"))
+    }
+
+    pub(super) fn has_id(self, id: AttributeId) -> bool {
+        self.definition.is_some_and(|attribute| attribute.id == id)
     }
 
     /// Returns the type of the value, or of an array's elements.

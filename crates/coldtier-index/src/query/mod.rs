@@ -14,6 +14,7 @@ mod aggregate;
 mod context;
 mod filter;
 mod fusion;
+mod grouping;
 mod hits;
 mod projection;
 mod query_tokens;
@@ -21,6 +22,7 @@ mod ranking;
 mod row_set;
 mod score;
 mod sort;
+mod value_column;
 mod values;
 
 use roaring::RoaringBitmap;

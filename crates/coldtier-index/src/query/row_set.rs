@@ -121,15 +121,23 @@ impl RowSet {
     }
 
     /// Returns the ordinals in ascending order.
-    pub(super) fn iter(&self) -> impl Iterator<Item = u32> {
-        self.0.ones().map(|ordinal| ordinal as u32)
+    pub(super) fn list_rows(&self) -> Vec<u32> {
+        let mut rows = Vec::with_capacity(self.count_rows());
+        for (&word, start) in self.get_words().iter().zip((0..).step_by(WORD_ROW_COUNT)) {
+            match word {
+                usize::MAX => rows.extend(start..start + WORD_ROW_COUNT as u32),
+                _ => iterate_set_bits(word as u64).for_each(|bit| rows.push(start + bit)),
+            }
+        }
+        rows
     }
 
-    /// Returns the members of `ordinals`, whose bounds are those of words or of the segment.
+    /// Returns the members of `ordinals`, which start at a multiple of [`WORD_ROW_COUNT`].
     pub(super) fn iter_range(&self, ordinals: Range<u32>) -> impl Iterator<Item = u32> {
         let words = &self.get_words()[ordinals.start as usize / WORD_ROW_COUNT..];
-        let words = ordinals.step_by(WORD_ROW_COUNT).zip(words);
-        words.flat_map(|(start, &word)| iterate_set_bits(word as u64).map(move |bit| start + bit))
+        let words = ordinals.clone().step_by(WORD_ROW_COUNT).zip(words);
+        let list_word = |(start, &word)| iterate_set_bits(word as u64).map(move |bit| start + bit);
+        words.flat_map(list_word).take_while(move |&ordinal| ordinal < ordinals.end)
     }
 
     pub(super) fn into_bits(self) -> FixedBitSet {

@@ -5,11 +5,12 @@ use std::iter;
 use super::context::{AttributeRef, Context};
 use super::filter::read_matches;
 use super::hits::Hit;
-use super::row_set::RowSet;
+use super::row_set::{RowSet, WORD_ROW_COUNT};
 use super::values::{compare_tuples, read_key_tuples, request_small_fields};
 use crate::model::{Filter, Result, SortKey};
 use crate::plan::try_join_all;
 use crate::segment::ColumnValues;
+use crate::vector::{Simd, compute_mask, iterate_set_bits};
 
 /// Returns at least the first `count` matching rows, in order. The `score` of a hit only
 /// identifies its group of ties.
@@ -66,19 +67,38 @@ fn select_first_rows(
         let components = columns.iter().map(|column| (column.get(left), column.get(right)));
         compare_tuples(components, keys.iter().map(|key| key.descending).chain(iter::once(false)))
     };
+    let is_descending = keys.first().is_some_and(|key| key.descending);
     let (mut selected, mut last) = (Vec::new(), None);
-    for ordinal in matches.iter() {
-        if last.is_none_or(|last| compare(&ordinal, &last).is_lt()) {
-            selected.push(ordinal);
-            if selected.len() == 2 * count {
-                last = Some(*selected.select_nth_unstable_by(count - 1, compare).1);
-                selected.truncate(count);
+    for (&word, start) in matches.get_words().iter().zip((0..).step_by(WORD_ROW_COUNT)) {
+        let mut word = word as u64;
+        if let Some(last) = last.filter(|_| word != 0) {
+            word &= find_rows_up_to(&columns[0], start, last, is_descending);
+        }
+        for ordinal in iterate_set_bits(word).map(|bit| start + bit) {
+            if last.is_none_or(|last| compare(&ordinal, &last).is_lt()) {
+                selected.push(ordinal);
+                if selected.len() == 2 * count {
+                    last = Some(*selected.select_nth_unstable_by(count - 1, compare).1);
+                    selected.truncate(count);
+                }
             }
         }
     }
     selected.sort_unstable_by(compare);
     selected.truncate(count);
     selected
+}
+
+/// Returns a bit for each row of the word at `start` that `column` does not order after row `last`.
+fn find_rows_up_to(column: &ColumnValues, start: u32, last: u32, is_descending: bool) -> u64 {
+    let mut elements = [0; WORD_ROW_COUNT];
+    column.unpack_elements(start, &mut elements);
+    let inversion = if is_descending { u32::MAX } else { 0 };
+    let bound = column.get(last).map_or(0, |rank| rank + 1) ^ inversion;
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || compute_mask(&elements, |element| element ^ inversion <= bound),
+    )
 }
 
 async fn merge_segments(

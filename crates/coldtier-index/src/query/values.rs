@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
-use crate::model::{IndexError, Result, ScalarType, Value};
+use crate::model::Result;
 use crate::plan::try_join_all;
-use crate::segment::{ColumnValues, Field, KeyRange, decode_key};
+use crate::segment::Field;
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
@@ -64,34 +64,4 @@ pub(super) fn compare_tuples<T: Ord>(
         if descending { right.cmp(&left) } else { left.cmp(&right) }
     });
     orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-}
-
-/// The value of a scalar attribute for every row of a segment.
-pub(super) struct ValueColumn {
-    ranks: ColumnValues,
-    dictionary: Vec<Value>,
-}
-
-impl ValueColumn {
-    /// Reads the whole field in at most one round.
-    pub(super) async fn read(field: Field<'_>, scalar_type: ScalarType) -> Result<Self> {
-        let (mut dictionary, all_keys, column) = (Vec::new(), KeyRange::default(), field.column());
-        let scan = field.scan_terms(&all_keys, |key, _| {
-            dictionary.push(decode_key(scalar_type, key)?);
-            Ok(())
-        });
-        let ((), ranks) = futures::try_join!(scan, column.read_all())?;
-        Ok(Self { ranks, dictionary })
-    }
-
-    pub(super) fn get_value(&self, ordinal: u32) -> Result<&Value> {
-        self.ranks.get(ordinal).map_or(Ok(&Value::Null), |rank| find_entry(&self.dictionary, rank))
-    }
-}
-
-/// Returns the entry of `dictionary` that a column refers to.
-pub(super) fn find_entry<T>(dictionary: &[T], rank: u32) -> Result<&T> {
-    dictionary.get(rank as usize).ok_or_else(|| {
-        IndexError::Corrupt(format!("column rank {rank} exceeds {} terms", dictionary.len()))
-    })
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Column, StoredArray};
+use super::dictionary::Dictionary;
 use super::key::KeyRange;
 use super::prefetch::request_uncached_range;
 use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
@@ -143,6 +144,12 @@ impl<'a> Field<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Reads all term blocks.
+    pub async fn read_dictionary(&self) -> Result<Dictionary> {
+        let indexes = (0..self.layout.blocks.block_count).collect();
+        Ok(Dictionary(self.read_blocks(indexes).await?.blocks))
     }
 
     /// Returns the ranks of the keys in `range`. It reads at most two blocks.

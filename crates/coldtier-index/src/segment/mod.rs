@@ -14,6 +14,7 @@ mod build;
 mod column;
 mod compression;
 mod deleted_postings;
+mod dictionary;
 mod encoding;
 mod field;
 mod key;
@@ -31,6 +32,7 @@ mod unpack;
 
 pub use build::{BuiltSegment, ScratchFile, SegmentBuilder};
 pub use column::{Column, ColumnValues};
+pub use dictionary::Dictionary;
 pub use field::{Field, FieldTotals};
 pub use key::{KeyRange, decode_key, encode_id_key, encode_key};
 pub use postings::{BLOCK_LENGTH, BlockBounds, END_ORDINAL, PostingCursor, Postings};

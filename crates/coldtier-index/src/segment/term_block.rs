@@ -208,7 +208,7 @@ impl TermBlock {
         Decoder::at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
     }
 
-    fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {
+    pub(super) fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {
         let mut cursor = TermCursor {
             block: self,
             decoder: self.decode_restart(restart)?,

@@ -14,7 +14,7 @@ use self::tokens::{TokenCondition, TokenMode};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::row_set::RowSet;
-use crate::model::{Document, Filter, Predicate, Result, Schema, Value};
+use crate::model::{AttributeId, Document, Filter, Predicate, Result, Schema, Value};
 use crate::plan::Reader;
 use crate::segment::{LiveSegment, Segment};
 
@@ -126,13 +126,21 @@ impl<'a> CompiledFilter<'a> {
         let subset = self.read_index(reader, segment, Approximation::Subset);
         let (superset, subset) = futures::try_join!(superset, subset)?;
         let mut matches = superset.without_deleted_rows(live);
-        let undecided: Vec<_> = matches.iter().filter(|&row| !subset.contains(row)).collect();
+        let undecided = subset.into_complement().into_intersection(&matches).list_rows();
         for (&ordinal, row) in undecided.iter().zip(segment.read_rows(reader, &undecided).await?) {
-            if !self.matches_document(&row.decode_document(|_| true)?) {
+            if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?) {
                 matches.remove(ordinal);
             }
         }
         Ok(matches)
+    }
+
+    fn uses_attribute(&self, id: AttributeId) -> bool {
+        match self {
+            Self::And(filters) | Self::Or(filters) => filters.iter().any(|f| f.uses_attribute(id)),
+            Self::Not(filter) => filter.uses_attribute(id),
+            Self::Value(attribute, _) | Self::Tokens(attribute, _) => attribute.has_id(id),
+        }
     }
 
     fn has_token_sequence(&self) -> bool {

@@ -33,19 +33,12 @@ impl TokenCondition {
     }
 
     pub(super) fn matches_value(&self, value: &Value) -> bool {
-        let mut positions = 0..self.query.count_tokens();
-        if let Value::Array(elements) = value
-            && self.needs_positions()
-        {
-            return elements.iter().any(|element| self.matches_value(element));
+        if self.needs_positions() {
+            return self.matches_sequence(value);
         }
+        let mut positions = 0..self.query.count_tokens();
         let mut tokens = Vec::new();
         self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
-        if self.needs_positions() {
-            return tokens.windows(positions.len()).any(|window| {
-                positions.clone().all(|index| self.query.matches_token(index, &window[index]))
-            });
-        }
         let is_present = |position| tokens.iter().any(|t| self.query.matches_token(position, t));
         match self.mode {
             TokenMode::Any => positions.any(is_present),
@@ -53,6 +46,25 @@ impl TokenCondition {
                 *value != Value::Null && positions.all(is_present)
             }
         }
+    }
+
+    fn matches_sequence(&self, value: &Value) -> bool {
+        if let Value::Array(elements) = value {
+            return elements.iter().any(|element| self.matches_sequence(element));
+        }
+        // The lengths of the query's prefixes that end at the current token.
+        let (mut matched_lengths, mut is_match) = (Vec::new(), false);
+        self.tokenizer.for_each_value_token(value, |token| {
+            if !is_match {
+                matched_lengths.push(0);
+                matched_lengths.retain_mut(|length| {
+                    *length += 1;
+                    self.query.matches_token(*length - 1, token)
+                });
+                is_match = matched_lengths.first() == Some(&self.query.count_tokens());
+            }
+        });
+        is_match
     }
 
     /// Returns the matching rows in at most one round. It ignores the order of a sequence.

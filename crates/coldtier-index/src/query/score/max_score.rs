@@ -115,7 +115,7 @@ impl<'a> Window<'a> {
             count,
             threshold: 0.0,
             scores: vec![0.0; length.next_multiple_of(WORD_ROW_COUNT)],
-            block_scorer: BlockScorer::new(matches),
+            block_scorer: BlockScorer::new(Some(matches)),
             leaders: Vec::new(),
             selection_buffer: Vec::new(),
         }

@@ -15,7 +15,7 @@ use super::context::Context;
 use super::filter::read_matches;
 use super::hits::{Hit, SegmentBatches, retain_best_hits};
 use super::row_set::RowSet;
-use super::values::ValueColumn;
+use super::value_column::ValueColumn;
 use crate::model::{Curve, Result, Score, Value};
 use crate::plan::try_join_all;
 
@@ -30,7 +30,7 @@ const MISSING: f64 = f64::NAN;
 pub(super) enum Scorer {
     Weighted(WeightedSum),
     /// The column of each segment.
-    Attribute(Vec<ValueColumn>),
+    Attribute(Vec<ValueColumn<f64>>),
     Sum(Vec<Self>),
     Max(Vec<Self>),
     Function(Box<Self>, Function),
@@ -84,7 +84,7 @@ impl Scorer {
         let attribute = context.find_attribute(name)?;
         let columns = context.join_segments(|live| async move {
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            ValueColumn::read(field, attribute.get_scalar_type()?).await
+            ValueColumn::read(field, attribute.get_scalar_type()?, convert_to_number).await
         });
         Ok(Self::Attribute(columns.await?))
     }
@@ -118,7 +118,7 @@ impl Scorer {
             _ => {
                 let mut collector = max_score::Collector::new(count);
                 for (segment_index, matches) in matches.iter().enumerate() {
-                    for ordinals in matches.iter().collect::<Vec<_>>().chunks(BATCH_ROW_COUNT) {
+                    for ordinals in matches.list_rows().chunks(BATCH_ROW_COUNT) {
                         let scores = self.score_rows(segment_index, ordinals)?;
                         collector.add_rows(segment_index, ordinals.iter().copied().zip(scores));
                     }
@@ -159,10 +159,7 @@ impl Scorer {
         };
         match self {
             Self::Weighted(sum) => sum.score_rows(segment_index, ordinals),
-            Self::Attribute(columns) => {
-                let column = &columns[segment_index];
-                ordinals.iter().map(|&row| column.get_value(row).map(convert_to_number)).collect()
-            }
+            Self::Attribute(columns) => columns[segment_index].get_values(ordinals),
             Self::Sum(operands) => fold_operands(operands, |total, score| total + score),
             Self::Max(operands) => fold_operands(operands, f64::max),
             Self::Function(operand, function) => {
@@ -177,17 +174,27 @@ impl Function {
     fn apply_to(self, score: f64) -> f64 {
         // The curves treat a negative operand as 0. `clamp` preserves `MISSING`.
         let non_negative = score.clamp(0.0, f64::INFINITY).abs();
+        // The default exponent is 1, for which `powf` is exact but slow.
+        let raise = |base: f64, exponent: f64| match exponent {
+            1.0 => base,
+            _ => raise_to_power(base, exponent),
+        };
         match self {
             Self::Product { weight } => weight * score,
             Self::Distance { origin } => (score - origin).abs(),
             Self::Saturate(Curve { midpoint, exponent }) => {
-                1.0 / (1.0 + (midpoint / non_negative).powf(exponent))
+                1.0 / (1.0 + raise(midpoint / non_negative, exponent))
             }
             Self::Decay(Curve { midpoint, exponent }) => {
-                1.0 / (1.0 + (non_negative / midpoint).powf(exponent))
+                1.0 / (1.0 + raise(non_negative / midpoint, exponent))
             }
         }
     }
+}
+
+/// `black_box` keeps the compiler from calling this speculatively, whatever the exponent.
+fn raise_to_power(base: f64, exponent: f64) -> f64 {
+    std::hint::black_box(base).powf(exponent)
 }
 
 fn convert_to_number(value: &Value) -> f64 {

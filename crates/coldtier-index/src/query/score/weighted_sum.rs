@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::model::Result;
-use crate::query::row_set::RowSet;
+use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
 use crate::segment::{BLOCK_LENGTH, ColumnValues, PostingCursor, Postings};
 use crate::vector::Simd;
+
+/// Rows that are on average closer than this are scored by a scan of the postings, not by seeks.
+const DENSE_SPACING_MAX: usize = 4;
 
 /// The clauses are in descending order of weight per row, so the last ones are those that save the
 /// most work when skipped. The order depends only on the live rows, and every scoring path adds
@@ -67,10 +70,9 @@ pub(super) struct BlockScorer<'a> {
 }
 
 impl<'a> BlockScorer<'a> {
-    pub(super) fn new(matches: &'a RowSet) -> Self {
-        let is_selective = matches.count_rows() < matches.get_capacity() as usize / 2;
+    pub(super) fn new(matches: Option<&'a RowSet>) -> Self {
         Self {
-            filter: is_selective.then_some(matches),
+            filter: matches.filter(|rows| rows.count_rows() < rows.get_capacity() as usize / 2),
             ordinals: [0; _],
             frequencies: [0; _],
             length_elements: [0; _],
@@ -139,11 +141,34 @@ impl WeightedSum {
 
     /// Returns the score of each of `ordinals`, which ascend.
     pub(super) fn score_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+        if let [first, .., last] = *ordinals
+            && ordinals.len() * DENSE_SPACING_MAX > (last - first) as usize
+        {
+            let start = first - first % WORD_ROW_COUNT as u32;
+            let scores = self.score_range(segment_index, start..last + 1)?;
+            return Ok(ordinals
+                .iter()
+                .map(|&ordinal| scores[(ordinal - start) as usize])
+                .collect());
+        }
         let mut rows: Vec<_> = ordinals.iter().map(|&ordinal| (ordinal, 0.0)).collect();
         for mut cursor in self.open_cursors(segment_index) {
             cursor.add_to_rows(&mut rows)?;
         }
         Ok(rows.into_iter().map(|(_, score)| score).collect())
+    }
+
+    /// Returns the score of each of `ordinals`, which start at a multiple of [`WORD_ROW_COUNT`].
+    fn score_range(&self, segment_index: usize, ordinals: Range<u32>) -> Result<Vec<f64>> {
+        let (mut totals, mut scorer) = (vec![0.0; ordinals.len()], BlockScorer::new(None));
+        for mut cursor in self.open_cursors(segment_index) {
+            cursor.scan_rows(ordinals.clone(), &mut scorer, |rows, scores| {
+                for (&row, score) in rows.iter().zip(scores) {
+                    totals[(row - ordinals.start) as usize] += score;
+                }
+            })?;
+        }
+        Ok(totals)
     }
 }
 

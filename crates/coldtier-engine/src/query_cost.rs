@@ -1,0 +1,192 @@
+//! Estimates the CPU time of a query on cached data, to choose the thread that runs it.
+//!
+//! The constants are nanoseconds, rounded up from the measurements in `journal/warm-queries.md`.
+
+use coldtier_index::model::{
+    Aggregate, ComputedAttribute, Filter, Predicate, Query, QueryRequest, Ranking, RowQuery, Score,
+    TextInput, TextQuery,
+};
+
+/// A longer query would delay the other tasks of an async thread noticeably. A handoff to the pool
+/// and back adds about 3% to a query of this length.
+const INLINE_COST_MAX: f64 = 2e6;
+
+const RESULT_ROW_COST: f64 = 3000.0;
+const OPERATOR_COST: f64 = 2000.0;
+const LIST_VALUE_COST: f64 = 1000.0;
+const TEXT_BYTE_COST: f64 = 100.0;
+const PATTERN_COMPILATION_COST: f64 = 300_000.0;
+
+/// Reports whether `request` should run on the pool, in a namespace of `row_count` rows.
+pub(crate) fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
+    let mut estimate = Estimate::default();
+    request.queries.iter().for_each(|query| estimate.add_query(query));
+    estimate.fixed + estimate.per_row * row_count as f64 > INLINE_COST_MAX
+}
+
+#[derive(Default)]
+struct Estimate {
+    fixed: f64,
+    /// The cost for each row of the namespace.
+    per_row: f64,
+}
+
+impl Estimate {
+    fn add_operator(&mut self, per_row: f64) {
+        self.fixed += OPERATOR_COST;
+        self.per_row += per_row;
+    }
+
+    fn add_query(&mut self, query: &Query) {
+        let filter = match query {
+            Query::Rows(query) => {
+                self.add_row_query(query);
+                &query.filter
+            }
+            Query::Aggregate(query) => {
+                for (_, aggregate) in &query.aggregates {
+                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 30.0 });
+                }
+                for key in &query.group_by {
+                    self.fixed += RESULT_ROW_COST * query.limit as f64;
+                    self.add_operator(if key.for_each_unique { 100.0 } else { 15.0 });
+                }
+                &query.filter
+            }
+        };
+        filter.iter().for_each(|filter| self.add_filter(filter));
+    }
+
+    fn add_row_query(&mut self, query: &RowQuery) {
+        self.fixed += RESULT_ROW_COST * (query.limit as f64 + query.offset as f64);
+        match &query.ranking {
+            Ranking::ApproximateNearest(nearest) => {
+                // A filter makes the search scan up to all codes instead of about a fifth.
+                let per_dimension = if query.filter.is_some() { 0.012 } else { 0.004 };
+                self.add_operator(2.0 + per_dimension * nearest.vector.len() as f64);
+            }
+            Ranking::ExactNearest(nearest) => {
+                self.add_operator(200.0 + 0.3 * nearest.vector.len() as f64);
+            }
+            Ranking::Attributes(keys) => self.add_operator(2.0 * keys.len() as f64),
+            Ranking::Score(score) => self.add_score(score),
+        }
+        if query.limit_per_key.is_some() {
+            // It ranks more rows until enough keys differ, in the worst case all of them.
+            self.add_operator(200.0);
+        }
+        for (_, attribute) in &query.computed_attributes {
+            if let ComputedAttribute::Score(score) = attribute {
+                self.add_score(score);
+            }
+        }
+    }
+
+    fn add_score(&mut self, score: &Score) {
+        match score {
+            Score::Bm25(_, text) => self.add_text(text),
+            Score::Filter(filter) => {
+                // Its matches tie.
+                self.add_operator(30.0);
+                self.add_filter(filter);
+            }
+            Score::Attribute(_) => self.add_operator(30.0),
+            Score::Sum(scores) | Score::Max(scores) => {
+                scores.iter().for_each(|score| self.add_score(score));
+            }
+            Score::Product(_, score) => self.add_score(score),
+            Score::Distance(score, _) | Score::Saturate(score, _) | Score::Decay(score, _) => {
+                self.add_operator(15.0);
+                self.add_score(score);
+            }
+        }
+    }
+
+    fn add_text(&mut self, text: &TextQuery) {
+        let length = match &text.input {
+            TextInput::Text(text) => text.len(),
+            TextInput::Tokens(tokens) => tokens.iter().map(|token| token.len() + 1).sum(),
+        } as f64;
+        self.fixed += TEXT_BYTE_COST * length;
+        self.add_operator(if text.last_as_prefix { 30.0 } else { 2.0 } + 0.008 * length);
+    }
+
+    fn add_filter(&mut self, filter: &Filter) {
+        match filter {
+            Filter::And(filters) | Filter::Or(filters) => {
+                filters.iter().for_each(|filter| self.add_filter(filter));
+            }
+            Filter::Not(filter) => self.add_filter(filter),
+            Filter::Attribute(_, predicate) => self.add_predicate(predicate),
+        }
+    }
+
+    fn add_predicate(&mut self, predicate: &Predicate) {
+        match predicate {
+            Predicate::Compare(..) | Predicate::CompareWithNew(..) => self.add_operator(1.0),
+            Predicate::AnyCompare(..) => self.add_operator(5.0),
+            Predicate::In(values) => {
+                self.fixed += LIST_VALUE_COST * values.len() as f64;
+                self.add_operator(2.0);
+            }
+            Predicate::Glob { pattern, case_insensitive: false } if is_simple_glob(pattern) => {
+                self.add_operator(5.0);
+            }
+            Predicate::Glob { .. } | Predicate::Regex(_) => {
+                self.fixed += PATTERN_COMPILATION_COST;
+                self.add_operator(200.0);
+            }
+            Predicate::ContainsAllTokens(text) | Predicate::ContainsAnyToken(text) => {
+                self.add_text(text);
+            }
+            Predicate::ContainsTokenSequence(_) => self.add_operator(5000.0),
+        }
+    }
+}
+
+/// Reports whether `pattern` is a prefix and a suffix around one wildcard.
+fn is_simple_glob(pattern: &str) -> bool {
+    let literal = pattern.replacen("**/*", "", 1);
+    let (prefix, suffix) = literal.split_once('*').unwrap_or((&literal, ""));
+    ![prefix, suffix.trim_start_matches('*')].iter().any(|part| part.contains(['*', '?', '[', '{']))
+}
+
+#[cfg(test)]
+mod tests {
+    use coldtier_index::model::{Projection, VectorQuery};
+
+    use super::*;
+
+    fn create_query(ranking: Ranking, glob: &str) -> Query {
+        let predicate = Predicate::Glob { pattern: glob.into(), case_insensitive: false };
+        Query::Rows(RowQuery {
+            ranking,
+            filter: Some(Filter::Attribute("path".into(), predicate)),
+            limit: 10,
+            offset: 0,
+            limit_per_key: None,
+            projection: Projection::Include(Vec::new()),
+            computed_attributes: Vec::new(),
+        })
+    }
+
+    #[test]
+    fn only_short_queries_run_inline() {
+        let vector = VectorQuery { attribute: "vector".into(), vector: vec![1.0; 768] };
+        let text = TextQuery { input: TextInput::Text("a".repeat(512)), last_as_prefix: false };
+        let bm25 = Score::Bm25("text".into(), text);
+        let nearest = create_query(Ranking::ApproximateNearest(vector.clone()), "src/**");
+        let keyword = create_query(Ranking::Score(bm25.clone()), "**/*.rs");
+        for (queries, row_count, expected) in [
+            (vec![nearest.clone(), keyword.clone()], 50_000, false),
+            (vec![nearest.clone()], 1_000_000, true),
+            (vec![nearest; 16], 50_000, true),
+            (vec![create_query(Ranking::ExactNearest(vector), "src/**")], 50_000, true),
+            (vec![create_query(Ranking::Score(bm25.clone()), "**/a*/*.rs")], 50_000, true),
+            (vec![create_query(Ranking::Score(Score::Sum(vec![bm25; 1000])), "*")], 100, true),
+        ] {
+            let request = QueryRequest { queries, fusion: None };
+            assert_eq!(is_expensive(&request, row_count), expected, "{row_count} rows");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Splits the rows of a segment into groups, one part of the group key at a time.
+
+use super::context::AttributeRef;
+use super::values::KeyTuple;
+use crate::model::{Result, ValueType};
+use crate::segment::{ColumnValues, Dictionary, Field};
+
+/// Rows are partitioned by a counting sort unless the key has this many times more values.
+const COUNTING_SORT_VALUES_PER_ROW_MAX: usize = 8;
+
+/// One part of the group key, for every row of a segment. An *element* is the rank of a value plus
+/// 1, or 0 for the null group, which has the missing values and the empty arrays.
+pub(super) struct KeyColumn {
+    dictionary: Dictionary,
+    elements: KeyElements,
+}
+
+enum KeyElements {
+    Scalar(ColumnValues),
+    /// The elements of each row, in a run of `elements` that starts at its entry of `starts`.
+    Array {
+        starts: Vec<usize>,
+        elements: Vec<u32>,
+    },
+}
+
+/// The rows that have one element, in ascending order.
+type Partition = (u32, Vec<u32>);
+
+/// Calls `visit` with the key and the ascending rows of each of the first `limit` groups of `rows`,
+/// and returns their number. `prefix` has the key's earlier parts. Every partition holds a group,
+/// so `limit` also bounds the work for a product of long arrays.
+pub(super) fn for_each_group(
+    keys: &[KeyColumn],
+    prefix: &mut KeyTuple,
+    rows: &[u32],
+    limit: usize,
+    visit: &mut impl FnMut(&KeyTuple, &[u32]) -> Result<()>,
+) -> Result<usize> {
+    let Some((key, later_keys)) = keys.split_first() else {
+        return visit(prefix, rows).map(|()| 1);
+    };
+    let mut group_count = 0;
+    for (element, rows) in key.partition_rows(rows, limit) {
+        let rank = element.checked_sub(1);
+        prefix.push(rank.map(|rank| key.dictionary.get_key(rank)).transpose()?);
+        group_count += for_each_group(later_keys, prefix, &rows, limit - group_count, visit)?;
+        prefix.pop();
+        if group_count == limit {
+            break;
+        }
+    }
+    Ok(group_count)
+}
+
+impl KeyColumn {
+    /// Reads the whole field in at most one round.
+    pub(super) async fn read(
+        attribute: AttributeRef<'_>,
+        field: Field<'_>,
+        row_count: u32,
+    ) -> Result<Self> {
+        if matches!(attribute.value_type, ValueType::Array(_)) {
+            let dictionary = field.read_dictionary().await?;
+            return Ok(Self { elements: transpose_postings(&dictionary, row_count)?, dictionary });
+        }
+        let column = field.column();
+        let (dictionary, column) = futures::try_join!(field.read_dictionary(), column.read_all())?;
+        Ok(Self { dictionary, elements: KeyElements::Scalar(column) })
+    }
+
+    /// Returns the partitions of the `limit` smallest elements of `rows`, in ascending order.
+    fn partition_rows(&self, rows: &[u32], limit: usize) -> Vec<Partition> {
+        match &self.elements {
+            KeyElements::Scalar(column) => {
+                let mut elements = vec![0; rows.len()];
+                column.gather_elements(rows, &mut elements);
+                partition_pairs(&elements, rows, limit)
+            }
+            KeyElements::Array { starts, elements: all_elements } => {
+                let (mut elements, mut ordinals) = (Vec::new(), Vec::new());
+                for &row in rows {
+                    let run = &all_elements[starts[row as usize]..starts[row as usize + 1]];
+                    for &element in if run.is_empty() { &[0] } else { run }.iter().take(limit) {
+                        elements.push(element);
+                        ordinals.push(row);
+                    }
+                }
+                partition_pairs(&elements, &ordinals, limit)
+            }
+        }
+    }
+}
+
+fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<KeyElements> {
+    // The entry after a row's is first its count, then its write position, and so finally its end.
+    let mut starts = vec![0; row_count as usize + 1];
+    dictionary.for_each_term(|term| {
+        term.postings.for_each_block(|rows| rows.iter().for_each(|&r| starts[r as usize + 1] += 1))
+    })?;
+    let mut total = 0;
+    starts.iter_mut().for_each(|entry| (*entry, total) = (total, total + *entry));
+    let mut elements = vec![0; total];
+    dictionary.for_each_term(|term| {
+        term.postings.for_each_block(|rows| {
+            for &row in rows {
+                let position = &mut starts[row as usize + 1];
+                elements[*position] = term.rank + 1;
+                *position += 1;
+            }
+        })
+    })?;
+    Ok(KeyElements::Array { starts, elements })
+}
+
+/// Groups the ascending `ordinals` by the corresponding `elements`, and keeps the first `limit`.
+fn partition_pairs(elements: &[u32], ordinals: &[u32], limit: usize) -> Vec<Partition> {
+    let value_count = elements.iter().copied().max().map_or(0, |element| element as usize + 1);
+    let pairs = elements.iter().copied().zip(ordinals.iter().copied());
+    if value_count > COUNTING_SORT_VALUES_PER_ROW_MAX * elements.len() {
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.sort_unstable();
+        let runs = pairs.chunk_by(|a, b| a.0 == b.0).take(limit);
+        return runs.map(|run| (run[0].0, run.iter().map(|pair| pair.1).collect())).collect();
+    }
+    // An element's entry is first its row count, and then the index of its partition.
+    let mut entries = vec![0; value_count];
+    elements.iter().for_each(|&element| entries[element as usize] += 1);
+    let mut partitions: Vec<Partition> = Vec::new();
+    for (element, entry) in (0..).zip(&mut entries).filter(|(_, count)| **count > 0).take(limit) {
+        partitions.push((element, Vec::with_capacity(*entry as usize)));
+        *entry = partitions.len() as u32 - 1;
+    }
+    let max_element = partitions.last().map_or(0, |partition| partition.0);
+    for (element, ordinal) in pairs.filter(|&(element, _)| element <= max_element) {
+        partitions[entries[element as usize] as usize].1.push(ordinal);
+    }
+    partitions
+}

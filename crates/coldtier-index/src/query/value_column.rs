@@ -1,0 +1,76 @@
+//! The values of a scalar attribute by row, for scores and sums.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::model::{IndexError, Result, ScalarType, Value};
+use crate::segment::{ColumnValues, Dictionary, Field, decode_key};
+
+/// Finding one key by its rank costs about as much as decoding this many in sequence.
+const LOOKUP_COST: usize = 16;
+
+/// The values of a segment, converted to `T`. It looks values up one by one until that has cost as
+/// much as decoding the whole dictionary, so a few rows of a large segment stay cheap.
+pub(super) struct ValueColumn<T> {
+    ranks: ColumnValues,
+    dictionary: Dictionary,
+    scalar_type: ScalarType,
+    convert_value: fn(&Value) -> T,
+    lookup_count: AtomicUsize,
+    /// The missing value, then the value of each rank.
+    values_by_element: OnceLock<Vec<T>>,
+}
+
+impl<T: Copy> ValueColumn<T> {
+    /// Reads the whole field in at most one round. `convert_value` gets null for a missing value.
+    pub(super) async fn read(
+        field: Field<'_>,
+        scalar_type: ScalarType,
+        convert_value: fn(&Value) -> T,
+    ) -> Result<Self> {
+        let column = field.column();
+        let (dictionary, ranks) = futures::try_join!(field.read_dictionary(), column.read_all())?;
+        let (lookup_count, values_by_element) = Default::default();
+        Ok(Self { ranks, dictionary, scalar_type, convert_value, lookup_count, values_by_element })
+    }
+
+    /// Returns the value of each of `ordinals`.
+    pub(super) fn get_values(&self, ordinals: &[u32]) -> Result<Vec<T>> {
+        let mut elements = vec![0; ordinals.len()];
+        self.ranks.gather_elements(ordinals, &mut elements);
+        let term_count = self.dictionary.term_count();
+        if let Some(element) = elements.iter().copied().max().filter(|&max| max > term_count) {
+            let message = format!("column rank {} exceeds {term_count} terms", element - 1);
+            return Err(IndexError::Corrupt(message));
+        }
+        let earlier_count = self.lookup_count.fetch_add(ordinals.len(), Ordering::Relaxed);
+        if (earlier_count + ordinals.len()) * LOOKUP_COST < term_count as usize {
+            return elements.into_iter().map(|element| self.find_value(element)).collect();
+        }
+        let values = self.decode_dictionary()?;
+        Ok(elements.into_iter().map(|element| values[element as usize]).collect())
+    }
+
+    fn find_value(&self, element: u32) -> Result<T> {
+        match element.checked_sub(1) {
+            Some(rank) => self.convert_key(&self.dictionary.get_key(rank)?),
+            None => Ok((self.convert_value)(&Value::Null)),
+        }
+    }
+
+    fn decode_dictionary(&self) -> Result<&[T]> {
+        if let Some(values) = self.values_by_element.get() {
+            return Ok(values);
+        }
+        let mut values = Vec::with_capacity(self.dictionary.term_count() as usize + 1);
+        values.push(self.find_value(0)?);
+        self.dictionary
+            .for_each_key(|key| self.convert_key(key).map(|value| values.push(value)))?;
+        Ok(self.values_by_element.get_or_init(|| values))
+    }
+
+    #[inline]
+    fn convert_key(&self, key: &[u8]) -> Result<T> {
+        decode_key(self.scalar_type, key).map(|value| (self.convert_value)(&value))
+    }
+}

@@ -1,0 +1,49 @@
+//! A field's whole dictionary, decoded on demand.
+
+use super::encoding::corruption_error;
+use super::term_block::{Term, TermBlock, TermCursor};
+use crate::model::Result;
+
+/// The term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
+pub struct Dictionary(pub(super) Vec<TermBlock>);
+
+impl Dictionary {
+    /// Returns the number of distinct keys.
+    pub fn term_count(&self) -> u32 {
+        self.0.last().map_or(0, |block| block.ranks.end)
+    }
+
+    /// Returns the key with `rank`.
+    pub fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+        match self.0.get(self.0.partition_point(|block| block.ranks.end <= rank)) {
+            Some(block) => block.get_key(rank),
+            None => {
+                Err(corruption_error(format!("rank {rank} exceeds {} terms", self.term_count())))
+            }
+        }
+    }
+
+    /// Calls `visit` with each key, in ascending order.
+    pub fn for_each_key(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.for_each_entry(|key, _| visit(key))
+    }
+
+    /// Calls `visit` with each term, in ascending order of key.
+    pub fn for_each_term(&self, mut visit: impl FnMut(Term) -> Result<()>) -> Result<()> {
+        self.for_each_entry(|_, cursor| visit(cursor.get_term()?))
+    }
+
+    fn for_each_entry(
+        &self,
+        mut visit: impl FnMut(&[u8], &TermCursor<'_>) -> Result<()>,
+    ) -> Result<()> {
+        for block in &self.0 {
+            let mut cursor = block.open_cursor(0)?;
+            while let Some(key) = cursor.get_key() {
+                visit(key, &cursor)?;
+                cursor.advance()?;
+            }
+        }
+        Ok(())
+    }
+}
