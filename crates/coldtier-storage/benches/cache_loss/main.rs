@@ -26,6 +26,8 @@ use tokio::time::{Instant, sleep_until};
 use workload::{Namespace, Node, SEGMENT_LENGTH};
 
 const NODE_QUERIES_PER_SECOND: f64 = 67.0;
+const BURST_PROBABILITY: f64 = 0.03;
+const BURST_QUERY_COUNT: usize = 6;
 const THROTTLED_NODE_READS_PER_SECOND: usize = 294;
 
 #[derive(Clone, Copy)]
@@ -44,7 +46,7 @@ struct Scenario {
 
 const SCALED: Scenario = Scenario {
     node_count: 3,
-    seed_count: 8,
+    seed_count: 16,
     large_namespaces: (2.7, 0.3),
     is_throttled: false,
     has_latency_tail: false,
@@ -185,17 +187,21 @@ async fn send_queries(
     let (start, mut offset, mut queries) = (Instant::now(), Duration::ZERO, Vec::new());
     while offset < scenario.duration {
         sleep_until(start + offset).await;
-        let namespace = namespaces[popularity.sample(&mut random)].clone();
-        let query_random = SmallRng::from_rng(&mut random);
-        queries.push(tokio::spawn(async move {
-            let (start, is_first) =
-                (Instant::now(), !namespace.is_queried.swap(true, Ordering::Relaxed));
-            let result = namespace.execute_query(query_random).await;
-            let latency_ms = result.map_or(f64::INFINITY, |()| start.elapsed().as_secs_f64() * 1e3);
-            Sample { latency_ms, is_first, has_segment: namespace.has_segment }
-        }));
-        let rate = NODE_QUERIES_PER_SECOND * nodes.len() as f64;
-        offset += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate);
+        let namespace = &namespaces[popularity.sample(&mut random)];
+        let query_count = if random.random_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 1 };
+        for _ in 0..query_count {
+            let query = time_query(namespace.clone(), SmallRng::from_rng(&mut random));
+            queries.push(tokio::spawn(query));
+        }
+        let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * nodes.len() as f64);
+        offset += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * mean_gap);
     }
     try_join_all(queries).await.unwrap()
+}
+
+async fn time_query(namespace: Arc<Namespace>, random: SmallRng) -> Sample {
+    let (start, is_first) = (Instant::now(), !namespace.is_queried.swap(true, Ordering::Relaxed));
+    let result = namespace.execute_query(random).await;
+    let latency_ms = result.map_or(f64::INFINITY, |()| start.elapsed().as_secs_f64() * 1e3);
+    Sample { latency_ms, is_first, has_segment: namespace.has_segment }
 }

@@ -67,8 +67,8 @@ fn generate_rounds(random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
     let (mut index, mut rows) = (Vec::new(), Vec::new());
     if kind != 0 {
         index.extend(generate_ranges(30, 30_000, CODES));
-        for neighborhood in generate_ranges(8, 400_000, ROWS) {
-            rows.extend(generate_ranges(4, 2000, neighborhood));
+        for neighborhood in generate_ranges(10, 400_000, ROWS) {
+            rows.extend(generate_ranges(3, 2000, neighborhood));
         }
     }
     if kind <= 1 {

@@ -31,7 +31,7 @@ const BYTES_PER_SLOT: u64 = 32 << 10;
 /// prefetch, it addresses 2 TiB.
 const MAX_SLOT_COUNT: u64 = 1 << 18;
 /// Background writes beyond this many queued bytes are dropped.
-const MAX_WRITE_BACKLOG: usize = 96 << 20;
+const MAX_WRITE_BACKLOG: usize = 192 << 20;
 const READS_PER_JOB: usize = 16;
 /// After this time the store is faster than a stalled disk.
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
@@ -195,23 +195,28 @@ impl DiskCache {
     fn write_record(&self, token: &FillToken, blocks: &[Block]) -> io::Result<()> {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
         let object_id = token.object.id;
-        let encoded = PageCodec::for_disk(object_id).encode(blocks);
-        let range = first.start..last.get_range().end;
-        self.append_record(object_id, range, &encoded, |_| token.is_valid())
+        let record_range = first.start..last.get_range().end;
+        // Encoding block by block keeps the buffer in the CPU's cache and out of fresh pages.
+        let codec = PageCodec::for_disk(object_id);
+        let parts = blocks.chunks(1).map(|block| codec.encode(block));
+        self.append_record(object_id, record_range, parts, |_| token.is_valid())
     }
 
-    /// Writes `encoded`, and publishes it if `prepare_index` then returns true.
+    /// Writes the encoded `parts` of `range`, and publishes them if `prepare_index` returns true.
     fn append_record(
         &self,
         object_id: u128,
         range: Range<u64>,
-        encoded: &[u8],
+        parts: impl IntoIterator<Item = Vec<u8>>,
         prepare_index: impl FnOnce(&mut DiskIndex) -> bool,
     ) -> io::Result<()> {
-        let Some(position) = self.index.lock().allocate_space(encoded.len() as u64) else {
-            return Ok(());
-        };
-        self.data_file.write_all_at(encoded, position % self.geometry.data_size)?;
+        let length = compute_encoded_length(get_length(&range));
+        let Some(position) = self.index.lock().allocate_space(length) else { return Ok(()) };
+        let mut offset = position % self.geometry.data_size;
+        for part in parts {
+            self.data_file.write_all_at(&part, offset)?;
+            offset += part.len() as u64;
+        }
         let record = Record { object_id, range, position };
         let mut index = self.index.lock();
         let sequence =

@@ -36,7 +36,7 @@ impl DiskCache {
         let mut encoded = vec![0; get_encoded_length(record) as usize];
         self.data_file.read_exact_at(&mut encoded, record.position % self.geometry.data_size)?;
         // The record is absent if it was overwritten or removed, or the cache cleared, meanwhile.
-        self.append_record(record.object_id, record.range.clone(), &encoded, |index| {
+        self.append_record(record.object_id, record.range.clone(), [encoded], |index| {
             let is_present = index.contains_record(record.position);
             index.remove_record(record.position);
             is_present
