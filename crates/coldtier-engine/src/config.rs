@@ -20,7 +20,7 @@ pub struct EngineConfig {
     pub tail_bytes: u64,
     /// The most segment objects in a namespace; further writes wait for compaction.
     pub segment_count_max: usize,
-    /// The most compactions that read and build at once, in each of two size classes.
+    /// Scales the compactions that run at once. Each unit needs about 120 MiB.
     pub compaction_concurrency: usize,
     /// The time without writes after which a namespace is compacted to its settled form.
     pub settle_delay: Duration,

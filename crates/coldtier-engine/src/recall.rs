@@ -37,12 +37,9 @@ impl Engine {
                 Some(query) => vec![query.clone()],
                 None => read_queries(&snapshot, &reader, &rows).await?,
             };
-            // In sequence, so that the samples share the bytes of one exhaustive read.
-            let mut samples = Vec::new();
-            for query in queries {
-                samples.push(compare_searches(&snapshot, &reader, &request, query).await?);
-            }
-            Ok(samples)
+            // Joined, so that the samples share the rounds of one exhaustive read.
+            let compare = |query| compare_searches(&snapshot, &reader, &request, query);
+            try_join_all(queries.into_iter().map(compare).collect::<Vec<_>>()).await
         };
         executor.run_plan(plan).await
     }

@@ -16,6 +16,18 @@ use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::{Engine, Result};
 
+/// A build of more rows takes over 5 ms, which no query should wait for.
+const FOREGROUND_ROW_COUNT_MAX: usize = 128;
+
+/// Returns the pool that builds a write of `row_count` rows.
+pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
+    if row_count <= FOREGROUND_ROW_COUNT_MAX {
+        BlockingClass::Foreground
+    } else {
+        BlockingClass::Bulk
+    }
+}
+
 /// A built segment that has no location yet.
 pub(crate) struct SegmentOutput {
     built: BuiltSegment,
@@ -37,9 +49,9 @@ pub(crate) struct NewSegment {
 
 impl SegmentOutput {
     /// Builds a segment of `documents` in memory.
-    pub(crate) fn build(schema: Arc<Schema>, documents: &[Document]) -> Result<Self, IndexError> {
+    pub(crate) fn build(schema: Arc<Schema>, documents: Vec<Document>) -> Result<Self, IndexError> {
         let mut builder = SegmentBuilder::new(schema, None);
-        documents.iter().try_for_each(|document| builder.add(document))?;
+        documents.into_iter().try_for_each(|document| builder.add(&document))?;
         Self::finish(builder, None)
     }
 
@@ -49,9 +61,8 @@ impl SegmentOutput {
         scratch_directory: Option<&Path>,
     ) -> Result<Self, IndexError> {
         let Some(directory) = scratch_directory else {
-            let mut data = Vec::new();
+            let mut data = Vec::with_capacity(builder.estimate_data_length());
             let built = builder.finish(&mut data)?;
-            data.shrink_to_fit();
             return Ok(Self { built, data: OutputData::Memory(data.into()) });
         };
         let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
@@ -68,14 +79,15 @@ impl Engine {
         &self,
         namespace: &Namespace,
         schema: Arc<Schema>,
-        documents: Arc<[Document]>,
+        documents: Vec<Document>,
         context: &RequestContext,
     ) -> Result<Option<NewSegment>> {
         if documents.is_empty() {
             return Ok(None);
         }
-        let build = move || SegmentOutput::build(schema, &documents);
-        let output = self.runtime.run_blocking(BlockingClass::Foreground, build).await?;
+        let pool = select_build_pool(documents.len());
+        let build = move || SegmentOutput::build(schema, documents);
+        let output = self.runtime.run_blocking(pool, build).await?;
         Ok(Some(self.store_segment(namespace, output, context).await?))
     }
 
@@ -89,7 +101,10 @@ impl Engine {
         let name = self.create_segment_name(namespace);
         let fits_tail = built.root.len() as u64 + built.data_length <= self.config.tail_bytes;
         let location = match &data {
-            OutputData::Memory(bytes) if fits_tail => DataLocation::Inline(bytes.clone()),
+            // The copy has no spare capacity, which the head cache would not count.
+            OutputData::Memory(bytes) if fits_tail => {
+                DataLocation::Inline(Bytes::copy_from_slice(bytes))
+            }
             _ => {
                 let source = match &data {
                     OutputData::Memory(bytes) => UploadSource::Bytes(bytes.clone()),

@@ -73,6 +73,9 @@ impl SegmentCache for EmptyCache {
 /// The reads of one storage round, by segment. Ranges are unordered and may overlap.
 pub type Round = BTreeMap<SegmentName, Vec<Range<u64>>>;
 
+/// A plan that was supplied more than this is a scan, which does not return to earlier bytes.
+const RETAINED_BYTES_MAX: usize = 64 << 20;
+
 /// The ranges supplied to a plan, by start offset. No range contains another.
 #[derive(Default)]
 struct SuppliedRanges(BTreeMap<u64, Bytes>);
@@ -101,6 +104,7 @@ fn slice_range(bytes: &Bytes, range: &Range<u64>) -> Option<Bytes> {
 #[derive(Default)]
 struct ReaderState {
     supplied: BTreeMap<SegmentName, SuppliedRanges>,
+    supplied_bytes: usize,
     next_round: Round,
     round_count: u32,
     waiting_branches: Vec<Waker>,
@@ -259,14 +263,22 @@ impl<'a, T> Plan<'a, T> {
                 let mut state = self.reader.state.lock();
                 assert!(!state.next_round.is_empty(), "a plan may await only segment reads");
                 state.round_count += 1;
+                // Every branch holds the bytes that it has read, so this cannot stall one.
+                if state.supplied_bytes > RETAINED_BYTES_MAX {
+                    state.supplied.clear();
+                    state.supplied_bytes = 0;
+                }
                 return Progress::NeedsRound(std::mem::take(&mut state.next_round));
             }
         }
     }
 
-    /// Provides the bytes of segment `name` from offset `start`. The plan keeps them until it ends.
+    /// Provides the bytes of segment `name` from offset `start`. The plan keeps them for later
+    /// rounds, unless it has been supplied more than 64 MiB.
     pub fn supply(&mut self, name: SegmentName, start: u64, bytes: Bytes) {
-        self.reader.state.lock().supplied.entry(name).or_default().insert(start, bytes);
+        let mut state = self.reader.state.lock();
+        state.supplied_bytes += bytes.len();
+        state.supplied.entry(name).or_default().insert(start, bytes);
     }
 
     /// Runs the plan with a synchronous `read_range`. Returns the output and the rounds it needed.
@@ -317,6 +329,21 @@ mod tests {
             assert_eq!(output.unwrap(), (100..100 + branch_count as u8).collect::<Vec<_>>());
             assert_eq!(rounds.len(), 2);
         }
+    }
+
+    #[test]
+    fn a_scan_releases_the_bytes_of_earlier_rounds() {
+        let block = Bytes::from(vec![0; RETAINED_BYTES_MAX + 1]);
+        let length = block.len() as u64;
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let location = LOCATION;
+            let segment = reader.open(&location);
+            segment.read_range(0..length).await?;
+            segment.read_range(length..2 * length).await?;
+            Ok::<_, IndexError>(segment.get_cached_ranges(&[0..1, length..length + 1]))
+        });
+        let (retained, _) = plan.run(|_, _| block.clone());
+        assert_eq!(retained.unwrap(), [None, Some(block.slice(..1))]);
     }
 
     #[test]

@@ -33,8 +33,13 @@ pub enum TaskClass {
 pub enum BlockingClass {
     /// Computation that a request waits for.
     Foreground,
+    /// Long computation that a request waits for, such as a bulk write. It yields to queries.
+    Bulk,
     /// Computation at low operating-system priority, such as compaction.
     Background,
+    /// Background computation that takes minutes. A pool cannot preempt a function, so these have
+    /// threads of their own.
+    LongRunning,
     /// Blocking file I/O.
     Disk,
 }

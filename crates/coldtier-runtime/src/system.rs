@@ -15,18 +15,28 @@ const LEASE_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const LEASE_CLOCK: ClockId = ClockId::Monotonic;
 
+/// With these nice values, a thread gets a third and a tenth of a core that queries saturate. Bulk
+/// writes missed their deadlines at the second one.
+const BULK_NICE_VALUE: i32 = 3;
+const BACKGROUND_NICE_VALUE: i32 = 10;
+
+/// Each thread of a build holds a few MiB of working memory.
+const BUILD_THREAD_COUNT_MAX: usize = 12;
+
 /// The operating system's clocks and threads.
 pub struct SystemPlatform {
     normal_executor: Handle,
     control_executor: Handle,
     foreground_pool: ThreadPool,
+    bulk_pool: ThreadPool,
     background_pool: ThreadPool,
+    long_running_pool: ThreadPool,
     /// Dropping the sender stops the control thread.
     _control_shutdown: oneshot::Sender<()>,
 }
 
 impl SystemPlatform {
-    /// Starts the control thread and two pools of `thread_count` threads. Normal tasks run on the
+    /// Starts the control thread and pools of up to `thread_count` threads. Normal tasks run on the
     /// current Tokio runtime.
     pub fn start(thread_count: usize) -> io::Result<Self> {
         let control_runtime = Builder::new_current_thread().enable_all().build()?;
@@ -38,23 +48,29 @@ impl SystemPlatform {
         let configure_pool = |name: &'static str| {
             ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into())
         };
+        let create_low_priority_pool = |name, nice_value| {
+            let pool = configure_pool(name).num_threads(thread_count.min(BUILD_THREAD_COUNT_MAX));
+            let pool = pool.start_handler(move |_| lower_thread_priority(nice_value));
+            pool.build().map_err(io::Error::other)
+        };
         Ok(Self {
             normal_executor: Handle::current(),
             control_executor,
             foreground_pool: configure_pool("foreground").build().map_err(io::Error::other)?,
-            background_pool: configure_pool("background")
-                .start_handler(|_| lower_thread_priority())
-                .build()
-                .map_err(io::Error::other)?,
+            background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
+            bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
+            long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
             _control_shutdown: control_shutdown,
         })
     }
 }
 
 /// Only Linux has a nice value per thread.
-fn lower_thread_priority() {
+fn lower_thread_priority(nice_value: i32) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 15) {
+    if let Err(error) =
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice_value)
+    {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
@@ -87,6 +103,8 @@ impl Platform for SystemPlatform {
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
         match class {
             BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
+            BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
+            BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
         }

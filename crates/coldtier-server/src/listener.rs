@@ -41,6 +41,9 @@ const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// The longest wait for the requests in flight at shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
+const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
+
 /// A listening socket and its connections.
 pub(crate) struct Listener {
     accept_task: RemoteHandle<io::Result<()>>,
@@ -178,6 +181,7 @@ async fn serve_client(
 
 fn create_server() -> http1::Builder {
     let mut builder = http1::Builder::new();
+    builder.max_buf_size(CONNECTION_BUFFER_BYTES_MAX);
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
 }

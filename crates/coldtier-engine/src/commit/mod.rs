@@ -121,27 +121,43 @@ impl Engine {
         prepare: impl Fn(Arc<StoredHead>) -> F,
     ) -> Result<WriteOutcome> {
         loop {
-            // Only the owner prepares. The permit is acquired again for the swap.
-            self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
-            let stored = self.load_current_head(namespace, context).await?;
-            let result = if receipt::find_receipt(&stored.head.log, options).is_some() {
-                self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
-            } else {
-                let mutation = Arc::new(prepare(stored).await?);
-                let result = self.commit_with_backpressure(namespace, &mutation, options).await;
-                if result.as_ref().is_err_and(CommitError::is_definite) {
-                    self.discard_segments(&namespace.name, mutation.get_new_segments());
-                }
-                result
-            };
-            match result {
-                Ok(committed) => return Ok(committed.outcome),
-                Err(CommitError::Stale) => {}
-                Err(CommitError::Backpressure) => {
-                    return Err(EngineError::CompactionBehind(namespace.name.clone()));
-                }
-                Err(CommitError::Failed(error)) => return Err(error),
+            if let Some(outcome) =
+                self.attempt_mutation(namespace, options, context, &prepare).await?
+            {
+                return Ok(outcome);
             }
+        }
+    }
+
+    /// Prepares a client's mutation once and commits it. Returns `None` if it was not applied
+    /// because the result of `prepare` has become stale.
+    pub(crate) async fn attempt_mutation<M: PreparedMutation, F: Future<Output = Result<M>>>(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        options: &WriteOptions,
+        context: &RequestContext,
+        prepare: impl FnOnce(Arc<StoredHead>) -> F,
+    ) -> Result<Option<WriteOutcome>> {
+        // Only the owner prepares. The permit is acquired again for the swap.
+        self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
+        let stored = self.load_current_head(namespace, context).await?;
+        let result = if receipt::find_receipt(&stored.head.log, options).is_some() {
+            self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
+        } else {
+            let mutation = Arc::new(prepare(stored).await?);
+            let result = self.commit_with_backpressure(namespace, &mutation, options).await;
+            if result.as_ref().is_err_and(CommitError::is_definite) {
+                self.discard_segments(&namespace.name, mutation.get_new_segments());
+            }
+            result
+        };
+        match result {
+            Ok(committed) => Ok(Some(committed.outcome)),
+            Err(CommitError::Stale) => Ok(None),
+            Err(CommitError::Backpressure) => {
+                Err(EngineError::CompactionBehind(namespace.name.clone()))
+            }
+            Err(CommitError::Failed(error)) => Err(error),
         }
     }
 

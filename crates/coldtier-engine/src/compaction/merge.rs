@@ -19,11 +19,11 @@ use crate::segment_writer::{NewSegment, SegmentOutput};
 use crate::{Engine, EngineError, Result, WriteOutcome};
 
 /// Together these bound the rows that a merge holds outside its builder.
-const BATCH_BYTES: u64 = 4 << 20;
-const READ_AHEAD_BATCH_COUNT: usize = 6;
+const BATCH_BYTES: u64 = 3 << 20;
+const READ_AHEAD_BATCH_COUNT: usize = 4;
 
 /// A larger output is written to a scratch file.
-const MEMORY_OUTPUT_BYTES_MAX: u64 = 64 << 20;
+const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
 
 /// If the scratch disk fails, a merge up to this size is repeated in memory, where it needs over
 /// twice as much. A larger one waits for the disk.

@@ -1,54 +1,27 @@
 //! Compaction. A commit keeps the tail small and bounds the number of segment objects; background
 //! tasks flush the tail and merge objects by size tier.
 
+mod compactor;
 mod merge;
 pub(crate) mod policy;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_index::model::Schema;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::Priority;
-use tokio::sync::Semaphore;
 
+pub(crate) use self::compactor::Compactor;
 use crate::Engine;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 
-/// Merges up to this size have permits of their own, so that they never wait for a long one.
-const SMALL_MERGE_BYTES_MAX: u64 = 64 << 20;
-
 /// A merge may take this long, and another second for each MiB.
 const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(60);
-
-/// The permits and counters of a node's background compactions.
-pub(crate) struct Compactor {
-    small_permits: Semaphore,
-    large_permits: Semaphore,
-    backlog: AtomicU64,
-    compacted_bytes: AtomicU64,
-}
-
-impl Compactor {
-    pub(crate) fn new(concurrency: usize) -> Self {
-        Self {
-            // A small merge spends most of its time waiting for its upload.
-            small_permits: Semaphore::new(concurrency * 2),
-            large_permits: Semaphore::new(concurrency),
-            backlog: AtomicU64::new(0),
-            compacted_bytes: AtomicU64::new(0),
-        }
-    }
-
-    /// Returns the number of unfinished compactions, and the bytes that finished ones wrote.
-    pub(crate) fn get_counters(&self) -> (u64, u64) {
-        (self.backlog.load(Ordering::Relaxed), self.compacted_bytes.load(Ordering::Relaxed))
-    }
-}
 
 /// A background compaction. It reserves its inputs until it is dropped.
 struct Compaction {
@@ -135,17 +108,13 @@ impl Compaction {
         let Self { engine, namespace, schema, inputs } = self;
         let compactor = &engine.compactor;
         let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
-        let is_small = live_bytes <= SMALL_MERGE_BYTES_MAX;
         let merge = {
-            let permits =
-                if is_small { &compactor.small_permits } else { &compactor.large_permits };
-            let _permit = permits.acquire().await;
+            let (_permit, pool) = compactor.admit_merge(live_bytes).await;
             let deadline =
                 engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
             engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
             let context = create_context(&namespace.name, Priority::Compaction, deadline);
-            let (schema, inputs, pool) =
-                (schema.clone(), inputs.clone(), BlockingClass::Background);
+            let (schema, inputs) = (schema.clone(), inputs.clone());
             Arc::new(engine.merge_segments(namespace, schema, inputs, pool, &context).await?)
         };
         let output = merge.output.segment.clone();

@@ -22,8 +22,8 @@ use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
-use crate::segment_writer::NewSegment;
-use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::segment_writer::{NewSegment, SegmentOutput, select_build_pool};
+use crate::{Engine, NamespaceName, Result, WriteOptions, WriteOutcome};
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
@@ -46,18 +46,36 @@ impl Engine {
         request: WriteRequest,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
+        loop {
+            if let Some(outcome) = self.attempt_write(name, request.clone(), &options, ()).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as the upserts
+    /// are built. Returns `None` if the write was not applied and must be attempted again, which
+    /// follows a concurrent schema change, deletion or sweep.
+    pub async fn attempt_write(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        request: WriteRequest,
+        options: &WriteOptions,
+        reservation: impl Send + 'static,
+    ) -> Result<Option<WriteOutcome>> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, Priority::Commit, options.deadline);
-        let request = Arc::new(request);
-        let prepare = |stored| self.prepare_write(&namespace, stored, request.clone(), &context);
-        self.commit_write(&namespace, &options, &context, prepare).await
+        let prepare =
+            |stored| self.prepare_write(&namespace, stored, request, reservation, &context);
+        self.attempt_mutation(&namespace, options, &context, prepare).await
     }
 
     async fn prepare_write(
         &self,
         namespace: &Namespace,
         stored: Arc<StoredHead>,
-        request: Arc<WriteRequest>,
+        request: WriteRequest,
+        reservation: impl Send + 'static,
         context: &RequestContext,
     ) -> Result<PreparedWrite> {
         let head = &stored.head;
@@ -65,23 +83,37 @@ impl Engine {
         check_target(&namespace.name, head, may_create)?;
 
         let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
-        let bind = {
+        let pool = select_build_pool(request.upserts.len());
+        let build = {
             let base_schema = base_schema.clone();
             move || {
-                let (schema, bound) = bind_write(base_schema.as_deref(), &request)?;
-                Ok::<_, EngineError>((Arc::new(schema), RowOperations::new(bound, &request)))
+                let _reservation = reservation;
+                build_write(base_schema.as_deref(), request)
             }
         };
-        let (schema, operations) =
-            self.runtime.run_blocking(BlockingClass::Foreground, bind).await?;
-        let (upserts, ()) = try_join(
-            self.write_documents(namespace, schema.clone(), operations.upserts.clone(), context),
-            self.store_marker(&namespace.name, head, context),
-        )
-        .await?;
+        let (schema, operations, output) = self.runtime.run_blocking(pool, build).await?;
+        let store_upserts = async {
+            let Some(output) = output else { return Ok(None) };
+            self.store_segment(namespace, output, context).await.map(Some)
+        };
+        let (upserts, ()) =
+            try_join(store_upserts, self.store_marker(&namespace.name, head, context)).await?;
         let (operations, incarnation) = (Arc::new(operations), head.log.incarnation);
         Ok(PreparedWrite { base_schema, schema, operations, upserts, may_create, incarnation })
     }
+}
+
+/// Returns the schema after `request`, its operations, and the segment of its upserts, if any.
+fn build_write(
+    base_schema: Option<&Schema>,
+    request: WriteRequest,
+) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
+    let (schema, mut bound) = bind_write(base_schema, &request)?;
+    let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
+    let operations = RowOperations::new(bound, &documents, &request);
+    drop(request);
+    let output = (!documents.is_empty()).then(|| SegmentOutput::build(schema.clone(), documents));
+    Ok((schema, operations, output.transpose()?))
 }
 
 fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<()> {
@@ -114,7 +146,7 @@ impl Mutation for PreparedWrite {
         let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
             self.resolve(scope, head.get_segments()).await?;
         let patched = engine
-            .write_documents(namespace, self.schema.clone(), patched_documents.into(), context)
+            .write_documents(namespace, self.schema.clone(), patched_documents, context)
             .await?
             .map(|patched| patched.segment);
         check_generation(head, &patched)?;

@@ -3,7 +3,6 @@
 //! Writes pay for these lookups so that a query never has to ask whether an id was overwritten.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use coldtier_index::model::{BoundWrite, Document, Filter, Id, Patch, Result, WriteRequest};
 use coldtier_index::plan::Reader;
@@ -22,7 +21,8 @@ const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
 
 /// The operations of a write.
 pub(super) struct RowOperations {
-    pub(super) upserts: Arc<[Document]>,
+    /// Without a condition, these have only their ids.
+    upserts: Vec<Document>,
     /// Everything but the upserts.
     bound: BoundWrite,
     allow_partial_delete: bool,
@@ -31,9 +31,13 @@ pub(super) struct RowOperations {
 }
 
 impl RowOperations {
-    pub(super) fn new(mut bound: BoundWrite, request: &WriteRequest) -> Self {
+    pub(super) fn new(bound: BoundWrite, upserts: &[Document], request: &WriteRequest) -> Self {
+        let copy_upsert = |document: &Document| match bound.conditions.upsert {
+            Some(_) => document.clone(),
+            None => Document { id: document.id.clone(), attributes: Vec::new() },
+        };
         Self {
-            upserts: std::mem::take(&mut bound.upserts).into(),
+            upserts: upserts.iter().map(copy_upsert).collect(),
             bound,
             allow_partial_delete: request.delete_by_filter_allow_partial,
             allow_partial_patch: request.patch_by_filter_allow_partial,

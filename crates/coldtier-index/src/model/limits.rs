@@ -25,6 +25,8 @@ pub const MAX_VECTOR_ELEMENT_MAGNITUDE: f32 = 1e15;
 pub const MAX_SUBQUERY_COUNT: usize = 16;
 /// The sum of `limit` and `offset`, and the number of groups.
 pub const MAX_RESULT_ROW_COUNT: usize = 10_000;
+/// Logical bytes of the stored attributes in a response. The largest document fits.
+pub const MAX_RESULT_BYTES: usize = MAX_DOCUMENT_BYTES;
 /// Aggregates in a subquery.
 pub const MAX_AGGREGATE_COUNT: usize = 8;
 /// Attributes in a sort key, a group key or the key of `limit.per`.

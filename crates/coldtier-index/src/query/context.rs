@@ -1,5 +1,8 @@
 //! What every step of a query needs: the snapshot, the reader and resolved attributes.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::model::limits::MAX_RESULT_BYTES;
 use crate::model::{
     Attribute, AttributeId, Document, FullTextOptions, ID_ATTRIBUTE, IndexError, Result,
     ScalarType, Schema, Value, ValueType, VectorType,
@@ -12,14 +15,32 @@ use crate::segment::{Field, LiveSegment, Segment, Snapshot};
 pub(super) struct Context<'a> {
     pub(super) snapshot: &'a Snapshot,
     pub(super) reader: &'a Reader,
+    /// The size of the attributes that all subqueries have returned so far.
+    result_bytes: &'a AtomicUsize,
 }
 
 impl<'a> Context<'a> {
     /// Adds the small segments to the first round, so that they need no other.
-    pub(super) fn new(snapshot: &'a Snapshot, reader: &'a Reader) -> Self {
-        let context = Self { snapshot, reader };
+    pub(super) fn new(
+        snapshot: &'a Snapshot,
+        reader: &'a Reader,
+        result_bytes: &'a AtomicUsize,
+    ) -> Self {
+        let context = Self { snapshot, reader, result_bytes };
         context.iter_segments().for_each(|segment| segment.request_small_data(reader));
         context
+    }
+
+    /// Counts `value` as part of the response, and fails if that exceeds its limit.
+    pub(super) fn count_result_value(self, value: &Value) -> Result<()> {
+        let size = value.get_logical_size();
+        if self.result_bytes.fetch_add(size, Ordering::Relaxed) + size > MAX_RESULT_BYTES {
+            return Err(IndexError::InvalidRequest(format!(
+                "the returned attributes exceed {MAX_RESULT_BYTES} bytes; lower top_k or limit, \
+                 or return fewer attributes"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn get_segment(self, segment_index: usize) -> &'a Segment {

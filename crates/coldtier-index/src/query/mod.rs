@@ -25,6 +25,8 @@ mod sort;
 mod value_column;
 mod values;
 
+use std::sync::atomic::AtomicUsize;
+
 use roaring::RoaringBitmap;
 
 use self::context::Context;
@@ -46,7 +48,8 @@ pub async fn execute_query(
     request: &QueryRequest,
 ) -> Result<QueryResponse> {
     let request = bind_query(&snapshot.schema, request)?;
-    let context = Context::new(snapshot, reader);
+    let result_bytes = AtomicUsize::new(0);
+    let context = Context::new(snapshot, reader, &result_bytes);
     if let Some(fusion) = &request.fusion {
         let queries = request.queries.iter().filter_map(|query| match query {
             Query::Rows(query) => Some(query),
@@ -71,7 +74,9 @@ pub async fn find_matches(
     reader: &Reader,
     filter: &Filter,
 ) -> Result<Vec<RoaringBitmap>> {
-    let matches = filter::read_matches(Context::new(snapshot, reader), Some(filter)).await?;
+    let result_bytes = AtomicUsize::new(0);
+    let context = Context::new(snapshot, reader, &result_bytes);
+    let matches = filter::read_matches(context, Some(filter)).await?;
     Ok(matches.iter().map(RowSet::to_bitmap).collect())
 }
 

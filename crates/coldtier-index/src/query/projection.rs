@@ -62,6 +62,7 @@ impl<'a> Projector<'a> {
     /// Adds the attributes that `results` do not have yet. `rows` is empty with [`IdSource::Index`].
     fn add_attributes(
         &self,
+        context: Context<'_>,
         results: &mut [ResultRow],
         hits: &[Hit],
         rows: &[Row<'_>],
@@ -77,6 +78,7 @@ impl<'a> Projector<'a> {
                 if is_new(attributes, name)
                     && let Some(value) = rows[index].get_value(attribute_id)?
                 {
+                    context.count_result_value(&value)?;
                     attributes.push((name.clone(), value));
                 }
             }
@@ -137,7 +139,7 @@ pub(super) async fn read_result_rows(
     };
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
     for projector in projectors {
-        projector.add_attributes(&mut results, hits, &rows)?;
+        projector.add_attributes(context, &mut results, hits, &rows)?;
     }
     Ok(results)
 }

@@ -192,6 +192,11 @@ impl Segment {
         self.root.rows.read_rows(self.open_data(reader), ordinals).await
     }
 
+    /// Splits ascending `ordinals` into batches that [`Self::read_rows`] reads in bounded memory.
+    pub fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+        self.root.rows.split_scan(ordinals)
+    }
+
     /// Returns the document of each ordinal, without the attributes that `schema` lacks.
     pub async fn read_documents(
         &self,

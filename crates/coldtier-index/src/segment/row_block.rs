@@ -14,6 +14,9 @@ use super::row::Row;
 use crate::model::Result;
 use crate::plan::SegmentReader;
 
+/// The most row bytes that a scan reads from a segment in one round.
+const SCAN_BATCH_SIZE: u64 = 32 << 20;
+
 /// The offset of each row block, and of the end of the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum BlockOffsets {
@@ -59,6 +62,21 @@ impl RowLayout {
                 Err(corruption_error(format!("ordinal {ordinal} exceeds {} rows", self.row_count)))
             }
         }
+    }
+
+    /// Splits ascending `ordinals` into batches whose blocks have about [`SCAN_BATCH_SIZE`] bytes.
+    pub(super) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+        let block_count_max =
+            SCAN_BATCH_SIZE * u64::from(self.get_block_count()) / self.size.max(1);
+        let (rows_per_block, mut block_count) = (self.rows_per_block, 0);
+        ordinals.chunk_by(move |a, b| {
+            block_count += u64::from(a / rows_per_block != b / rows_per_block);
+            let is_same_batch = block_count < block_count_max.max(1);
+            if !is_same_batch {
+                block_count = 0;
+            }
+            is_same_batch
+        })
     }
 
     pub(super) async fn read_rows(

@@ -14,15 +14,19 @@ use http::{HeaderMap, header};
 use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::Route;
 use super::error::{ApiError, ErrorKind, Result};
 
-/// The largest body of a write, before and after decompression, and the budget for large bodies.
+/// The largest body of a write, before and after decompression.
 pub const MAX_BODY_BYTES: usize = 256 << 20;
 /// The largest body of any other request.
 pub(super) const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
-/// Bodies up to this size have a budget of their own, so that queries never queue behind bulk
-/// writes. It holds 16 subqueries with vectors of 768 dimensions.
+/// Bodies up to this size have budgets of their own, so that queries and file saves never queue
+/// behind bulk writes. It holds 16 subqueries with vectors of 768 dimensions.
 const SMALL_BODY_BYTES: usize = 512 << 10;
+/// The budgets of each stage for requests other than writes, and for small writes.
+const READ_BUDGET_BYTES: usize = 16 << 20;
+const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
@@ -30,6 +34,8 @@ pub(super) const MIN_COMPRESSED_BYTES: usize = 1 << 10;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest wait for a budget, after which the request gets a 429.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a client's large body. Its write has no deadline yet, and waits in the socket.
+const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The longest time to receive a body; the SDKs give up after the same time.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -40,6 +46,41 @@ pub(super) enum BodyStage {
     FromClient,
     FromPeer,
     Decompressed,
+    /// A write from parsing until its segment is built, when it needs twice its size again.
+    Parsed,
+}
+
+impl BodyStage {
+    const ALL: [Self; 4] = [Self::FromClient, Self::FromPeer, Self::Decompressed, Self::Parsed];
+
+    /// Returns the budget for large bodies: 20,000 rows of 768 dimensions in base64, which is a
+    /// second of bulk ingest, or half as many for the short last stage. A larger body takes the
+    /// whole budget. See `journal/memory.md`.
+    fn get_large_budget_bytes(self) -> usize {
+        match self {
+            Self::Parsed => 48 << 20,
+            _ => 96 << 20,
+        }
+    }
+}
+
+/// The memory for one kind of body at one stage. A permit is one byte.
+struct Budget {
+    semaphore: Arc<Semaphore>,
+    capacity_bytes: usize,
+}
+
+impl Budget {
+    fn new(capacity_bytes: usize) -> Self {
+        Self { semaphore: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes }
+    }
+}
+
+/// The budgets of one stage.
+struct StageBudgets {
+    reads: Budget,
+    small_writes: Budget,
+    large_bodies: Budget,
 }
 
 /// A request body. It counts against a budget until `_reservation` is dropped.
@@ -51,27 +92,30 @@ pub(super) struct BufferedBody {
 /// Buffers and decompresses request bodies within the node's memory budgets.
 pub(super) struct BodyReader {
     runtime: Runtime,
-    /// By stage, then small or large. A permit is one byte.
-    budgets: [[Arc<Semaphore>; 2]; 3],
+    budgets: [StageBudgets; BodyStage::ALL.len()],
 }
 
 impl BodyReader {
     pub(super) fn new(runtime: Runtime) -> Self {
-        let create_budgets = || [MAX_BODY_BYTES / 4, MAX_BODY_BYTES].map(Semaphore::new);
-        Self { runtime, budgets: std::array::from_fn(|_| create_budgets().map(Arc::new)) }
+        let create_budgets = |stage: BodyStage| StageBudgets {
+            reads: Budget::new(READ_BUDGET_BYTES),
+            small_writes: Budget::new(SMALL_WRITE_BUDGET_BYTES),
+            large_bodies: Budget::new(stage.get_large_budget_bytes()),
+        };
+        Self { runtime, budgets: BodyStage::ALL.map(create_budgets) }
     }
 
     pub(super) async fn receive_body(
         &self,
         body: Body,
         stage: BodyStage,
-        size_limit: usize,
+        route: &Route,
     ) -> Result<BufferedBody> {
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
         }
         let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
-        let frames = self.collect_frames(body, stage, size_limit);
+        let frames = self.collect_frames(body, stage, route);
         self.runtime.run_until(deadline, frames).await.map_err(|_| {
             let message = format!("the request body did not arrive within {RECEIVE_TIMEOUT:?}");
             ApiError::new(ErrorKind::BodyTimeout, message)
@@ -82,11 +126,11 @@ impl BodyReader {
         &self,
         mut body: Body,
         stage: BodyStage,
-        size_limit: usize,
+        route: &Route,
     ) -> Result<BufferedBody> {
         let declared_size = body.size_hint().exact().map(|size| size as usize);
-        let initial_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
-        let mut reservation = self.reserve_bytes(stage, initial_size, size_limit).await?;
+        let mut reserved_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
+        let mut reservation = self.reserve_bytes(stage, reserved_size, route).await?;
         let mut buffer = Vec::new();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
@@ -97,14 +141,16 @@ impl BodyReader {
                 return Ok(BufferedBody { bytes, _reservation: Some(reservation) });
             }
             let size = buffer.len() + bytes.len();
-            if size > reservation.num_permits() {
+            if size > reserved_size {
                 // A chunked body may have any size, and reserving it piecewise could deadlock.
-                reservation = self.reserve_bytes(stage, size.max(size_limit), size_limit).await?;
+                reserved_size = size.max(route.get_body_limit());
+                reservation = self.reserve_bytes(stage, reserved_size, route).await?;
             }
             buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
             buffer.extend_from_slice(&bytes);
         }
-        Ok(BufferedBody { _reservation: reservation.split(buffer.len()), bytes: buffer.into() })
+        let _reservation = reservation.split(buffer.len().min(reservation.num_permits()));
+        Ok(BufferedBody { _reservation, bytes: buffer.into() })
     }
 
     /// Undoes the `Content-Encoding` in `headers`.
@@ -112,7 +158,7 @@ impl BodyReader {
         &self,
         headers: &HeaderMap,
         bytes: Bytes,
-        size_limit: usize,
+        route: &Route,
     ) -> Result<BufferedBody> {
         match headers.get(header::CONTENT_ENCODING) {
             Some(encoding) if encoding.as_bytes().eq_ignore_ascii_case(b"gzip") => {}
@@ -127,28 +173,37 @@ impl BodyReader {
         }
         // The last four bytes of a gzip stream declare its decompressed size.
         let size = bytes.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize);
-        let reservation = self.reserve_bytes(BodyStage::Decompressed, size, size_limit).await?;
+        let reservation = self.reserve_bytes(BodyStage::Decompressed, size, route).await?;
         let work_bytes = size.max(bytes.len());
         let decompress = move || {
             let bytes = decompress_gzip(&bytes, size)?;
             Ok(BufferedBody { bytes, _reservation: Some(reservation) })
         };
-        run_sized_work(&self.runtime, work_bytes, decompress).await
+        run_body_work(&self.runtime, route, work_bytes, decompress).await
     }
 
-    async fn reserve_bytes(
+    /// Waits until a body of `size` bytes fits the budget of `stage`.
+    pub(super) async fn reserve_bytes(
         &self,
         stage: BodyStage,
         size: usize,
-        size_limit: usize,
+        route: &Route,
     ) -> Result<OwnedSemaphorePermit> {
+        let size_limit = route.get_body_limit();
         if size > size_limit {
             let message = format!("the body has {size} bytes, expected at most {size_limit}");
             return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
         }
-        let budget = self.budgets[stage as usize][usize::from(size > SMALL_BODY_BYTES)].clone();
-        let deadline = self.runtime.now() + BUDGET_TIMEOUT;
-        match self.runtime.run_until(deadline, budget.acquire_many_owned(size as u32)).await {
+        let budgets = &self.budgets[stage as usize];
+        let (budget, timeout) = match stage {
+            _ if size <= SMALL_BODY_BYTES && !route.is_write() => (&budgets.reads, BUDGET_TIMEOUT),
+            _ if size <= SMALL_BODY_BYTES => (&budgets.small_writes, BUDGET_TIMEOUT),
+            BodyStage::FromClient => (&budgets.large_bodies, BULK_QUEUE_TIMEOUT),
+            _ => (&budgets.large_bodies, BUDGET_TIMEOUT),
+        };
+        let permit_count = size.min(budget.capacity_bytes) as u32;
+        let acquisition = budget.semaphore.clone().acquire_many_owned(permit_count);
+        match self.runtime.run_until(self.runtime.now() + timeout, acquisition).await {
             Ok(Ok(reservation)) => Ok(reservation),
             _ => Err(ApiError::new(
                 ErrorKind::Overloaded,
@@ -168,6 +223,19 @@ pub(super) async fn run_sized_work<T: Send + 'static>(
         return function();
     }
     runtime.run_blocking(BlockingClass::Foreground, function).await
+}
+
+/// Like [`run_sized_work`], but the body of a bulk write yields to queries.
+pub(super) async fn run_body_work<T: Send + 'static>(
+    runtime: &Runtime,
+    route: &Route,
+    body_bytes: usize,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if route.is_write() && body_bytes > SMALL_BODY_BYTES {
+        return runtime.run_blocking(BlockingClass::Bulk, function).await;
+    }
+    run_sized_work(runtime, body_bytes, function).await
 }
 
 fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {

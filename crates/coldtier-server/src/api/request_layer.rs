@@ -90,7 +90,7 @@ async fn admit_request(
             body
         }
     };
-    let buffered = api.bodies.receive_body(body, stage, route.get_body_limit()).await?;
+    let buffered = api.bodies.receive_body(body, stage, &route).await?;
     parts.extensions.insert(route);
     Ok(next.run(Request::from_parts(parts, Body::from(buffered.bytes))).await)
 }

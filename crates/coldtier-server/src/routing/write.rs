@@ -14,9 +14,11 @@ use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind};
 
-/// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND`.
+/// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND` up
+/// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-const BODY_BYTES_PER_SECOND: f64 = 10e6;
+const BODY_BYTES_PER_SECOND: f64 = 1e6;
+const STAGING_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// How long after a write's deadline the forwarder waits for the result of a swap in flight.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(15);
@@ -32,7 +34,8 @@ impl Routing {
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
         let staging_time =
-            Duration::from_secs_f64(request.body.len() as f64 / BODY_BYTES_PER_SECOND);
+            Duration::from_secs_f64(request.body.len() as f64 / BODY_BYTES_PER_SECOND)
+                .min(STAGING_TIME_MAX);
         let options = WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,

@@ -117,3 +117,26 @@ async fn returns_a_request_id() {
     assert_eq!(get_id("trace-7").await, "trace-7");
     assert_ne!(get_id("not \"safe\"").await, get_id("not \"safe\"").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn bounds_the_size_of_a_response() {
+    let node = TestNode::start().await;
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    let write = json!({"upsert_rows": [{"id": 1, "text": "a".repeat(5 << 20)}], "schema": schema});
+    node.send_request("POST", NAMESPACE_PATH, &[], write.to_string()).await.expect_json();
+    let subquery = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true});
+    let query = json!({"queries": vec![subquery; 13]}).to_string();
+    let reply = node.send_request("POST", QUERY_PATH, &[], query).await;
+    reply.assert_error(400, "the returned attributes exceed 67108864 bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_to_disable_backpressure() {
+    let node = TestNode::start().await;
+    let send_write = |is_disabled: bool| {
+        let write = json!({"upsert_rows": [{"id": 1}], "disable_backpressure": is_disabled});
+        node.send_request("POST", NAMESPACE_PATH, &[], write.to_string())
+    };
+    send_write(true).await.assert_error(400, "disable_backpressure");
+    send_write(false).await.expect_json();
+}

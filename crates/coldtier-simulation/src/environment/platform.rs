@@ -82,7 +82,8 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
-        let factor = if class == BlockingClass::Background { 20.0 } else { 1.0 };
+        let is_background = matches!(class, BlockingClass::Background | BlockingClass::LongRunning);
+        let factor = if is_background { 20.0 } else { 1.0 };
         let duration = self.random.sample_duration(0.01..=factor * self.timing.blocking_ms_max);
         self.spawn(
             TaskClass::Normal,

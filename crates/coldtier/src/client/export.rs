@@ -14,6 +14,9 @@ use super::parquet_writer::ParquetWriter;
 
 const PAGE_ROW_COUNT: usize = 2000;
 
+/// Part of the error for a response above its size limit.
+const RESULT_SIZE_MESSAGE: &str = "the returned attributes exceed";
+
 #[derive(clap::Args)]
 pub(crate) struct ExportArgs {
     /// Namespace to read.
@@ -67,6 +70,19 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
     }
 }
 
+/// Sends `query`, and halves its `top_k` while the page exceeds the size limit of a response.
+async fn fetch_page(client: &ApiClient, namespace: &str, query: &mut Value) -> Result<Page> {
+    loop {
+        let row_count = query["top_k"].as_u64().unwrap_or_default();
+        match client.send_query(namespace, query).await {
+            Err(error) if row_count > 1 && format!("{error:#}").contains(RESULT_SIZE_MESSAGE) => {
+                query["top_k"] = json!(row_count / 2);
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Visits all rows in order of id. Each page is its own strongly consistent query.
 async fn scan_pages(
     client: &ApiClient,
@@ -77,17 +93,17 @@ async fn scan_pages(
     let progress_bar = create_progress_bar(metadata["approx_row_count"].as_u64())?;
     let mut query =
         json!({"rank_by": ["id", "asc"], "top_k": PAGE_ROW_COUNT, "include_attributes": true});
-    let mut page: Page = client.send_query(namespace, &query).await?;
+    let mut page = fetch_page(client, namespace, &mut query).await?;
     let first_version = page.snapshot_version;
     while let Some(last_row) = page.rows.last() {
         query["filters"] = json!(["id", "Gt", last_row["id"]]);
         write_page(&page.rows)?;
         progress_bar.inc(page.rows.len() as u64);
         progress_bar.set_message(format!("{} rows", progress_bar.position()));
-        if page.rows.len() < PAGE_ROW_COUNT {
+        if query["top_k"] != page.rows.len() {
             break;
         }
-        page = client.send_query(namespace, &query).await?;
+        page = fetch_page(client, namespace, &mut query).await?;
     }
     let row_count = progress_bar.position();
     progress_bar.finish_and_clear();

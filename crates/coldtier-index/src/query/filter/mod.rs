@@ -127,9 +127,11 @@ impl<'a> CompiledFilter<'a> {
         let (superset, subset) = futures::try_join!(superset, subset)?;
         let mut matches = superset.without_deleted_rows(live);
         let undecided = subset.into_complement().into_intersection(&matches).list_rows();
-        for (&ordinal, row) in undecided.iter().zip(segment.read_rows(reader, &undecided).await?) {
-            if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?) {
-                matches.remove(ordinal);
+        for batch in segment.split_scan(&undecided) {
+            for (&ordinal, row) in batch.iter().zip(segment.read_rows(reader, batch).await?) {
+                if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?) {
+                    matches.remove(ordinal);
+                }
             }
         }
         Ok(matches)

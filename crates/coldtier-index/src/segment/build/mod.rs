@@ -103,6 +103,11 @@ impl SegmentBuilder {
         Ok(())
     }
 
+    /// Returns a length that the data of the added documents seldom exceeds.
+    pub fn estimate_data_length(&self) -> usize {
+        self.rows.get_size(0..self.rows.row_count()) as usize * 5 / 4
+    }
+
     /// Writes the data to `output`.
     pub fn finish(self, output: &mut dyn Write) -> Result<BuiltSegment> {
         let mut output = DataWriter::new(output);

@@ -24,12 +24,18 @@ const MAX_ROWS_PER_BLOCK: u64 = 32;
 /// Above this row count, block offsets are in the data, to keep the root small.
 const MAX_ROWS_WITH_ROOT_OFFSETS: u32 = 250_000;
 
-/// A batch ends at the first block that reaches either limit.
-const BATCH_SIZE: u64 = 8 << 20;
+/// A batch ends at the first block that reaches its size or row count. Small batches let a small
+/// build use several threads; large ones keep the runs of a large build few.
+const PREFERRED_BATCH_COUNT: u64 = 128;
+const MIN_BATCH_SIZE: u64 = 1 << 20;
+const MAX_BATCH_SIZE: u64 = 8 << 20;
 const BATCH_ROW_COUNT: u32 = 32 << 10;
 
-/// The batches in memory at once. Builds with fewer stay on the calling thread.
-const PARALLEL_BATCH_COUNT: usize = 8;
+/// The size of the batches in memory at once.
+const PARALLEL_SIZE: u64 = 32 << 20;
+
+/// A build with fewer batches stays on the calling thread.
+const MIN_PARALLEL_BATCH_COUNT: usize = 3;
 
 /// The output for a range of whole blocks.
 struct EncodedBatch {
@@ -70,9 +76,14 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(RowLayout, Vec<Vec<Range<u64>>>)> {
         let mut block_offsets = vec![0];
         let mut runs_by_field = vec![Vec::new(); self.fields.len()];
-        let batches = self.split_into_batches();
-        let is_parallel = batches.len() >= PARALLEL_BATCH_COUNT;
-        for group in batches.chunks(if is_parallel { PARALLEL_BATCH_COUNT } else { 1 }) {
+        let total_size = self.staged.get_size(0..self.staged.row_count());
+        let batch_size = (total_size / PREFERRED_BATCH_COUNT).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+        let batches = self.split_into_batches(batch_size);
+        let group_length = match batches.len() {
+            ..MIN_PARALLEL_BATCH_COUNT => 1,
+            _ => rayon::current_num_threads().min((PARALLEL_SIZE / batch_size) as usize),
+        };
+        for group in batches.chunks(group_length) {
             let encoded: Vec<_> = match group {
                 [batch] => vec![self.encode_batch(batch)?],
                 _ => {
@@ -104,12 +115,12 @@ impl<'a> RowWriter<'a> {
         Ok(RowLayout { row_count, rows_per_block: self.rows_per_block, size, offsets, symbols })
     }
 
-    fn split_into_batches(&self) -> Vec<Range<u32>> {
+    fn split_into_batches(&self, batch_size: u64) -> Vec<Range<u32>> {
         let mut batches = Vec::new();
         let (mut start, mut size) = (0, 0);
         for (end, &index) in (1..).zip(self.order) {
             size += self.staged.get_size(index..index + 1);
-            let is_full = size >= BATCH_SIZE || end - start >= BATCH_ROW_COUNT;
+            let is_full = size >= batch_size || end - start >= BATCH_ROW_COUNT;
             if (is_full && end % self.rows_per_block == 0) || end == self.staged.row_count() {
                 batches.push(start..end);
                 (start, size) = (end, 0);

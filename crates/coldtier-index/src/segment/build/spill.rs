@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use super::ScratchFile;
 
-const MEMORY_LIMIT: usize = 32 << 20;
+const MEMORY_LIMIT: usize = 4 << 20;
 
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {

@@ -9,8 +9,8 @@ use crate::vector::distance::{decode_elements, get_stored_length};
 use crate::vector::rotation::{hash_integer, rotate_vector};
 use crate::vector::space::{VectorClass, add_scaled, get_padded_dimension_count, normalize_vector};
 
-/// A smaller column is built on the calling thread, in under 100 ms.
-const PARALLEL_VECTOR_COUNT_MIN: u32 = 8192;
+/// A smaller column is built on the calling thread, in under 20 ms.
+const PARALLEL_VECTOR_COUNT_MIN: u32 = 2048;
 
 /// The number of vectors of one parallel task.
 pub(super) const TASK_VECTOR_COUNT: usize = 256;

@@ -10,7 +10,7 @@ use super::{Neighbor, VectorSearch, retain_nearest};
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{Reader, SegmentReader};
 use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
-use crate::vector::distance::{ExactScorer, get_stored_length};
+use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
 use crate::vector::simd::prefetch_bytes;
 
@@ -21,9 +21,6 @@ const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
 /// In a larger segment, this many scattered matches need about as many requests for their codes as
 /// for their rows.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
-
-/// The most vector bytes that a segment reads in one round.
-const SCORING_BATCH_LENGTH: usize = 32 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Column<'a> {
@@ -181,7 +178,7 @@ impl MatchingRows<'_> {
         let mut scorer = ExactScorer::new(vector_type, search.vector);
         let mut neighbors = Vec::new();
         let ordinals = self.read_ordinals(positions).await?;
-        for batch in ordinals.chunks(SCORING_BATCH_LENGTH / get_stored_length(vector_type)) {
+        for batch in live.segment.split_scan(&ordinals) {
             retain_nearest(&mut neighbors, search.top_k);
             neighbors.reserve(batch.len());
             let rows = live.segment.read_rows(reader, batch).await?;

@@ -19,7 +19,9 @@ use http::{HeaderValue, header};
 use serde::Serialize;
 
 use super::auth::Grant;
-use super::body::{MIN_COMPRESSED_BYTES, accepts_gzip, compress_gzip, run_sized_work};
+use super::body::{
+    MIN_COMPRESSED_BYTES, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
+};
 use super::error::{ApiError, ErrorKind, Result};
 use super::{Api, ApiState, MAX_BODY_BYTES, NamespaceOperation, Route};
 
@@ -32,6 +34,7 @@ const COMPRESSION_COST: usize = 4;
 struct RequestScope<'a> {
     api: &'a Api,
     parts: &'a Parts,
+    route: &'a Route,
     body: Bytes,
     started_at: Instant,
 }
@@ -44,8 +47,8 @@ pub(super) async fn handle_request(
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(report_internal_error)?;
     let route: &Route = get_extension(&parts)?;
-    let body = api.bodies.decode_body(&parts.headers, body, route.get_body_limit()).await?;
-    let scope = RequestScope { api: &api, parts: &parts, body: body.bytes, started_at };
+    let body = api.bodies.decode_body(&parts.headers, body, route).await?;
+    let scope = RequestScope { api: &api, parts: &parts, route, body: body.bytes, started_at };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(&api),
         Route::GetHealth => node::get_health(),
@@ -96,7 +99,7 @@ impl RequestScope<'_> {
     /// Runs `parse` on the body, off the async threads when the body is large.
     async fn parse_body<T: Send + 'static>(&self, parse: fn(&[u8]) -> Result<T>) -> Result<T> {
         let body = self.body.clone();
-        run_sized_work(&self.api.runtime, body.len(), move || parse(&body)).await
+        run_body_work(&self.api.runtime, self.route, body.len(), move || parse(&body)).await
     }
 
     async fn build_response(&self, json: Vec<u8>) -> Result<Response> {

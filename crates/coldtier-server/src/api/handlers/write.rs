@@ -7,7 +7,7 @@ use serde_json::json;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::IDEMPOTENCY_KEY_HEADER;
 use crate::api::auth::Permission;
-use crate::api::body::run_sized_work;
+use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
@@ -22,13 +22,23 @@ pub(super) async fn write_namespace(
 ) -> Result<Vec<u8>> {
     let engine = &scope.api.engine;
     let options = build_write_options(scope).await?;
-    let (outcome, summary) = match scope.parse_body(parse_write).await? {
-        ParsedWrite::Rows(request, summary) => {
-            (engine.write_rows(name, *request, options).await?, summary)
-        }
-        ParsedWrite::CopyFrom(source) => {
-            scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-            (engine.copy_namespace(&source, name, options).await?, WriteSummary::default())
+    // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
+    let (outcome, summary) = loop {
+        let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
+        let reservation = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route).await?;
+        match scope.parse_body(parse_write).await? {
+            ParsedWrite::Rows(request, summary) => {
+                let attempt = engine.attempt_write(name, *request, &options, reservation);
+                if let Some(outcome) = attempt.await? {
+                    break (outcome, summary);
+                }
+            }
+            ParsedWrite::CopyFrom(source) => {
+                drop(reservation);
+                scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
+                let outcome = engine.copy_namespace(&source, name, options).await?;
+                break (outcome, WriteSummary::default());
+            }
         }
     };
     let total_time = scope.api.runtime.now() - scope.started_at;
@@ -90,6 +100,7 @@ async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
     }
     let body = scope.body.clone();
     let identify = move || Idempotency::new(key.as_bytes(), &body);
-    let idempotency = run_sized_work(&scope.api.runtime, scope.body.len(), identify).await;
+    let idempotency =
+        run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await;
     Ok(WriteOptions { idempotency: Some(idempotency), ..options })
 }

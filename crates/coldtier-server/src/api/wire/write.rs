@@ -47,9 +47,8 @@ struct WriteBody {
     distance_metric: Option<DistanceMetric>,
     create_namespace: Option<bool>,
     return_affected_ids: Option<bool>,
-    /// Backpressure is what bounds the cost of a cold query, so this hint changes nothing.
-    #[serde(rename = "disable_backpressure")]
-    _disable_backpressure: Option<bool>,
+    /// Backpressure is what bounds the cost of a cold query, so only `false` is accepted.
+    disable_backpressure: Option<bool>,
     /// A branch is a server-side copy too.
     #[serde(alias = "branch_from_namespace")]
     copy_from_namespace: Option<Shorthand<String, CopySource>>,
@@ -70,6 +69,9 @@ struct CopySource {
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let mut body: WriteBody = parse_json(body)?;
+    if body.disable_backpressure == Some(true) {
+        return Err(ApiError::reject_unsupported("disable_backpressure=true"));
+    }
     let source = body.copy_from_namespace.take();
     let (request, summary) = build_request(body)?;
     let Some(Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =

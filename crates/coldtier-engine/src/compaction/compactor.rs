@@ -1,0 +1,71 @@
+//! Admits a node's background merges within its memory. See `journal/memory.md`.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use coldtier_runtime::BlockingClass;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const MIB: u64 = 1 << 20;
+
+/// The limits of the size classes. Each has its own queue, so that no merge waits for a much
+/// longer one.
+const SMALL_MERGE_BYTES_MAX: u64 = 4 * MIB;
+const MEDIUM_MERGE_BYTES_MAX: u64 = 256 * MIB;
+
+/// A merge that spills holds its buffers, and a third of its input for clustering up to a limit.
+const BUFFER_MIB: u64 = 24;
+const CLUSTERING_MIB_MAX: u64 = 64;
+
+/// The memory of medium merges for each unit of concurrency.
+const MEDIUM_BUDGET_MIB: usize = 64;
+
+/// The permits and counters of a node's background compactions.
+pub(crate) struct Compactor {
+    small_permits: Semaphore,
+    /// A permit is one MiB.
+    medium_permits: Semaphore,
+    medium_budget_mib: u64,
+    large_permits: Semaphore,
+    pub(super) backlog: AtomicU64,
+    pub(super) compacted_bytes: AtomicU64,
+}
+
+impl Compactor {
+    pub(crate) fn new(concurrency: usize) -> Self {
+        Self {
+            // A small merge spends most of its time waiting for its upload.
+            small_permits: Semaphore::new(concurrency * 2),
+            medium_permits: Semaphore::new(concurrency * MEDIUM_BUDGET_MIB),
+            medium_budget_mib: (concurrency.max(1) * MEDIUM_BUDGET_MIB) as u64,
+            large_permits: Semaphore::new(concurrency.div_ceil(2)),
+            backlog: AtomicU64::new(0),
+            compacted_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Waits until a merge of `live_bytes` may start, and returns its permit and its pool.
+    pub(super) async fn admit_merge(
+        &self,
+        live_bytes: u64,
+    ) -> (SemaphorePermit<'_>, BlockingClass) {
+        let (permits, permit_count, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
+            (&self.small_permits, 1, BlockingClass::Background)
+        } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
+            let memory_mib = BUFFER_MIB + (live_bytes / MIB / 3).min(CLUSTERING_MIB_MAX);
+            (
+                &self.medium_permits,
+                memory_mib.min(self.medium_budget_mib),
+                BlockingClass::Background,
+            )
+        } else {
+            (&self.large_permits, 1, BlockingClass::LongRunning)
+        };
+        let permit = permits.acquire_many(permit_count as u32).await;
+        (permit.expect("the semaphore is never closed"), pool)
+    }
+
+    /// Returns the number of unfinished compactions, and the bytes that finished ones wrote.
+    pub(crate) fn get_counters(&self) -> (u64, u64) {
+        (self.backlog.load(Ordering::Relaxed), self.compacted_bytes.load(Ordering::Relaxed))
+    }
+}
