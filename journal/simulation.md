@@ -1,0 +1,63 @@
+# Deterministic simulation
+
+## Problem
+
+The promises must hold under any combination of faults. A test on real processes tries one order of
+events in several seconds and cannot repeat it. A model of the protocol tries many, but says nothing
+about the code. So the real nodes run in virtual time, and a seed fixes everything.
+`docs/simulation.md` describes the result; this entry records the choices and what the runs found.
+
+## Executor
+
+| Option | Verdict |
+|---|---|
+| Tokio's paused clock, as in the cluster tests | Not used. Timers have 1 ms steps, tasks run in one fixed order, and a pause needs a wrapper on every task. |
+| **An executor of 280 lines** | Kept. It picks a random ready task, a poll takes 1 µs, and a process pauses after a chosen number of polls, so at any await point. A hash of all polls tests the replay. |
+
+A seed simulates about 28 s in 25 to 40 ms of CPU time. The profile is flat: allocation has 10%, the
+executor about 10%, and no product function over 1%. The node's own sweep lists 16,384 slots a pass,
+so the simulation leaves it at one day and calls `sweep_slot` for the few slots in use.
+
+## Checker
+
+A client's history alone leaves the order of concurrent and unacknowledged writes open.
+
+| Option | Verdict |
+|---|---|
+| Search for a linearization | Not built. A third of the writes are abandoned, each doubles the search, and a failure points at no event. |
+| A marker row in every write | Not built. Deleting a namespace erases the markers, and no write could be a no-op. |
+| **Check each head as it reaches the store** | Kept. Its receipts name the writes. A separate node reads its rows, and the model must reproduce them. A bad merge fails at its swap, even if no client ever reads it. |
+
+Receipts hold the commit id, which the entry node draws at random, so the platform logs the random
+numbers that each request draws. Writes with and without a key are two ordered lists; only their
+interleaving is searched.
+
+## Bugs found
+
+| Found in | Bug | Fix |
+|---|---|---|
+| 3 of the first 200 seeds | A listing marker stayed forever after a failed write to a deleted namespace, or after a PUT that applied late. The deleted namespace stayed listed. | The sweep lists the markers of deleted and re-created namespaces. It raises a tombstone's incarnation before it deletes one, as it does the generation for segments. |
+| 5 of 3,000 | Only the control thread detected pauses. With the request threads stalled, a write waited in its socket, got a fresh deadline, and committed after writes that were sent up to 80 s later. | A second tick on the request threads; a gap of 5 s starts the same quarantine. |
+| 2 of about 19,000 | A query joined a head read that had spent its deadline in an outage, and failed although storage was back. | A query whose joined read fails reads again. |
+
+Each has a unit test, because a seed is a different run after any code change. No run found a lost or
+duplicated write, a stale read, a wrong result or a missing object in unweakened code.
+
+One leak remains: a name whose very first write fails after its marker is stored has no object in its
+slot, so no sweep visits it. It stays listed. The recovery check exempts exactly this case.
+
+## Wrong guesses
+
+- **An incarnation is one period of membership.** A node that is admitted and evicted without seeing
+  either rejoins under the same incarnation. The checker took the earlier eviction as a fence and
+  reported a replay in about 1 of 3,000 seeds. The first correction, which ignored nodes that did not
+  know of their membership, was incomplete. Now an eviction counts if its epoch is above that of the
+  entry node's map when the request arrived.
+- **Independent random faults are enough.** They needed 147 seeds to notice a missing activation
+  delay, and missed the release of a wrong tenure and an age counted from the reply in 600. The windows
+  are short and need two or three faults in order. `faults/handover.rs` times faults to map swaps and
+  sends dense traffic meanwhile, and delays now cluster just under the client's timeouts. Those two
+  then took 26 and 57 seeds.
+- **Every crashed node may come back.** Then a cluster without takeover recovers too. One restart in
+  ten is now omitted.
+
