@@ -8,69 +8,74 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_simstore::{Profile, SimulatedStore};
 use coldtier_storage::{
-    Backend, BucketRouter, ETag, GetOutcome, MemoryBackend, Priority, StorageError, SwapOutcome,
-    UploadSource, keys, verify_store,
+    Backend, BucketRouter, ETag, GetOutcome, MemoryBackend, Priority, S3Backend, StorageError,
+    SwapOutcome, UploadSource, keys, verify_store,
 };
 use futures::future::join_all;
 
-use crate::support::{Client, MIB, create_s3_backend, generate_bytes};
+use crate::support::{Client, MIB, create_s3_config, generate_bytes};
+
+/// Returns a client of the store under test that has no open connection.
+type Connect<'a> = &'a dyn Fn() -> Arc<dyn Backend>;
 
 #[tokio::test]
 async fn memory_backend_conforms() {
-    run_suite(Arc::new(MemoryBackend::new())).await;
+    let backend = Arc::new(MemoryBackend::new());
+    run_suite(&|| backend.clone()).await;
 }
 
 #[tokio::test]
 async fn bucket_router_conforms() {
     let buckets = (0..5).map(|_| Arc::new(MemoryBackend::new()) as Arc<dyn Backend>).collect();
-    run_suite(Arc::new(BucketRouter::new(buckets))).await;
+    let backend = Arc::new(BucketRouter::new(buckets));
+    run_suite(&|| backend.clone()).await;
 }
 
 #[tokio::test]
 async fn simulated_store_conforms() {
     let directory = tempfile::tempdir().unwrap();
     let store = SimulatedStore::start_local(directory.path(), Profile::Instant).await.unwrap();
-    run_suite(create_s3_backend(&store.get_endpoint(), "coldtier-test", "secret")).await;
+    run_s3_suite(&store.get_endpoint(), "secret").await;
 }
 
 #[tokio::test]
 async fn external_server_conforms() {
     if let Ok(endpoint) = std::env::var("COLDTIER_TEST_S3_ENDPOINT") {
-        run_suite(create_s3_backend(&endpoint, "coldtier-test", "coldtier-secret")).await;
+        run_s3_suite(&endpoint, "coldtier-secret").await;
     }
 }
 
-async fn run_suite(backend: Arc<dyn Backend>) {
+async fn run_s3_suite(endpoint: &str, secret: &str) {
+    let config = create_s3_config(endpoint, "coldtier-test", secret);
+    run_suite(&|| Arc::new(S3Backend::new(&config).unwrap())).await;
+}
+
+async fn run_suite(connect: Connect<'_>) {
+    let backend = connect();
     let client = Client::new(backend.clone());
     verify_store(&[backend], &client.runtime).await.unwrap();
-    check_conditional_requests(&client).await;
-    check_racing_swaps(&client).await;
+    check_conditional_requests(&client, connect).await;
+    check_racing_swaps(connect).await;
     check_listing(&client).await;
     for length in [0, 10_000, 17 * MIB + 5] {
         check_immutable_object(&client, length).await;
     }
 }
 
-async fn check_conditional_requests(client: &Client) {
+async fn check_conditional_requests(client: &Client, connect: Connect<'_>) {
     let (storage, context) = (&client.storage, &client.create_context(Priority::Lease));
     for key in &[".", "..", "a.b-c_D"].map(keys::get_head_key) {
         assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
-        let SwapOutcome::Committed(first) =
-            swap_until_definite(client, key, "1".into(), None).await
-        else {
+        let SwapOutcome::Committed(first) = swap_once(connect, key, "1".into(), None).await else {
             panic!("creating {key} did not commit");
         };
-        assert_eq!(swap_until_definite(client, key, "x".into(), None).await, SwapOutcome::Rejected);
+        assert_eq!(swap_once(connect, key, "x".into(), None).await, SwapOutcome::Rejected);
         assert_eq!(storage.get(key, Some(&first), context).await, Ok(GetOutcome::NotModified));
-        let SwapOutcome::Committed(etag) =
-            swap_until_definite(client, key, "2".into(), Some(&first)).await
+        let SwapOutcome::Committed(etag) = swap_once(connect, key, "2".into(), Some(&first)).await
         else {
             panic!("swapping {key} did not commit");
         };
-        assert_eq!(
-            swap_until_definite(client, key, "x".into(), Some(&first)).await,
-            SwapOutcome::Rejected
-        );
+        assert_eq!(swap_once(connect, key, "x".into(), Some(&first)).await, SwapOutcome::Rejected);
         let expected = GetOutcome::Found { bytes: "2".into(), etag };
         assert_eq!(storage.get(key, Some(&first), context).await, Ok(expected));
         for _ in 0..2 {
@@ -80,29 +85,23 @@ async fn check_conditional_requests(client: &Client) {
     }
 }
 
-/// MinIO closes a connection after a 412 without notice, so a swap that reuses it has an unknown
-/// outcome. Resending hides no violation: had the first swap applied, a winner would be missing.
-async fn swap_until_definite(
-    client: &Client,
+/// MinIO closes a connection after a 412 without notice, so each swap opens its own. Resending after
+/// an unknown outcome instead would hide a second winner whose response was lost.
+async fn swap_once(
+    connect: Connect<'_>,
     key: &str,
     body: Bytes,
     expected: Option<&ETag>,
 ) -> SwapOutcome {
-    let context = client.create_context(Priority::Commit);
-    loop {
-        match client.storage.swap(key, body.clone(), expected, &context).await {
-            SwapOutcome::Unknown(_) => {}
-            outcome => return outcome,
-        }
-    }
+    let client = Client::new(connect());
+    client.storage.swap(key, body, expected, &client.create_context(Priority::Commit)).await
 }
 
-async fn check_racing_swaps(client: &Client) {
+async fn check_racing_swaps(connect: Connect<'_>) {
     let key = &keys::get_head_key("race");
     let mut expected = None;
     for round in 0..5u8 {
-        let swap =
-            |index| swap_until_definite(client, key, vec![round, index].into(), expected.as_ref());
+        let swap = |index| swap_once(connect, key, vec![round, index].into(), expected.as_ref());
         let mut outcomes = join_all((0..8).map(swap)).await;
         outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
         let [SwapOutcome::Committed(etag)] = &outcomes[..] else { panic!("winners: {outcomes:?}") };

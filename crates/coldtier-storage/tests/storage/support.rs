@@ -31,7 +31,11 @@ pub(crate) fn generate_bytes(seed: u64, length: u64) -> Bytes {
 }
 
 pub(crate) fn create_s3_backend(endpoint: &str, bucket: &str, secret: &str) -> Arc<dyn Backend> {
-    let config = S3Config {
+    Arc::new(S3Backend::new(&create_s3_config(endpoint, bucket, secret)).unwrap())
+}
+
+pub(crate) fn create_s3_config(endpoint: &str, bucket: &str, secret: &str) -> S3Config {
+    S3Config {
         bucket: bucket.into(),
         prefix: format!("test/{:016x}", rand::random::<u64>()),
         endpoint: Some(endpoint.into()),
@@ -42,8 +46,7 @@ pub(crate) fn create_s3_backend(endpoint: &str, bucket: &str, secret: &str) -> A
             secret_access_key: secret.into(),
             session_token: None,
         },
-    };
-    Arc::new(S3Backend::new(&config).unwrap())
+    }
 }
 
 pub(crate) struct Client {

@@ -42,3 +42,21 @@ async fn workloads_leave_the_corpus_as_loaded() {
     assert!(report["check"]["oracle_count"].as_u64() > Some(0));
     assert_eq!(report["results"]["time_series"].as_array().unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn node_loss_workload_writes_a_record_that_check_accepts() {
+    let cluster = start_cluster(2, "instant").await;
+    let directory = tempfile::tempdir().unwrap();
+    let (urls, record) = (cluster.get_node_urls().join(","), directory.path().join("record.jsonl"));
+    let options = "--rows 50 --namespaces 1 --warmup 0s --duration 1s";
+    let report =
+        run_workload(&format!("node-loss --url {urls} --record {} {options}", record.display()))
+            .await;
+    assert!(report["results"]["record"]["counts"]["writes acknowledged"].as_u64() > Some(128));
+
+    let check = || Command::new(EXECUTABLE).args(["bench", "check"]).arg(&record).output();
+    assert!(check().await.unwrap().status.success());
+    let lines = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, lines.replacen(r#""links":[[0,"#, r#""links":[[99999,"#, 1)).unwrap();
+    assert!(!check().await.unwrap().status.success());
+}

@@ -232,7 +232,9 @@ pub(super) fn assert_results_match(
     message: &str,
 ) {
     let align_score = |actual: &mut f64, expected: f64| {
-        if (*actual - expected).abs() <= 1e-10 * expected.abs() {
+        // The order of additions can move a score across a rounding boundary.
+        let neighbors = [*actual * (1.0 - 1e-14), *actual * (1.0 + 1e-14)];
+        if neighbors.map(round_score).contains(&round_score(expected)) {
             *actual = expected;
         }
     };
