@@ -14,9 +14,10 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::context::Context;
+use crate::forwarded_writes::ForwardedWrites;
 use crate::lease::Tenure;
 use crate::map::{Incarnation, Member, RoutingMap, SlotTransfer};
-use crate::peer::{Peers, SECRET_HEADER, encode_message, encode_secret};
+use crate::peer::{Message, Peers, SECRET_HEADER, encode_message, encode_secret};
 use crate::state::{AdmissionError, Phase, State};
 use crate::tasks::spawn_tasks;
 use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL};
@@ -49,7 +50,7 @@ pub enum PermitError {
 /// A `key_slot` parameter is the result of [`compute_slot`](coldtier_storage::keys::compute_slot).
 #[derive(Clone)]
 pub struct Cluster {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     _tasks: Arc<Vec<RemoteHandle<()>>>,
 }
 
@@ -70,6 +71,7 @@ impl Cluster {
             peers: Peers::new(runtime.clone(), transport),
             state: RwLock::new(State::new(identity, map, runtime.now())),
             state_changed: Notify::new(),
+            forwarded_writes: ForwardedWrites::default(),
             inbox: Mutex::default(),
             inbox_changed: Notify::new(),
             runtime,
@@ -210,9 +212,17 @@ impl Cluster {
     }
 
     /// Processes the `body` of a request for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
-    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if `body` is malformed.
+    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if `body` is malformed
+    /// or asks for the confirmation of an abandoned write.
     pub async fn handle_message(&self, body: &[u8]) -> Option<Bytes> {
-        self.context.process_message(postcard::from_bytes(body).ok()?).await;
+        match postcard::from_bytes(body).ok()? {
+            Message::ConfirmWrite { commit_id }
+                if !self.context.forwarded_writes.is_awaited(commit_id) =>
+            {
+                return None;
+            }
+            message => self.context.process_message(message).await,
+        }
         Some(encode_message(&self.context.get_status()))
     }
 

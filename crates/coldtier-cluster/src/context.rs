@@ -10,6 +10,7 @@ use coldtier_storage::{
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use crate::forwarded_writes::ForwardedWrites;
 use crate::map::{Incarnation, MapDecodeError, RoutingMap};
 use crate::peer::Peers;
 use crate::state::State;
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub(crate) runtime: Runtime,
     pub(crate) storage: Storage,
     pub(crate) peers: Peers,
+    pub(crate) forwarded_writes: ForwardedWrites,
     pub(crate) state: RwLock<State>,
     /// Signaled after each change of `state`, which includes each lease renewal.
     pub(crate) state_changed: Notify,

@@ -12,6 +12,7 @@
 
 mod cluster;
 mod context;
+mod forwarded_writes;
 mod lease;
 mod map;
 mod peer;
@@ -22,6 +23,8 @@ mod transport;
 
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
 pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer};
+pub use forwarded_writes::WriteRegistration;
+pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot};
 pub use peer::{CONTROL_PATH, SECRET_HEADER};
 pub use state::AdmissionError;
 pub use timing::LEASE_DURATION;

@@ -45,6 +45,10 @@ pub(crate) enum Message {
         observer: Incarnation,
         suspects: Vec<Incarnation>,
     },
+    /// Gets a reply only if the receiver forwarded this write and its client still waits for it.
+    ConfirmWrite {
+        commit_id: u128,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

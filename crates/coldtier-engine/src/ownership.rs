@@ -45,7 +45,12 @@ pub trait CommitPermit: Send + Sync {
 }
 
 /// Keeps a paused node from replaying an old write over newer ones.
+#[async_trait]
 pub trait WriteGuard: Send + Sync {
+    /// Fetches any remote state that [`Self::check_write`] needs. Called before each swap, once
+    /// every write that can precede this one has arrived.
+    async fn refresh_state(&self) {}
+
     /// Called before each swap that would carry the write. Fails if this node was evicted since
     /// the write arrived, or if its forwarder is no longer a member.
     fn check_write(&self) -> Result<(), OwnershipError>;

@@ -8,7 +8,7 @@ use crate::timing::LEASE_DURATION;
 impl Context {
     pub(crate) async fn process_message(&self, message: Message) {
         match message {
-            Message::Heartbeat => {}
+            Message::Heartbeat | Message::ConfirmWrite { .. } => {}
             Message::Refresh { epoch } => self.request_epoch(epoch),
             Message::Release { epoch, tenures } => {
                 self.refresh_map(epoch, self.runtime.now() + LEASE_DURATION).await;

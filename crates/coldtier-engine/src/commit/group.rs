@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use coldtier_storage::Priority;
+use futures::future::join_all;
 
 use super::swap::SwapResult;
 use super::{CommitError, CommitResult, CommitScope, Committed, PendingCommit, receipt};
@@ -86,6 +87,8 @@ impl Engine {
         let CommitScope { namespace, context, .. } = *scope;
         let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
         let base = self.load_current_head(namespace, context).await?;
+        let client_options = group.iter().filter_map(|pending| pending.options.as_ref());
+        join_all(client_options.map(|options| options.guard.refresh_state())).await;
 
         let mut head = base.head.clone();
         let mut outcomes = Vec::with_capacity(group.len());

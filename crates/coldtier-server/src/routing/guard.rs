@@ -1,10 +1,14 @@
 //! Keeps a write that was delayed in a paused node from overwriting newer ones.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use async_trait::async_trait;
 use coldtier_cluster::{AdmissionError, Cluster, Incarnation};
 use coldtier_engine::{OwnershipError, WriteGuard};
 use http::request::Parts;
+
+use super::forward::ForwardedWrite;
 
 /// A request extension that reports whether the sender still waits for the response.
 ///
@@ -38,7 +42,9 @@ pub(super) struct ReplayGuard {
     cluster: Cluster,
     /// This node's incarnation when the write arrived.
     incarnation: Incarnation,
-    forwarder: Option<Incarnation>,
+    forwarded: Option<ForwardedWrite>,
+    /// Whether the forwarder has failed to confirm that its client still waits.
+    is_unconfirmed: AtomicBool,
     connection: Option<ClientConnection>,
 }
 
@@ -47,29 +53,43 @@ impl ReplayGuard {
     pub(super) fn new(
         cluster: &Cluster,
         request: &Parts,
-        forwarder: Option<Incarnation>,
+        forwarded: Option<ForwardedWrite>,
     ) -> Result<Self, OwnershipError> {
         let admission = request.extensions.get::<Admission>();
         let Admission(admission) = admission.expect("`inspect_arrival` wraps every route");
         Ok(Self {
             cluster: cluster.clone(),
             incarnation: check_admission(*admission)?,
-            forwarder,
+            forwarded,
+            is_unconfirmed: AtomicBool::new(false),
             connection: request.extensions.get().cloned(),
         })
     }
 }
 
+#[async_trait]
 impl WriteGuard for ReplayGuard {
+    async fn refresh_state(&self) {
+        if let Some(ForwardedWrite { forwarder, commit_id, .. }) = self.forwarded
+            && !self.cluster.confirm_write(forwarder, commit_id).await
+        {
+            self.is_unconfirmed.store(true, Ordering::Relaxed);
+        }
+    }
+
     fn check_write(&self) -> Result<(), OwnershipError> {
         if self.cluster.get_incarnation() != self.incarnation {
             return Err(create_error("this node was evicted while it held the request"));
         }
-        if self.forwarder.is_some_and(|forwarder| !self.cluster.get_map().has_member(forwarder)) {
+        if self.forwarded.is_some_and(|write| !self.cluster.get_map().has_member(write.forwarder)) {
             return Err(create_error("the node that forwarded it is no longer a member"));
         }
         if self.connection.as_ref().is_some_and(|connection| !connection.is_open()) {
             return Err(create_error("the client has closed its connection"));
+        }
+        if self.is_unconfirmed.load(Ordering::Relaxed) {
+            // This refusal lets a forwarder that was only slow send the write again.
+            return Err(OwnershipError::NotOwner);
         }
         Ok(())
     }

@@ -85,6 +85,9 @@ impl Routing {
             timeout: options.deadline - self.runtime.now(),
         };
         let header = ForwardHeader { tenure_epoch: slot.epoch, write: Some(write) };
+        let guard = options.guard.clone();
+        let _registration =
+            self.cluster.register_write(options.commit_id, move || guard.check_write().is_ok());
         let outcome = tokio::select! {
             biased;
             outcome = self.forward_request(request, owner, header) => outcome,
@@ -152,7 +155,7 @@ impl Routing {
         header: ForwardHeader,
     ) -> Result<WriteOptions, OwnershipError> {
         let write = header.write.ok_or(OwnershipError::NotOwner)?;
-        let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write.forwarder))?;
+        let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write))?;
         let deadline = self.runtime.now() + write.timeout;
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
-use coldtier_cluster::{PeerTransport, TransportError};
+use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
 use coldtier_storage::keys::MAP_KEY;
@@ -118,6 +118,8 @@ pub(crate) struct Environment {
     pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
     /// The pairs of source and target addresses between which requests are lost.
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
+    /// The extra time that a forwarded request takes, as when its packets are retransmitted.
+    pub(crate) forwarding_delay: Mutex<Duration>,
 }
 
 impl Environment {
@@ -162,6 +164,10 @@ impl PeerTransport for Endpoint {
         let link = (self.address.clone(), address.to_owned());
         if self.environment.broken_links.lock().contains(&link) {
             return pending().await;
+        }
+        let delay = *self.environment.forwarding_delay.lock();
+        if !delay.is_zero() && request.uri().path() != CONTROL_PATH {
+            sleep(delay).await;
         }
         self.environment.send_request(address, request).await
     }

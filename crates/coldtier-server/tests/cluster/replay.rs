@@ -64,6 +64,21 @@ async fn write_whose_client_disconnects_during_a_short_pause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_that_reaches_the_owner_after_its_client_has_left_the_forwarder() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, owner] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(2);
+    assert!(timeout(Duration::from_millis(100), entry.write_value(1)).await.is_err());
+    owner.write_value(2).await.unwrap();
+    cluster.assert_stable(Duration::from_secs(5)).await;
+    assert_eq!(owner.read_value().await, Ok(2));
+
+    entry.write_value(3).await.unwrap();
+    assert_eq!(owner.read_value().await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_held_by_a_node_that_is_evicted() {
     let cluster = TestCluster::start(3).await;
     let namespace = cluster.find_namespace(1);
