@@ -78,21 +78,13 @@ async fn handle_message(
     request: Request,
 ) -> Result<Bytes, ApiError> {
     let reply = cluster.handle_message(&receive_peer_body(&cluster, request).await?).await;
-    reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "malformed message"))
+    reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "refused message"))
 }
 
 /// Authenticates a peer's message and returns its body.
 async fn receive_peer_body(cluster: &Cluster, request: Request) -> Result<Bytes, ApiError> {
     if !cluster.is_peer_request(request.headers()) {
         return Err(create_peer_error());
-        return create_peer_error().into_response();
-    }
-    match to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await {
-        Ok(body) => match cluster.handle_message(&body).await {
-            Some(reply) => reply.into_response(),
-            None => ApiError::new(ErrorKind::InvalidRequest, "refused message").into_response(),
-        },
-        Err(error) => ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response(),
     }
     let body = to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await;
     body.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
