@@ -7,15 +7,16 @@ use bytes::Bytes;
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
 use crate::model::Result;
-use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
+use crate::vector::codes::{LookupTables, get_block_length, get_scale, iterate_blocks};
 use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{Directory, decode_cluster};
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, iterate_set_bits, prefetch_bytes};
 use crate::vector::space::add_scaled;
 
-/// The bytes of the next cluster that are prefetched; the hardware prefetcher continues from there.
-const PREFETCH_LENGTH: usize = 1024;
+/// The number of blocks by which prefetching precedes the scan. Clusters are scattered and only a
+/// few blocks long, so the hardware prefetcher alone leaves the scan waiting for memory.
+const PREFETCH_DISTANCE: usize = 6;
 
 /// The lower bound's distance, in standard errors, in a segment of one cluster. Such a segment is
 /// in the head or read whole, so further candidates cost no request.
@@ -106,10 +107,13 @@ impl Probe {
             if is_single_cluster { SINGLE_CLUSTER_ERROR_COUNT } else { error_count };
         let tables = self.tables.get_groups();
         let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
-        for (rank, (positions, cluster)) in self.positions.iter().zip(&self.clusters).enumerate() {
-            if let Some(next) = self.clusters.get(rank + 1) {
-                prefetch_bytes(&next[..next.len().min(PREFETCH_LENGTH)]);
-            }
+        // A cluster has a chunk for each block, and one more because of its centroid.
+        let block_length = get_block_length(self.query.len());
+        let mut chunks = self.clusters.iter().flat_map(|cluster| cluster.chunks(block_length));
+        let mut prefetch_chunk = || prefetch_bytes(chunks.next().unwrap_or_default());
+        (0..PREFETCH_DISTANCE).for_each(|_| prefetch_chunk());
+        for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
+            prefetch_chunk();
             let (centroid_distance, blocks) = decode_cluster(cluster, &self.query);
             let unit_error = self.tables.compute_unit_error(centroid_distance);
             let coefficients =
@@ -118,6 +122,7 @@ impl Probe {
 
             let block_starts = positions.clone().step_by(BLOCK_ROW_COUNT);
             for (block, start) in iterate_blocks(blocks, self.query.len()).zip(block_starts) {
+                prefetch_chunk();
                 let padding_count =
                     BLOCK_ROW_COUNT.saturating_sub((positions.end - start) as usize);
                 let mut row_bits = u16::MAX >> padding_count;
