@@ -22,7 +22,7 @@ const BLOCK_OVERHEAD: u64 = 320;
 /// The bookkeeping of an object that has blocks: its key, state and first map node.
 const OBJECT_OVERHEAD: u64 = 1536;
 /// A hit across blocks copies. From this length on, the copy replaces the blocks.
-const MIN_COALESCED_LENGTH: u64 = 64 << 10;
+const MIN_COALESCED_LENGTH: u64 = 16 << 10;
 /// Up to this length the copy includes the whole of each block, so that no byte is cached twice.
 const MAX_COALESCED_LENGTH: u64 = 8 << 20;
 

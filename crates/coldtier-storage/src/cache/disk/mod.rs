@@ -113,8 +113,7 @@ impl DiskCache {
         let deadline = deadline.min(self.runtime.now() + READ_TIMEOUT);
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
-            let read_all =
-                move || reads.iter().flat_map(|read| disk.read_pages(read)).collect::<Vec<_>>();
+            let read_all = move || disk.read_batch(&reads);
             self.runtime
                 .run_until(deadline, self.runtime.run_blocking(BlockingClass::Disk, read_all))
         });
@@ -175,13 +174,34 @@ impl DiskCache {
         reads
     }
 
-    /// Returns the blocks of `read`. A failure removes the record and returns none.
-    fn read_pages(&self, DiskRead { range, record }: &DiskRead) -> Vec<Block> {
+    fn read_batch(&self, reads: &[DiskRead]) -> Vec<Block> {
+        // The device then serves the reads concurrently, although this thread waits for each in turn.
+        #[cfg(target_os = "linux")]
+        if reads.len() > 1 {
+            for read in reads {
+                let (offset, length) = self.locate_pages(read);
+                let advice = rustix::fs::Advice::WillNeed;
+                rustix::fs::fadvise(&self.data_file, offset, length.try_into().ok(), advice).ok();
+            }
+        }
+        let mut buffer = Vec::new();
+        reads.iter().flat_map(|read| self.read_pages(read, &mut buffer)).collect()
+    }
+
+    /// Returns the offset and the length of `read` in the data file.
+    fn locate_pages(&self, DiskRead { range, record }: &DiskRead) -> (u64, u64) {
         let position = record.position + compute_encoded_length(range.start - record.range.start);
-        let mut encoded = vec![0; compute_encoded_length(get_length(range)) as usize];
-        let result = self.data_file.read_exact_at(&mut encoded, position % self.geometry.data_size);
+        (position % self.geometry.data_size, compute_encoded_length(get_length(range)))
+    }
+
+    /// Returns the blocks of `read`. A failure removes the record and returns none.
+    fn read_pages(&self, read: &DiskRead, buffer: &mut Vec<u8>) -> Vec<Block> {
+        let (DiskRead { range, record }, (offset, length)) = (read, self.locate_pages(read));
+        buffer.resize(buffer.len().max(length as usize), 0);
+        let encoded = &mut buffer[..length as usize];
+        let result = self.data_file.read_exact_at(encoded, offset);
         let result = result.and_then(|()| {
-            let blocks = PageCodec::for_disk(record.object_id).decode(range.clone(), &encoded);
+            let blocks = PageCodec::for_disk(record.object_id).decode(range.clone(), encoded);
             blocks.map_err(|offset| io::Error::other(format!("invalid page at offset {offset}")))
         });
         self.read_bytes.fetch_add(get_length(range), Ordering::Relaxed);
