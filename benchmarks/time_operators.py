@@ -163,10 +163,15 @@ class Node:
         while b"up-to-date" not in self.send_request("GET", f"/v2/namespaces/{name}/metadata"):
             time.sleep(0.5)
         self.send_request("GET", f"/v1/namespaces/{name}/hint_cache_warm")
+        while self.get_metric("active_prefetches") > 0:
+            time.sleep(0.5)
+
+    def get_metric(self, name: str) -> float:
+        metrics = self.send_request("GET", "/metrics").decode()
+        return float(re.findall(rf"(?m)^coldtier_{name} (\S+)", metrics)[0])
 
     def get_cpu_seconds(self) -> float:
-        metrics = self.send_request("GET", "/metrics").decode()
-        return float(re.findall(r"(?m)^coldtier_process_cpu_seconds_total (\S+)", metrics)[0])
+        return self.get_metric("process_cpu_seconds_total")
 
     def measure_query(self, name: str, query: Json) -> float:
         """Returns the node's CPU seconds per query."""

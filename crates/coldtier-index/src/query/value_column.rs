@@ -9,6 +9,9 @@ use crate::segment::{ColumnValues, Dictionary, Field, decode_key};
 /// Finding one key by its rank costs about as much as decoding this many in sequence.
 const LOOKUP_COST: usize = 16;
 
+/// A batch of this many rows is a part of a scan.
+const SCAN_BATCH_ROW_COUNT_MIN: usize = 4096;
+
 /// The values of a segment, converted to `T`. It looks values up one by one until that has cost as
 /// much as decoding the whole dictionary, so a few rows of a large segment stay cheap.
 pub(super) struct ValueColumn<T> {
@@ -44,7 +47,10 @@ impl<T: Copy> ValueColumn<T> {
             return Err(IndexError::Corrupt(message));
         }
         let earlier_count = self.lookup_count.fetch_add(ordinals.len(), Ordering::Relaxed);
-        if (earlier_count + ordinals.len()) * LOOKUP_COST < term_count as usize {
+        if ordinals.len() < SCAN_BATCH_ROW_COUNT_MIN
+            && self.values_by_element.get().is_none()
+            && (earlier_count + ordinals.len()) * LOOKUP_COST < term_count as usize
+        {
             return elements.into_iter().map(|element| self.find_value(element)).collect();
         }
         let values = self.decode_dictionary()?;

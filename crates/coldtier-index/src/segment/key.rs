@@ -33,7 +33,7 @@ pub fn encode_id_key(id: &Id) -> Vec<u8> {
 }
 
 /// Inverts [`encode_key`].
-#[inline]
+#[inline(always)]
 pub fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
     let read_word = || Decoder::new(key).read_array().map(u64::from_be_bytes);
     Ok(match scalar_type {

@@ -248,7 +248,7 @@ impl TermCursor<'_> {
         if self.rank < self.block.ranks.end { self.read_entry() } else { Ok(()) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_entry(&mut self) -> Result<()> {
         let entry = Entry::read(&mut self.decoder)?;
         self.key.truncate(entry.shared_length);
