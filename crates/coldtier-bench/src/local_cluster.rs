@@ -29,6 +29,8 @@ pub struct LocalClusterConfig {
     pub store_arguments: Vec<String>,
     /// Further arguments of `coldtier serve`, such as `--threads=2`.
     pub node_arguments: Vec<String>,
+    /// Confines each node to this many cores of its own, through `taskset`.
+    pub cores_per_node: Option<usize>,
     /// The `--store` list. A bucket without an endpoint of its own is in the simulated store.
     pub stores: Vec<String>,
     /// Environment variables of the nodes, such as the keys of another store.
@@ -44,6 +46,7 @@ impl LocalClusterConfig {
             data_directory: None,
             store_arguments: Vec::new(),
             node_arguments: Vec::new(),
+            cores_per_node: None,
             stores: vec!["s3://coldtier".to_owned()],
             node_environment: Vec::new(),
         }
@@ -196,6 +199,12 @@ impl LocalCluster {
     /// The node's name and access key id are `node<index>`; a store fault can select the latter.
     fn build_node_command(&self, node_index: usize) -> Command {
         let mut command = Command::new(&self.config.executable);
+        if let Some(core_count) = self.config.cores_per_node {
+            let cores =
+                format!("{}-{}", node_index * core_count, (node_index + 1) * core_count - 1);
+            command = Command::new("taskset");
+            command.args(["--cpu-list", &cores]).arg(&self.config.executable);
+        }
         let name = format!("node{node_index}");
         let stores = self.config.stores.join(",");
         command.args(["serve", "--store", &stores, "--node-name", &name, "--cache-dir"]);

@@ -42,6 +42,10 @@ pub struct TargetArgs {
     /// Argument for each local node, such as --node-arg=--threads=2; may repeat.
     #[arg(long, env = "COLDTIER_NODE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
     pub node_arg: Vec<String>,
+    /// Confines each local node to this many cores of its own; needs `taskset`.
+    #[arg(long, env = "COLDTIER_CORES_PER_NODE", conflicts_with = "url")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub cores_per_node: Option<u16>,
     /// Keeps the local cluster's store, caches and logs here instead of a temporary directory.
     #[arg(long, env = "COLDTIER_DATA_DIR", conflicts_with = "url")]
     pub data_dir: Option<PathBuf>,
@@ -80,6 +84,7 @@ impl Target {
             let config = LocalClusterConfig {
                 data_directory: arguments.data_dir.clone(),
                 node_arguments: arguments.node_arg.clone(),
+                cores_per_node: arguments.cores_per_node.map(usize::from),
                 ..LocalClusterConfig::new(executable, arguments.nodes.into())
             };
             let cluster = local_cluster.insert(LocalCluster::start(config).await?);

@@ -16,11 +16,11 @@ use tokio::sync::Notify;
 use crate::context::Context;
 use crate::forwarded_writes::ForwardedWrites;
 use crate::lease::Tenure;
-use crate::map::{Incarnation, Member, RoutingMap, SlotTransfer};
+use crate::map::{Incarnation, Member, RoutingMap, Slot, SlotTransfer};
 use crate::peer::{Message, Peers, SECRET_HEADER, encode_message, encode_secret};
 use crate::state::{AdmissionError, Phase, State};
 use crate::tasks::spawn_tasks;
-use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL};
+use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
 
 /// The identity of a node.
@@ -43,6 +43,17 @@ pub enum PermitError {
     /// The tenure was not active and leased at any time before the deadline.
     #[error("the lease on the slot was not acquired before the deadline")]
     DeadlineExceeded,
+}
+
+/// The tenure that directly precedes one of this node's.
+#[derive(Clone, Debug)]
+pub struct Predecessor {
+    /// Its owner.
+    pub member: Member,
+    /// Its epoch.
+    pub epoch: u64,
+    /// When this node's tenure activates, or did.
+    pub succeeded_at: Instant,
 }
 
 /// One node's membership and leases. Dropping the last clone stops its tasks, as a crash would.
@@ -79,10 +90,12 @@ impl Cluster {
         Self { _tasks: Arc::new(spawn_tasks(&context)), context }
     }
 
-    /// Waits for the first read of the map, and returns the slots that a join would bring.
+    /// Waits until this node awaits [`Self::join`] and knows the map, at its start or after an
+    /// eviction. Returns the slots that joining would bring.
     pub async fn predict_join(&self) -> Vec<SlotTransfer> {
         let read_map = self.context.wait_for(|state, now| {
-            state.leases.is_valid(now).then(|| (state.map.clone(), state.identity.clone()))
+            (state.phase == Phase::Starting && state.leases.is_valid(now))
+                .then(|| (state.map.clone(), state.identity.clone()))
         });
         let (map, identity) = read_map.await;
         map.predict_join(&identity)
@@ -149,6 +162,35 @@ impl Cluster {
     pub fn get_confirmed_period(&self, key_slot: u16) -> Option<Range<Instant>> {
         let state = self.context.state.read();
         Some(state.leases.get_activation(state.get_tenure(key_slot))?..state.confirmed_at)
+    }
+
+    /// Returns the slot's previous tenure if it is being handed to this node, or just has been.
+    /// Then every write to the slot so far was acknowledged by this node, or under that tenure or an
+    /// earlier one.
+    pub fn find_predecessor(&self, key_slot: u16) -> Option<Predecessor> {
+        let (state, now) = (self.context.state.read(), self.context.runtime.now());
+        let succeeded_at = state.leases.get_activation(state.get_tenure(key_slot))?;
+        // The lease proves that no later tenure is active.
+        if now - succeeded_at >= SUCCESSION_DURATION || !state.leases.is_valid(now) {
+            return None;
+        }
+        let Slot { owner, epoch, .. } = state.previous_map.as_ref()?.get_slot(key_slot);
+        if epoch != state.map.get_slot(key_slot).previous_epoch {
+            return None;
+        }
+        Some(Predecessor { member: state.map.find_member(owner?)?.clone(), epoch, succeeded_at })
+    }
+
+    /// Returns when this node activated the slot's tenure `epoch`, even if that has ended.
+    pub fn get_past_activation(&self, key_slot: u16, epoch: u64) -> Option<Instant> {
+        let state = self.context.state.read();
+        let tenure = Tenure { epoch, ..state.get_tenure(key_slot) };
+        state.leases.get_past_activation(tenure, self.context.runtime.now())
+    }
+
+    /// Starts a read of the map if this node has not seen `epoch`.
+    pub fn request_epoch(&self, epoch: u64) {
+        self.context.request_epoch(epoch);
     }
 
     /// Completes when this node holds the lease of one of `key_slots`. It notices an activation

@@ -31,6 +31,8 @@ struct OutgoingTenure {
 pub(crate) struct LeaseTable {
     current: BTreeMap<Tenure, CurrentTenure>,
     outgoing: BTreeMap<Tenure, OutgoingTenure>,
+    /// By slot index: the epoch and the activation of the last active tenure that has ended.
+    ended: BTreeMap<usize, (u64, Instant)>,
     /// The end of the lease on all current tenures.
     expires_at: Instant,
     /// The latest activation of a current tenure.
@@ -57,6 +59,7 @@ impl LeaseTable {
             if activates_at <= received_at {
                 let state = OutgoingTenure { lease_expires_at: self.expires_at, permit_count };
                 self.outgoing.insert(tenure, state);
+                self.ended.insert(tenure.slot_index, (tenure.epoch, activates_at));
             }
         }
         self.update_fully_active_at();
@@ -102,6 +105,14 @@ impl LeaseTable {
     /// Returns when `tenure` activates, or `None` if it is not a current tenure of this node.
     pub(crate) fn get_activation(&self, tenure: Tenure) -> Option<Instant> {
         self.current.get(&tenure).map(|state| state.activates_at)
+    }
+
+    /// Returns when this node activated `tenure`, whether or not it has ended since.
+    pub(crate) fn get_past_activation(&self, tenure: Tenure, now: Instant) -> Option<Instant> {
+        match self.ended.get(&tenure.slot_index) {
+            Some(&(epoch, activated_at)) if epoch == tenure.epoch => Some(activated_at),
+            _ => self.get_activation(tenure).filter(|&instant| instant <= now),
+        }
     }
 
     /// Returns whether `tenure` is current, active and leased.

@@ -26,7 +26,7 @@ pub enum AdmissionError {
 /// The membership that the node aims for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
-    /// The node reads the map, but does not join yet.
+    /// The node reads the map, but does not join yet. An eviction leads back here.
     Starting,
     Serving,
     Draining,
@@ -39,6 +39,8 @@ pub(crate) struct State {
     pub(crate) phase: Phase,
     /// The newest version that this node has seen.
     pub(crate) map: Arc<RoutingMap>,
+    /// The version that `map` replaced on this node.
+    pub(crate) previous_map: Option<Arc<RoutingMap>>,
     pub(crate) etag: Option<ETag>,
     pub(crate) leases: LeaseTable,
     /// A peer has reported this epoch, so the map is read without waiting for the next poll.
@@ -64,6 +66,7 @@ impl State {
             identity,
             phase: Phase::Starting,
             map: Arc::new(map),
+            previous_map: None,
             etag: None,
             leases: LeaseTable::default(),
             requested_epoch: 0,
@@ -94,6 +97,9 @@ impl State {
                 tracing::warn!(epoch = map.epoch, "this node was evicted");
             }
             self.identity.incarnation = spare_incarnation;
+            if self.phase == Phase::Serving {
+                self.phase = Phase::Starting;
+            }
             self.was_evicted = true;
             self.was_fully_active = false;
         }
@@ -104,7 +110,7 @@ impl State {
             }
         }
         self.leases.apply_map(&map, self.identity.incarnation, now);
-        self.map = Arc::new(map);
+        self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
         self.etag = Some(etag);
     }
 

@@ -57,3 +57,7 @@ pub(crate) const TAKEOVER_CHECK_STAGGER: Duration = Duration::from_millis(150);
 
 /// The limit on each of the two phases of a shutdown.
 pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// For this long after an activation, the previous owner may be asked for heads. A draining node
+/// keeps its port open for as long.
+pub(crate) const SUCCESSION_DURATION: Duration = Duration::from_secs(1);

@@ -68,13 +68,16 @@ impl Engine {
         };
 
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
+        let is_confirmed_by_peer = consistency
+            .confirmed_sequence
+            .is_some_and(|minimum| stored.head.log.sequence >= minimum);
         let mut loaded = match confirmed_at {
             // Renewing the confirmation lets eventual reads outlast the lease.
             Some(time) if is_current(time) => LoadedHead {
                 stored: namespace.install_head(stored, arrived_at),
                 round_trip_count: 0,
             },
-            Some(time) if is_recent(extend_confirmation(time)) => {
+            Some(time) if is_confirmed_by_peer || is_recent(extend_confirmation(time)) => {
                 LoadedHead { stored, round_trip_count: 0 }
             }
             _ => {

@@ -20,6 +20,8 @@ pub struct Consistency {
     pub max_staleness: Option<Duration>,
     /// The oldest acceptable snapshot.
     pub min_snapshot_version: u64,
+    /// A head with this sequence includes every write acknowledged before the read arrived.
+    pub confirmed_sequence: Option<u64>,
 }
 
 /// The conditions under which a write may commit. Dropping the write's future withdraws it, unless

@@ -3,6 +3,7 @@
 //! Node code reaches time, randomness and threads only through a [`Runtime`], so the same code runs
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
+mod account;
 mod instant;
 mod system;
 mod virtual_time;
@@ -15,6 +16,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
+pub use account::CpuAccount;
+use account::{ForegroundJob, Scope};
 pub use instant::Instant;
 pub use system::SystemPlatform;
 pub use virtual_time::VirtualPlatform;
@@ -35,6 +38,8 @@ pub enum BlockingClass {
     Foreground,
     /// Long computation that a request waits for, such as a bulk write. It yields to queries.
     Bulk,
+    /// The polls of heavy [`CpuAccount`]s, at low priority and on more threads than there are cores.
+    Throttled,
     /// Computation at low operating-system priority, such as compaction.
     Background,
     /// Background computation that takes minutes. A pool cannot preempt a function, so these have
@@ -138,8 +143,24 @@ impl Runtime {
         handle
     }
 
-    /// Runs `function` on the pool of `class`. A panic resumes in the caller.
+    /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside
+    /// [`Self::run_accounted`], a foreground function inherits the caller's account and priority.
     pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        class: BlockingClass,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match Scope::get_current().filter(|_| class == BlockingClass::Foreground) {
+            Some(Scope::Throttled) => function(),
+            Some(Scope::Shared(account)) => {
+                let job = ForegroundJob::new(account, self.clone());
+                self.run_on_pool(class, move || job.run_function(function)).await
+            }
+            None => self.run_on_pool(class, function).await,
+        }
+    }
+
+    async fn run_on_pool<T: Send + 'static>(
         &self,
         class: BlockingClass,
         function: impl FnOnce() -> T + Send + 'static,

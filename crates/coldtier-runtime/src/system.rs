@@ -23,12 +23,17 @@ const BACKGROUND_NICE_VALUE: i32 = 10;
 /// Each thread of a build holds a few MiB of working memory.
 const BUILD_THREAD_COUNT_MAX: usize = 12;
 
+/// This many heavy tenants can each occupy all cores before one waits for another's threads.
+const THROTTLED_THREADS_PER_CORE: usize = 3;
+const THROTTLED_NICE_VALUE: i32 = 10;
+
 /// The operating system's clocks and threads.
 pub struct SystemPlatform {
     normal_executor: Handle,
     control_executor: Handle,
     foreground_pool: ThreadPool,
     bulk_pool: ThreadPool,
+    throttled_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
     /// Dropping the sender stops the control thread.
@@ -60,6 +65,11 @@ impl SystemPlatform {
             background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
             bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
             long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
+            throttled_pool: configure_pool("throttled")
+                .num_threads(thread_count * THROTTLED_THREADS_PER_CORE)
+                .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE))
+                .build()
+                .map_err(io::Error::other)?,
             _control_shutdown: control_shutdown,
         })
     }
@@ -105,6 +115,14 @@ impl Platform for SystemPlatform {
             BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
+            BlockingClass::Throttled => {
+                // The function polls a future, which may use timers and sockets.
+                let executor = self.normal_executor.clone();
+                self.throttled_pool.spawn_fifo(move || {
+                    let _context = executor.enter();
+                    function();
+                });
+            }
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
         }

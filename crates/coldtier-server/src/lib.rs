@@ -8,5 +8,5 @@ mod serve;
 mod transport;
 
 pub use node::{Node, NodeConfig};
-pub use routing::ClientConnection;
+pub use routing::{ClientConnection, FairnessConfig};
 pub use serve::{ServeArgs, ServeError, serve};

@@ -15,7 +15,9 @@ use futures::future::RemoteHandle;
 use serde_json::json;
 
 use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
-use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
+use crate::routing::{
+    self, ClusterOwnership, Fairness, FairnessConfig, Replicas, Routing, RoutingMetrics,
+};
 
 /// The settings of a [`Node`].
 #[derive(Clone)]
@@ -28,6 +30,8 @@ pub struct NodeConfig {
     pub cache: CacheConfig,
     /// The namespaces.
     pub engine: EngineConfig,
+    /// The division of the cores between namespaces.
+    pub fairness: FairnessConfig,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
     /// The longest time for which a join or a drain waits for caches to be filled.
@@ -47,6 +51,7 @@ impl NodeConfig {
             storage: StorageConfig::default(),
             cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
             engine: EngineConfig::default(),
+            fairness: FairnessConfig::new(1),
             api_keys: ApiKeys::allow_all(),
             handover_timeout: Duration::from_secs(20),
         }
@@ -93,6 +98,8 @@ impl Node {
         let handlers = api::build_router(api_state.clone());
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
+            fairness: Fairness::new(runtime.clone(), config.fairness),
+            replicas: Replicas::default(),
             handover_timeout: config.handover_timeout,
             cluster,
             engine,
@@ -180,8 +187,13 @@ impl NodeMonitor for Monitor {
         let create_counter = |name, help, counter: &AtomicU64| {
             Metric::new_counter(name, help, counter.load(Ordering::Relaxed) as f64)
         };
-        let RoutingMetrics { forward_count, read_fallback_count, unknown_outcome_count } =
-            &*self.metrics;
+        let RoutingMetrics {
+            forward_count,
+            read_fallback_count,
+            replica_read_count,
+            inherited_read_count,
+            unknown_outcome_count,
+        } = &*self.metrics;
         let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
         vec![
@@ -195,6 +207,16 @@ impl NodeMonitor for Monitor {
                 "read_fallbacks",
                 "Reads answered here because the owner failed",
                 read_fallback_count,
+            ),
+            create_counter(
+                "replica_reads",
+                "Queries answered here as a replica",
+                replica_read_count,
+            ),
+            create_counter(
+                "inherited_reads",
+                "Reads confirmed by a previous owner",
+                inherited_read_count,
             ),
             create_counter(
                 "unanswered_forwarded_writes",

@@ -18,7 +18,7 @@ use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
 use crate::routing::build_control_router;
 use crate::transport::HttpTransport;
-use crate::{Node, NodeConfig};
+use crate::{FairnessConfig, Node, NodeConfig};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Catches a value without a unit.
@@ -103,8 +103,7 @@ pub enum ServeError {
 
 /// Runs a node on the current Tokio runtime until SIGTERM or SIGINT, and then drains it.
 pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
-    let thread_count = args.threads.or(std::thread::available_parallelism().ok());
-    let platform = SystemPlatform::start(thread_count.map_or(1, NonZeroUsize::get));
+    let platform = SystemPlatform::start(args.get_thread_count());
     let runtime = Runtime::new(platform.map_err(ServeError::Process)?);
     let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
     let socket = bind_socket(&args.listen).await.map_err(convert_error)?;
@@ -136,6 +135,10 @@ pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
 }
 
 impl ServeArgs {
+    fn get_thread_count(&self) -> usize {
+        self.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+    }
+
     fn create_node_config(
         &self,
         listen_address: SocketAddr,
@@ -158,6 +161,7 @@ impl ServeArgs {
         }
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.storage.bytes_per_second = self.storage_bandwidth.as_u64();
+        config.fairness = FairnessConfig::new(self.get_thread_count());
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use coldtier_engine::{EngineConfig, NamespaceName};
-use coldtier_server::NodeConfig;
+use coldtier_server::{FairnessConfig, NodeConfig};
 use coldtier_storage::{DiskCacheConfig, StorageConfig};
 
 use crate::environment::platform::Timing;
@@ -43,6 +43,7 @@ pub(crate) struct Scenario {
     disk_capacity: u64,
     blocking_ms_max: f64,
     handover_timeout: Duration,
+    fairness: FairnessConfig,
 }
 
 impl Scenario {
@@ -87,6 +88,11 @@ impl Scenario {
             disk_capacity: random.choose_item(&[8000, 256 << 10]),
             blocking_ms_max: random.choose_item(&[0.1, 5.0, 100.0]),
             handover_timeout: random.sample_duration(10.0..=5000.0),
+            // A read costs 5e-5, so one read makes a namespace hot under the lowest value.
+            fairness: FairnessConfig {
+                core_count: random.sample_range(1..=4),
+                heavy_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
+            },
         }
     }
 
@@ -94,6 +100,7 @@ impl Scenario {
         let mut config = NodeConfig::new(address);
         config.cluster.slot_count = self.slot_count;
         config.handover_timeout = self.handover_timeout;
+        config.fairness = self.fairness;
         config.engine = self.engine.clone();
         config.storage = self.storage.clone();
         config.cache.memory_capacity = self.memory_capacity;

@@ -107,7 +107,24 @@ pub struct Traffic {
 impl Traffic {
     /// Creates the generator for the driver's corpus.
     pub fn new(driver: Arc<Driver>, arguments: &TrafficArgs) -> Arc<Self> {
-        let popularity = Popularity::new(&driver.corpus);
+        Self::with_popularity(Popularity::new(&driver.corpus), driver, arguments)
+    }
+
+    /// Creates a generator that sends all of `--rate` to the active namespaces that `select` accepts.
+    pub fn for_namespaces(
+        driver: Arc<Driver>,
+        arguments: &TrafficArgs,
+        select: impl Fn(usize) -> bool,
+    ) -> Arc<Self> {
+        let popularity = Popularity::new(&driver.corpus).select_namespaces(select);
+        Self::with_popularity(popularity, driver, arguments)
+    }
+
+    fn with_popularity(
+        popularity: Popularity,
+        driver: Arc<Driver>,
+        arguments: &TrafficArgs,
+    ) -> Arc<Self> {
         let default_rate = QUERY_RATE_PER_NODE * driver.client.get_node_count() as f64;
         let shard_index = driver.corpus.get_arguments().shard.index;
         let random = Random::new(arguments.queries.traffic_seed, shard_index as u64);

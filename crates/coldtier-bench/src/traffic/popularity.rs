@@ -46,6 +46,21 @@ impl Popularity {
 
         untouched_namespaces.retain(|&index| arguments.shard.contains_namespace(index));
         shares.retain(|&(index, _)| arguments.shard.contains_namespace(index));
+        Self { untouched_namespaces, untouched_share, ..Self::from_shares(shares) }
+    }
+
+    /// Returns the distribution over the active namespaces that `select` accepts, scaled to 1.
+    pub fn select_namespaces(&self, select: impl Fn(usize) -> bool) -> Self {
+        let starts = [0.0].iter().chain(&self.cumulative_shares);
+        let shares = self.cumulative_shares.iter().zip(starts).map(|(end, start)| end - start);
+        let mut shares: Vec<_> = self.active_namespaces.iter().copied().zip(shares).collect();
+        shares.retain(|&(index, _)| select(index));
+        let total_share: f64 = shares.iter().map(|&(_, share)| share).sum();
+        shares.iter_mut().for_each(|(_, share)| *share /= total_share);
+        Self::from_shares(shares)
+    }
+
+    fn from_shares(mut shares: Vec<(usize, f64)>) -> Self {
         shares.sort_by_key(|&(index, _)| index);
         let mut total_share = 0.0;
         let accumulate = |(index, share)| {
@@ -53,7 +68,12 @@ impl Popularity {
             (index, total_share)
         };
         let (active_namespaces, cumulative_shares) = shares.into_iter().map(accumulate).unzip();
-        Self { active_namespaces, cumulative_shares, untouched_namespaces, untouched_share }
+        Self {
+            active_namespaces,
+            cumulative_shares,
+            untouched_namespaces: Vec::new(),
+            untouched_share: 0.0,
+        }
     }
 
     /// Returns the shard's active namespaces, in ascending order.

@@ -3,6 +3,7 @@
 mod cache_loss;
 mod cold;
 mod deploy;
+mod hot_tenant;
 mod ingest;
 mod node_loss;
 mod steady;
@@ -42,6 +43,8 @@ pub(crate) enum Workload {
     NodeLoss(node_loss::NodeLossArgs),
     /// The mix while every node is replaced in turn.
     Deploy(deploy::DeployArgs),
+    /// The mix while one tenant sends half of all traffic, overloads the cluster or bulk-loads.
+    HotTenant(hot_tenant::HotTenantArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
 }
@@ -132,6 +135,7 @@ impl Workload {
             Self::CacheLoss(arguments) => ("cache-loss", &arguments.common),
             Self::NodeLoss(arguments) => ("node-loss", &arguments.common),
             Self::Deploy(arguments) => ("deploy", &arguments.common),
+            Self::HotTenant(arguments) => ("hot-tenant", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
         }
     }
@@ -159,6 +163,9 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         }
         Workload::NodeLoss(arguments) => node_loss::measure_node_loss(&mut run, arguments).await?,
         Workload::Deploy(arguments) => deploy::measure_deploy(&mut run, arguments).await?,
+        Workload::HotTenant(arguments) => {
+            hot_tenant::measure_hot_tenant(&mut run, arguments).await?
+        }
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
     };
 

@@ -115,6 +115,11 @@ impl RoutingMap {
         usize::from(key_slot) % self.slots.len()
     }
 
+    /// Returns the owner of the slot of `key_slot`.
+    pub fn find_owner(&self, key_slot: u16) -> Option<&Member> {
+        self.find_member(self.get_slot(key_slot).owner?)
+    }
+
     /// Returns the member with `incarnation`.
     pub fn find_member(&self, incarnation: Incarnation) -> Option<&Member> {
         self.find_member_index(incarnation).map(|index| &self.members[index])

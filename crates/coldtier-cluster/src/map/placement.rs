@@ -3,11 +3,12 @@
 //! Quotas decide how many slots move. Rendezvous hashing of the stable names decides which ones, so
 //! a member that leaves and returns regains most of its slots, and its disk cache stays useful.
 
+use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Incarnation, RoutingMap, Slot};
+use super::{Incarnation, Member, RoutingMap, Slot};
 
 /// The slot counts of the members that are not draining. In a balanced map, `extra_count` of them
 /// have `base_count + 1` slots and the others have `base_count`.
@@ -89,8 +90,7 @@ impl Placement {
     }
 
     fn compute_affinity(&self, index: usize, slot_index: usize) -> i64 {
-        let input = u128::from(self.name_hashes[index]) << 64 | slot_index as u128;
-        (xxh3_64(&input.to_le_bytes()) >> 1) as i64
+        compute_affinity(self.name_hashes[index], slot_index)
     }
 
     fn find_best_move(&self, slot_index: usize, source: Option<usize>) -> Option<Candidate> {
@@ -100,6 +100,11 @@ impl Placement {
         let gain = affinity - source.map_or(0, |source| self.compute_affinity(source, slot_index));
         Some(Candidate { gain, slot_index, source, target })
     }
+}
+
+fn compute_affinity(name_hash: u64, slot_index: usize) -> i64 {
+    let input = u128::from(name_hash) << 64 | slot_index as u128;
+    (xxh3_64(&input.to_le_bytes()) >> 1) as i64
 }
 
 /// Returns the slot indexes that move, each with its new owner.
@@ -132,6 +137,23 @@ pub(super) fn compute_moves(
 }
 
 impl RoutingMap {
+    /// Returns up to `count` members other than the owner to serve reads of the slot of `key_slot`.
+    /// They are its likeliest next owners, and a higher `count` only adds members.
+    pub fn select_replicas(&self, key_slot: u16, count: usize) -> Vec<&Member> {
+        if count == 0 {
+            return Vec::new();
+        }
+        let (slot_index, owner) = (self.get_slot_index(key_slot), self.get_slot(key_slot).owner);
+        let mut members: Vec<_> = (self.members.iter())
+            .filter(|member| !member.is_draining && Some(member.incarnation) != owner)
+            .collect();
+        members.sort_by_cached_key(|member| {
+            Reverse(compute_affinity(xxh3_64(member.name.as_bytes()), slot_index))
+        });
+        members.truncate(count);
+        members
+    }
+
     /// Returns whether the slot counts of the members that are not draining differ by at most one.
     pub fn is_balanced(&self) -> bool {
         Placement::new(self).is_none_or(|placement| placement.targets.is_empty())

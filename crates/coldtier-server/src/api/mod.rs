@@ -40,6 +40,10 @@ pub const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
     REQUEST_ID_HEADER,
 ];
 
+/// The request extension with a query's [`coldtier_engine::Consistency::confirmed_sequence`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ConfirmedSequence(pub(crate) u64);
+
 /// What the API reports about the node's membership in the cluster.
 pub trait NodeMonitor: Send + Sync {
     /// Reports whether the node can take reads and writes.

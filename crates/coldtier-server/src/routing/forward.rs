@@ -23,6 +23,8 @@ const REFUSAL_HEADER: HeaderName = HeaderName::from_static("x-coldtier-refusal")
 pub(super) struct ForwardHeader {
     /// The slot's tenure in the forwarder's map.
     pub(super) tenure_epoch: u64,
+    /// The request is a read that was forwarded before, so the receiver answers it.
+    pub(super) is_relayed: bool,
     pub(super) write: Option<ForwardedWrite>,
 }
 

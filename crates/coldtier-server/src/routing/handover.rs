@@ -34,17 +34,24 @@ const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
 const NAMESPACE_CONCURRENCY: usize = 128;
 
 impl Routing {
-    /// Caches the namespaces that this node is going to own, and then joins the cluster.
+    /// Joins the cluster, and again after each eviction. It first caches the namespaces that this
+    /// node is going to own.
     pub(crate) async fn preload_and_join(self: Arc<Self>) {
-        let transfers = self.cluster.predict_join().await;
-        let started_at = self.runtime.now();
+        loop {
+            let transfers = self.cluster.predict_join().await;
+            let deadline = self.runtime.now() + self.handover_timeout;
+            self.preload_namespaces(self.collect_namespaces(transfers).await, deadline).await;
+            self.cluster.join();
+        }
+    }
+
+    async fn collect_namespaces(&self, transfers: Vec<SlotTransfer>) -> Vec<NamespaceName> {
+        let deadline = self.runtime.now() + LIST_TIMEOUT;
         let request_list = async |SlotTransfer { peer, slot_indexes }| {
             let message = PeerMessage::ListNamespaces { slot_indexes };
-            self.send_message(&peer, &message, started_at + LIST_TIMEOUT).await.unwrap_or_default()
+            self.send_message(&peer, &message, deadline).await.unwrap_or_default()
         };
-        let lists = join_all(transfers.into_iter().map(request_list)).await;
-        self.preload_namespaces(interleave_lists(lists), started_at + self.handover_timeout).await;
-        self.cluster.join();
+        interleave_lists(join_all(transfers.into_iter().map(request_list)).await)
     }
 
     /// Waits until the successors of this node have cached its namespaces.

@@ -1,14 +1,17 @@
-//! Sends each request to the owner of its namespace, in at most one hop.
+//! Sends each request to the owner of its namespace, or a query to one of its replicas.
 //!
 //! A request passes [`inspect_arrival`] before its body is read, then the API's request layer,
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
+mod fairness;
 mod forward;
 mod guard;
 mod handover;
+mod inheritance;
 mod ownership;
 mod peer;
 mod read;
+mod replicas;
 mod write;
 
 use std::sync::Arc;
@@ -23,17 +26,20 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
-use coldtier_engine::Engine;
+use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::Runtime;
 use http::request::Parts;
 use tower::ServiceExt;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, MAX_BODY_BYTES, Route};
+pub(crate) use fairness::Fairness;
+pub use fairness::FairnessConfig;
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
 use guard::Admission;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
 use peer::{PEER_PATH, handle_peer_message};
+pub(crate) use replicas::Replicas;
 
 /// The largest message is a list of namespaces to hand over.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -43,6 +49,8 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 pub(crate) struct RoutingMetrics {
     pub(crate) forward_count: AtomicU64,
     pub(crate) read_fallback_count: AtomicU64,
+    pub(crate) replica_read_count: AtomicU64,
+    pub(crate) inherited_read_count: AtomicU64,
     pub(crate) unknown_outcome_count: AtomicU64,
 }
 
@@ -51,6 +59,8 @@ pub(crate) struct Routing {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
     pub(crate) engine: Arc<Engine>,
+    pub(crate) fairness: Fairness,
+    pub(crate) replicas: Replicas,
     pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,
@@ -116,13 +126,14 @@ async fn inspect_arrival(
 struct NamespaceRequest {
     parts: Parts,
     body: Bytes,
+    name: NamespaceName,
     key_slot: u16,
 }
 
 async fn route_request(State(routing): State<Arc<Routing>>, request: Request) -> Response {
     let target = (request.extensions().get::<Route>())
-        .and_then(|route| Some((route.get_namespace()?.compute_slot(), route.is_write())));
-    let Some((key_slot, is_write)) = target else { return routing.call_handlers(request).await };
+        .and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
+    let Some((name, is_write)) = target else { return routing.call_handlers(request).await };
     let (parts, body) = request.into_parts();
     let body = match to_bytes(body, MAX_BODY_BYTES).await {
         Ok(body) => body,
@@ -131,10 +142,9 @@ async fn route_request(State(routing): State<Arc<Routing>>, request: Request) ->
         }
     };
     let header = parts.extensions.get::<ForwardHeader>().copied();
-    let request = NamespaceRequest { parts, body, key_slot };
+    let request = NamespaceRequest { parts, body, key_slot: name.compute_slot(), name };
     match (is_write, header) {
-        (false, None) => routing.route_read(request).await,
-        (false, Some(header)) => routing.serve_forwarded_read(request, header).await,
+        (false, _) => routing.route_read(request, header).await,
         (true, None) => routing.route_write(request).await.into_response(),
         (true, Some(header)) => routing.serve_forwarded_write(request, header).await,
     }

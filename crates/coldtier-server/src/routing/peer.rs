@@ -8,11 +8,12 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{Member, SECRET_HEADER};
-use coldtier_engine::NamespaceName;
+use coldtier_engine::{HeadVersion, NamespaceName};
 use coldtier_runtime::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::replicas::HeadCheck;
 use super::{Routing, receive_peer_body};
 use crate::api::{ApiError, ErrorKind};
 
@@ -26,6 +27,10 @@ pub(super) enum PeerMessage {
     /// Announces that `names` move to the receiver within `timeout`. The reply is `()`, and is sent
     /// when they are cached.
     Preload { names: Vec<NamespaceName>, timeout: Duration },
+    /// Asks for the head as of the receiver's tenure `epoch`. The reply is an `Option<HeadUpdate>`.
+    InheritHead { name: NamespaceName, known: HeadVersion, epoch: u64 },
+    /// Asks for the current head. The reply is a `HeadCheckReply`.
+    CheckHead(HeadCheck),
 }
 
 pub(super) async fn handle_peer_message(
@@ -45,6 +50,10 @@ pub(super) async fn handle_peer_message(
             routing.preload_namespaces(names, routing.runtime.now() + timeout).await;
             encode_message(&())
         }
+        PeerMessage::InheritHead { name, known, epoch } => {
+            encode_message(&routing.export_tenure_head(&name, &known, epoch))
+        }
+        PeerMessage::CheckHead(check) => encode_message(&routing.answer_head_check(check).await?),
     };
     Ok(reply.into_response())
 }

@@ -1,14 +1,20 @@
 //! Routes reads. Every node answers a read correctly, so the owner is only the fastest choice.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member};
+use coldtier_engine::EngineError;
+use coldtier_engine::OwnershipError::NotOwner;
+use futures::FutureExt;
 use http::StatusCode;
 
-use super::forward::{ForwardHeader, ForwardOutcome};
+use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
+use super::replicas::SERVER_COUNT_HEADER;
 use super::{NamespaceRequest, Routing};
+use crate::api::{ConfirmedSequence, NamespaceOperation, Route};
 
 /// The interval at which the owner of an unanswered read is probed. With the probe's timeout of
 /// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
@@ -21,33 +27,102 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Routing {
-    pub(super) async fn route_read(&self, request: NamespaceRequest) -> Response {
-        let map = self.cluster.get_map();
-        let slot = map.get_slot(request.key_slot);
-        let remote_owner = slot.owner.filter(|&owner| owner != self.cluster.get_incarnation());
-        if let Some(owner) = remote_owner.and_then(|owner| map.find_member(owner)) {
-            let forwarded = self.forward_read(&request, owner, slot.epoch);
-            let deadline = self.runtime.now() + FORWARD_TIMEOUT;
-            if let Ok(Some(response)) = self.runtime.run_until(deadline, forwarded).await {
-                return response;
-            }
-            self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
+    /// Answers a client's read, or a peer's if there is a `header`. A peer's read is forwarded once
+    /// more if it reaches an earlier owner, or a replica that is not loaded.
+    pub(super) async fn route_read(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        header: Option<ForwardHeader>,
+    ) -> Response {
+        if let Some(header) = header {
+            self.cluster.request_epoch(header.tenure_epoch);
         }
-        self.serve_locally(request.parts, request.body).await
+        let mut response = self.dispatch_read(request, header).await;
+        if header.is_none() {
+            response.headers_mut().remove(SERVER_COUNT_HEADER);
+        }
+        response
     }
 
-    /// Returns `None` if this node should answer instead of `owner`.
+    async fn dispatch_read(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        header: Option<ForwardHeader>,
+    ) -> Response {
+        let (map, is_query) = (self.cluster.get_map(), request.is_query());
+        let is_remote = |owner: &&Member| owner.incarnation != self.cluster.get_incarnation();
+        let Some(owner) = map.find_owner(request.key_slot).filter(is_remote) else {
+            return self.serve_final_read(request, header).await;
+        };
+        if let Some(check) = is_query.then(|| self.join_head_check(&request.name)).flatten() {
+            return self.serve_read(request, check.await.ok()).await;
+        }
+        let tenure_epoch = map.get_slot(request.key_slot).epoch;
+        if let Some(relayed) = header.filter(|header| header.is_relayed) {
+            if relayed.tenure_epoch < tenure_epoch {
+                // The sender is probably the new owner, and is about to learn that.
+                return create_refusal(map.get_epoch(), EngineError::from(NotOwner).into());
+            }
+            return self.serve_final_read(request, header).await;
+        }
+
+        let is_relayed = header.is_some();
+        let replica = (is_query && !is_relayed).then(|| self.choose_replica(&map, &request.name));
+        let deadline = self.runtime.now() + FORWARD_TIMEOUT;
+        for peer in replica.flatten().into_iter().chain([owner]) {
+            let header = ForwardHeader { tenure_epoch, is_relayed, write: None };
+            let forwarded = self.forward_read(&request, peer, header);
+            if let Ok(Some(response)) = self.runtime.run_until(deadline, forwarded).await {
+                self.learn_server_count(&request.name, &response);
+                return response;
+            }
+        }
+        self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
+        self.serve_final_read(request, header).await
+    }
+
+    /// Answers on this node, once it has seen the tenure that `header` names.
+    async fn serve_final_read(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        header: Option<ForwardHeader>,
+    ) -> Response {
+        if let Some(header) = header {
+            let deadline = self.runtime.now() + REFRESH_TIMEOUT;
+            self.cluster.refresh_map(header.tenure_epoch, deadline).await;
+        }
+        let confirmed_sequence = self.inherit_head(&request.name, request.key_slot).await;
+        self.serve_read(request, confirmed_sequence).await
+    }
+
+    /// Answers on this node. Without a lease or a `confirmed_sequence`, a strong read uses storage.
+    async fn serve_read(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        confirmed_sequence: Option<u64>,
+    ) -> Response {
+        let NamespaceRequest { mut parts, body, name, .. } = request;
+        if let Some(sequence) = confirmed_sequence {
+            parts.extensions.insert(ConfirmedSequence(sequence));
+        }
+        let routing = self.clone();
+        let handler = async move { routing.serve_locally(parts, body).await };
+        let mut response = self.fairness.run_handler(&name, handler.boxed()).await.into_response();
+        self.announce_server_count(&name, &mut response);
+        response
+    }
+
+    /// Returns `None` if another node should answer instead of `peer`.
     async fn forward_read(
         &self,
         request: &NamespaceRequest,
-        owner: &Member,
-        tenure_epoch: u64,
+        peer: &Member,
+        header: ForwardHeader,
     ) -> Option<Response> {
-        let header = ForwardHeader { tenure_epoch, write: None };
         let outcome = tokio::select! {
             biased;
-            outcome = self.forward_request(request, owner, header) => outcome,
-            () = self.wait_until_unavailable(owner) => return None,
+            outcome = self.forward_request(request, peer, header) => outcome,
+            () = self.wait_until_unavailable(peer) => return None,
         };
         let ForwardOutcome::Answered(response) = outcome else { return None };
         // If storage is unreachable from here too, a second attempt would only delay the error. A
@@ -65,18 +140,10 @@ impl Routing {
             }
         }
     }
+}
 
-    pub(super) async fn serve_forwarded_read(
-        &self,
-        request: NamespaceRequest,
-        header: ForwardHeader,
-    ) -> Response {
-        self.cluster.refresh_map(header.tenure_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
-        // The forwarder may not see a handover until its next read of the map. Epochs rise with
-        // each hop, so there is no cycle.
-        if self.cluster.get_map().get_slot(request.key_slot).epoch > header.tenure_epoch {
-            return self.route_read(request).await;
-        }
-        self.serve_locally(request.parts, request.body).await
+impl NamespaceRequest {
+    fn is_query(&self) -> bool {
+        matches!(self.parts.extensions.get(), Some(Route::Namespace(_, NamespaceOperation::Query)))
     }
 }

@@ -55,3 +55,27 @@ async fn paused_successor_does_not_delay_a_drain_until_the_timeout() {
     cluster.get_node(2).preload_successors().await;
     assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_inherits_a_write_that_followed_the_preload() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(2);
+    let clients = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    clients[0].write_value(1).await.unwrap();
+    cluster.get_node(2).preload_successors().await;
+    clients[0].write_value(2).await.unwrap();
+    let read_continuously = async {
+        loop {
+            for client in &clients {
+                assert_eq!(client.read_value().await, Ok(2));
+            }
+        }
+    };
+    tokio::select! {
+        () = cluster.get_node(2).drain() => {}
+        () = read_continuously => {}
+    }
+    let inherited_count = cluster.get_counter(0, "inherited_reads").await
+        + cluster.get_counter(1, "inherited_reads").await;
+    assert!(inherited_count > 0);
+}

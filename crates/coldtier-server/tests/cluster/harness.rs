@@ -228,6 +228,17 @@ impl TestCluster {
         assert!(map.get_slots() == old_map.get_slots(), "slots moved");
     }
 
+    /// Returns the counter `coldtier_<name>_total` of node `index`.
+    pub(crate) async fn get_counter(&self, index: usize, name: &str) -> u64 {
+        let request = Request::get("/metrics").body(Bytes::new()).unwrap();
+        let response =
+            self.environment.send_request(&format_address(index), request).await.unwrap();
+        let (text, prefix) =
+            (str::from_utf8(response.body()).unwrap(), format!("coldtier_{name}_total "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse::<f64>().unwrap()
+            as u64
+    }
+
     /// Returns a client of node `index` for `namespace`.
     pub(crate) fn create_client(&self, index: usize, namespace: &str) -> Client {
         Client {

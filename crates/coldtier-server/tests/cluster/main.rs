@@ -9,6 +9,7 @@ mod membership;
 mod outage;
 mod peer_bugs;
 mod replay;
+mod replicas;
 mod retries;
 mod routing;
 mod scratch;

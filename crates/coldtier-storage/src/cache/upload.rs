@@ -93,6 +93,18 @@ impl BlockCache {
     }
 }
 
+impl CachedObject {
+    /// Adds the object's whole `contents`, which another node has cached, to the memory cache.
+    /// Contents of the wrong length are ignored.
+    pub fn insert_contents(&self, contents: Bytes) {
+        if contents.len() as u64 == self.object.length {
+            let blocks = Block { start: 0, bytes: contents }.split_for_cache();
+            let token = FillToken::new(&self.object);
+            self.tiers.memory.insert_blocks(&token, &blocks, QueueKind::Probation);
+        }
+    }
+}
+
 impl Upload<'_> {
     fn get_key(&self) -> &str {
         &self.destination.object.key

@@ -14,8 +14,11 @@ use self::ownership::TestOwnership;
 pub(crate) use self::requests::*;
 pub(crate) use self::store::{SwapFault, TestStore};
 
-pub(crate) const EVENTUAL: Consistency =
-    Consistency { max_staleness: Some(STALENESS_MAX), min_snapshot_version: 0 };
+pub(crate) const EVENTUAL: Consistency = Consistency {
+    max_staleness: Some(STALENESS_MAX),
+    min_snapshot_version: 0,
+    confirmed_sequence: None,
+};
 
 /// An engine, and the namespace that its methods address.
 #[derive(Clone)]

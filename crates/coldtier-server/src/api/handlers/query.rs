@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use coldtier_engine::{NamespaceName, ReadStatistics, RecallSample};
+use coldtier_engine::{Consistency, NamespaceName, ReadStatistics, RecallSample};
 use coldtier_index::model::{DistanceMetric, Schema};
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
@@ -11,13 +11,13 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{RequestScope, encode_json, report_internal_error};
-use crate::api::REQUEST_ID_HEADER;
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
     ParsedQuery, VectorEncoding, WireRow, encode_query_response, get_cache_temperature,
     get_result_size, parse_query, parse_recall,
 };
+use crate::api::{ConfirmedSequence, REQUEST_ID_HEADER};
 
 /// A query is slow when it misses the latency objective of its cache temperature.
 const SLOW_CACHED_QUERY_DURATION: Duration = Duration::from_millis(50);
@@ -32,6 +32,8 @@ pub(super) async fn execute_query(
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
         scope.parse_body(parse_query).await?;
+    let confirmed_sequence = scope.parts.extensions.get().map(|&ConfirmedSequence(value)| value);
+    let consistency = Consistency { confirmed_sequence, ..consistency };
     let parsed_at = api.runtime.now();
     let outcome = api.engine.execute_query(name, request, consistency).await?;
     check_distance_metrics(&outcome.schema, &expected_metrics)?;

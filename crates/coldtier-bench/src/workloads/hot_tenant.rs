@@ -1,0 +1,258 @@
+//! The `hot-tenant` workload: the mix on all namespaces but one, while that one misbehaves.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use clap::value_parser;
+use futures::future::join_all;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{CommonArgs, Headline, Measurement, Run};
+use crate::cli::parse_write_ratio;
+use crate::client::RequestError;
+use crate::corpus::{Corpus, CorpusArgs, QueryKind, Shape};
+use crate::loader::{delete_corpus, write_corpus};
+use crate::summary::{QuerySummary, WriteSummary};
+use crate::table;
+use crate::traffic::{Traffic, TrafficArgs};
+
+/// The namespace of the hot tenant.
+const TENANT_INDEX: usize = 0;
+/// Only spaces the oracle's samples.
+const EXPECTED_QUERY_RATE_PER_NODE: f64 = 2000.0;
+const BULK_ROW_COUNT: u32 = 1_000_000;
+/// The API's limits on subqueries and on `top_k`.
+const SUBQUERY_COUNT_MAX: u64 = 16;
+const TOP_K_MAX: usize = 10_000;
+const EXPENSIVE_QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A client's pause after a refusal.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// What the hot tenant does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum Phase {
+    /// Nothing. This is the reference for the others' p99.
+    Idle,
+    /// Sends the mix at --rate, which is half of all traffic.
+    Half,
+    /// Keeps --connections queries of the mix in flight.
+    Saturate,
+    /// Loads rows into another namespace as fast as the cluster takes them.
+    Bulk,
+    /// Keeps --connections of the most expensive legal queries in flight.
+    Expensive,
+}
+
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct HotTenantArgs {
+    /// What the tenant does; each lasts for --warmup plus --duration.
+    #[arg(long, env = "COLDTIER_PHASES", value_enum, value_delimiter = ',')]
+    #[arg(default_value = "idle,half,saturate,expensive,bulk")]
+    phases: Vec<Phase>,
+    /// The tenant's queries in flight, for each node.
+    #[arg(long, env = "COLDTIER_CONNECTIONS", default_value_t = 32)]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    connections: u16,
+    /// The tenant's writes per query while it saturates the cluster.
+    #[arg(long, env = "COLDTIER_SATURATION_WRITE_RATIO", default_value_t = 0.002)]
+    #[arg(value_parser = parse_write_ratio)]
+    saturation_write_ratio: f64,
+    #[command(flatten)]
+    pub common: CommonArgs,
+    #[command(flatten)]
+    traffic: TrafficArgs,
+}
+
+/// The outcomes of the expensive queries.
+#[derive(Clone, Copy, Default, Serialize)]
+struct ExpensiveCounts {
+    answered_count: usize,
+    refused_count: usize,
+}
+
+#[derive(Serialize)]
+struct PhaseRecord {
+    phase: Phase,
+    #[serde(skip)]
+    window: Range<Duration>,
+    /// The mean number of cores that all nodes kept busy.
+    busy_core_count: f64,
+    expensive_queries: ExpensiveCounts,
+}
+
+pub(super) async fn measure_hot_tenant(
+    run: &mut Run,
+    arguments: &HotTenantArgs,
+) -> Result<Measurement> {
+    ensure!(run.corpus.get_row_counts().len() > 1, "hot-tenant needs at least 2 namespaces");
+    ensure!(run.corpus.get_arguments().shard.count == 1, "hot-tenant does not support --shard");
+    run.prepare_corpus(&arguments.common).await?;
+    let is_active = run.prepare_traffic(&arguments.traffic).await?.is_active(TENANT_INDEX);
+    ensure!(is_active, "hot-tenant needs a corpus whose first namespace is active");
+    let others = create_traffic(run, &arguments.traffic, |index| index != TENANT_INDEX);
+    let mut records = Vec::new();
+    for &phase in &arguments.phases {
+        let start = run.driver.get_time();
+        let window = start..start + arguments.traffic.warmup + arguments.traffic.duration;
+        let resources = run.target.measure_resources().await?;
+        let ((), expensive_queries) = tokio::join!(
+            others.run_open_loop(window.clone()),
+            run_tenant(run, arguments, phase, window.clone())
+        );
+        let cpu_seconds = run.target.measure_resources_since(resources).await?.node_cpu_seconds;
+        let busy_core_count = cpu_seconds / (run.driver.get_time() - start).as_secs_f64();
+        let expensive_queries = expensive_queries?;
+        records.push(PhaseRecord { phase, window, busy_core_count, expensive_queries });
+    }
+    run.check_answers().await;
+    Ok(report_phases(run, &records, arguments.traffic.warmup))
+}
+
+fn create_traffic(run: &Run, arguments: &TrafficArgs, select: fn(usize) -> bool) -> Arc<Traffic> {
+    Traffic::for_namespaces(Arc::clone(&run.driver), arguments, select)
+}
+
+async fn run_tenant(
+    run: &Run,
+    arguments: &HotTenantArgs,
+    phase: Phase,
+    window: Range<Duration>,
+) -> Result<ExpensiveCounts> {
+    let node_count = run.target.client.get_node_count();
+    let connection_count = usize::from(arguments.connections) * node_count;
+    let is_tenant = |index| index == TENANT_INDEX;
+    match phase {
+        Phase::Idle => {}
+        Phase::Half => {
+            create_traffic(run, &arguments.traffic, is_tenant).run_open_loop(window).await
+        }
+        Phase::Saturate => {
+            let write_ratio = arguments.saturation_write_ratio;
+            let traffic = TrafficArgs { write_ratio, ..arguments.traffic.clone() };
+            let query_rate = EXPECTED_QUERY_RATE_PER_NODE * node_count as f64;
+            let traffic = create_traffic(run, &traffic, is_tenant);
+            traffic.run_closed_loop(connection_count, query_rate, window.end).await;
+        }
+        Phase::Bulk => load_until(run, &arguments.common, window.end).await?,
+        Phase::Expensive => return send_expensive_queries(run, connection_count, window.end).await,
+    }
+    Ok(ExpensiveCounts::default())
+}
+
+async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<()> {
+    let corpus = Corpus::open(&CorpusArgs {
+        corpus: Shape::Uniform,
+        corpus_dir: None,
+        namespaces: Some(1),
+        rows: Some(BULK_ROW_COUNT),
+        scale: None,
+        seed: arguments.corpus.seed.wrapping_add(1),
+        shard: arguments.corpus.shard,
+    })?;
+    while run.driver.get_time() < end {
+        tokio::select! {
+            result = write_corpus(&run.target.client, &corpus, &arguments.loader) => result?,
+            () = run.driver.sleep_until(end) => {}
+        }
+    }
+    delete_corpus(&run.target.client, &corpus).await
+}
+
+/// Each query is the largest number of exhaustive searches, each for the largest number of rows.
+async fn send_expensive_queries(
+    run: &Run,
+    connection_count: usize,
+    end: Duration,
+) -> Result<ExpensiveCounts> {
+    let source = run.corpus.get_source(TENANT_INDEX);
+    let create_subquery = |seed| {
+        json!({
+            "rank_by": ["vector", "kNN", source.generate_query(QueryKind::Prose, seed).vector],
+            "filters": ["path", "NotEq", ""],
+            "top_k": TOP_K_MAX,
+            "include_attributes": ["path", "text"],
+        })
+    };
+    let subqueries = Vec::from_iter((0..SUBQUERY_COUNT_MAX).map(create_subquery));
+    let body = Bytes::from(serde_json::to_vec(&json!({"queries": subqueries}))?);
+    let route = format!("/v2/namespaces/{}/query", run.corpus.get_name(TENANT_INDEX));
+    let client = &run.target.client;
+    let run_connection = async |_| {
+        let mut counts = ExpensiveCounts::default();
+        while run.driver.get_time() < end {
+            let node_index = client.choose_node();
+            match client
+                .send_post(node_index, &route, body.clone(), None, EXPENSIVE_QUERY_TIMEOUT)
+                .await
+            {
+                Ok(_) => counts.answered_count += 1,
+                Err(RequestError::Status { status: 429, .. }) => {
+                    counts.refused_count += 1;
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(counts)
+    };
+    let mut total = ExpensiveCounts::default();
+    for counts in join_all((0..connection_count).map(run_connection)).await {
+        let ExpensiveCounts { answered_count, refused_count } = counts?;
+        total.answered_count += answered_count;
+        total.refused_count += refused_count;
+    }
+    Ok(total)
+}
+
+/// The others' latency includes each phase's warmup. The tenant's figures do not.
+fn report_phases(run: &mut Run, records: &[PhaseRecord], warmup: Duration) -> Measurement {
+    table::print_header();
+    let (mut reports, mut idle_p99_ms, mut worst_p99_ms) = (Vec::new(), f64::NAN, f64::NAN);
+    for record @ PhaseRecord { phase, window, busy_core_count, expensive_queries } in records {
+        let steady_window = window.start + warmup..window.end;
+        let (mut others, mut tenant) =
+            (run.history.get_queries(window), run.history.get_queries(&steady_window));
+        let mut writes = run.history.get_writes(window);
+        others.retain(|query| query.namespace_index != TENANT_INDEX);
+        writes.retain(|write| write.namespace_index != TENANT_INDEX);
+        tenant.retain(|query| query.namespace_index == TENANT_INDEX);
+        let (others, tenant) = (QuerySummary::new(&others), QuerySummary::new(&tenant));
+        let writes = WriteSummary::new(&writes);
+        table::print_queries(format_args!("{phase:?}: others"), &others);
+        table::print_writes("  their ", &writes);
+        table::print_queries("  the tenant", &tenant);
+
+        let answer_count = tenant.latency.count - tenant.latency.failure_count;
+        let query_rate =
+            answer_count as f64 / (steady_window.end - steady_window.start).as_secs_f64();
+        let p99_ms = others.latency.p99_ms;
+        match phase {
+            Phase::Idle => idle_p99_ms = p99_ms,
+            _ => worst_p99_ms = worst_p99_ms.max(p99_ms),
+        }
+        let activity = match (phase, expensive_queries) {
+            (Phase::Expensive, ExpensiveCounts { answered_count, refused_count }) => {
+                format!("{answered_count} answered, {refused_count} refused")
+            }
+            _ => format!("{query_rate:.0} queries/s"),
+        };
+        run.headline_details.push(format!(
+            "{phase:?}: others' p99 {p99_ms:.1} ms; tenant {activity}; {busy_core_count:.1} cores"
+        ));
+        reports.push(json!({
+            "record": record,
+            "other_queries": others,
+            "other_writes": writes,
+            "tenant_queries": tenant,
+            "tenant_query_rate": query_rate,
+        }));
+    }
+    let value = worst_p99_ms / idle_p99_ms;
+    let headline = Headline { name: "others' worst p99", value, unit: "times their idle p99" };
+    Measurement { results: json!({"phases": reports}), headline }
+}
