@@ -22,8 +22,8 @@ mod timing;
 mod transport;
 
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
-pub use forwarded_writes::WriteRegistration;
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
+pub use forwarded_writes::WriteRegistration;
 pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer};
 pub use peer::{CONTROL_PATH, SECRET_HEADER};
 pub use state::AdmissionError;

@@ -80,7 +80,12 @@ impl CpuAccount {
     /// Creates an account that may occupy `core_count` throttled threads at once.
     pub fn new(core_count: usize) -> Self {
         let permits = Arc::new(Semaphore::new(core_count));
-        Self { usage: Mutex::default(), permits, admission: tokio::sync::Mutex::default(), foreground_count_max: core_count.div_ceil(2) }
+        Self {
+            usage: Mutex::default(),
+            permits,
+            admission: tokio::sync::Mutex::default(),
+            foreground_count_max: core_count.div_ceil(2),
+        }
     }
 
     /// Returns the number of cores that the account has kept busy in about the last second.

@@ -84,7 +84,8 @@ impl Routing {
             map_epoch: map.get_epoch(),
             timeout: options.deadline - self.runtime.now(),
         };
-        let header = ForwardHeader { tenure_epoch: slot.epoch, is_relayed: false, write: Some(write) };
+        let header =
+            ForwardHeader { tenure_epoch: slot.epoch, is_relayed: false, write: Some(write) };
         let guard = options.guard.clone();
         let _registration =
             self.cluster.register_write(options.commit_id, move || guard.check_write().is_ok());
