@@ -21,7 +21,6 @@ mod tasks;
 mod timing;
 mod transport;
 
-pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError};
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
 pub use forwarded_writes::WriteRegistration;
 pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer};

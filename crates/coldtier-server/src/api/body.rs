@@ -1,7 +1,6 @@
 //! Request and response bodies: size limits, memory budgets and gzip.
 
 use std::io::{Read, Write};
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -12,9 +11,9 @@ use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
 use http::{HeaderMap, header};
 use http_body_util::BodyExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Route;
+use super::budget::{Budget, Reservation};
 use super::error::{ApiError, ErrorKind, Result};
 
 /// The largest body of a write, before and after decompression.
@@ -24,9 +23,12 @@ pub(super) const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
 /// Bodies up to this size have budgets of their own, so that queries and file saves never queue
 /// behind bulk writes. It holds 16 subqueries with vectors of 768 dimensions.
 const SMALL_BODY_BYTES: usize = 512 << 10;
-/// The budgets of each stage for requests other than writes, and for small writes.
+/// The budgets of each stage for requests other than writes, and for small writes. One
+/// namespace may hold half.
 const READ_BUDGET_BYTES: usize = 16 << 20;
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
+/// The part of the budget for clients' large bodies that one namespace cannot hold.
+const SPARE_UPLOAD_BYTES: usize = 32 << 20;
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
@@ -56,23 +58,10 @@ impl BodyStage {
     /// Returns the budget for large bodies: 20,000 rows of 768 dimensions in base64, which is a
     /// second of bulk ingest, or half as many for the short last stage. A larger body takes the
     /// whole budget. See `journal/memory.md`.
-    fn get_large_budget_bytes(self) -> usize {
-        match self {
-            Self::Parsed => 48 << 20,
-            _ => 96 << 20,
-        }
-    }
-}
-
-/// The memory for one kind of body at one stage. A permit is one byte.
-struct Budget {
-    semaphore: Arc<Semaphore>,
-    capacity_bytes: usize,
-}
-
-impl Budget {
-    fn new(capacity_bytes: usize) -> Self {
-        Self { semaphore: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes }
+    fn create_large_budget(self) -> Budget {
+        let share_bytes = if matches!(self, Self::Parsed) { 48 << 20 } else { 96 << 20 };
+        let spare_bytes = if matches!(self, Self::FromClient) { SPARE_UPLOAD_BYTES } else { 0 };
+        Budget::new(share_bytes, share_bytes + spare_bytes)
     }
 }
 
@@ -86,7 +75,7 @@ struct StageBudgets {
 /// A request body. It counts against a budget until `_reservation` is dropped.
 pub(super) struct BufferedBody {
     pub(super) bytes: Bytes,
-    pub(super) _reservation: Option<OwnedSemaphorePermit>,
+    pub(super) _reservation: Option<Reservation>,
 }
 
 /// Buffers and decompresses request bodies within the node's memory budgets.
@@ -98,9 +87,9 @@ pub(super) struct BodyReader {
 impl BodyReader {
     pub(super) fn new(runtime: Runtime) -> Self {
         let create_budgets = |stage: BodyStage| StageBudgets {
-            reads: Budget::new(READ_BUDGET_BYTES),
-            small_writes: Budget::new(SMALL_WRITE_BUDGET_BYTES),
-            large_bodies: Budget::new(stage.get_large_budget_bytes()),
+            reads: Budget::new(READ_BUDGET_BYTES / 2, READ_BUDGET_BYTES),
+            small_writes: Budget::new(SMALL_WRITE_BUDGET_BYTES / 2, SMALL_WRITE_BUDGET_BYTES),
+            large_bodies: stage.create_large_budget(),
         };
         Self { runtime, budgets: BodyStage::ALL.map(create_budgets) }
     }
@@ -149,8 +138,8 @@ impl BodyReader {
             buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
             buffer.extend_from_slice(&bytes);
         }
-        let _reservation = reservation.split(buffer.len().min(reservation.num_permits()));
-        Ok(BufferedBody { _reservation, bytes: buffer.into() })
+        reservation.shrink_to(buffer.len());
+        Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
     }
 
     /// Undoes the `Content-Encoding` in `headers`.
@@ -188,7 +177,7 @@ impl BodyReader {
         stage: BodyStage,
         size: usize,
         route: &Route,
-    ) -> Result<OwnedSemaphorePermit> {
+    ) -> Result<Reservation> {
         let size_limit = route.get_body_limit();
         if size > size_limit {
             let message = format!("the body has {size} bytes, expected at most {size_limit}");
@@ -201,10 +190,9 @@ impl BodyReader {
             BodyStage::FromClient => (&budgets.large_bodies, BULK_QUEUE_TIMEOUT),
             _ => (&budgets.large_bodies, BUDGET_TIMEOUT),
         };
-        let permit_count = size.min(budget.capacity_bytes) as u32;
-        let acquisition = budget.semaphore.clone().acquire_many_owned(permit_count);
+        let acquisition = budget.reserve_bytes(route.get_namespace(), size);
         match self.runtime.run_until(self.runtime.now() + timeout, acquisition).await {
-            Ok(Ok(reservation)) => Ok(reservation),
+            Ok(reservation) => Ok(reservation),
             _ => Err(ApiError::new(
                 ErrorKind::Overloaded,
                 format!("the node has no memory for a request body of {size} bytes"),

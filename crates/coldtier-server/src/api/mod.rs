@@ -6,6 +6,7 @@
 
 mod auth;
 mod body;
+mod budget;
 mod error;
 mod handlers;
 mod metrics;

@@ -83,6 +83,29 @@ async fn bounds_the_body_size_and_the_value_count() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stalled_uploads_do_not_delay_another_namespace() {
+    let node = TestNode::start_with_documents().await;
+    let stall_upload = |path, size| {
+        let chunks = stream::iter([Ok::<_, Infallible>(Bytes::from(vec![b' '; size]))]);
+        node.send_request("POST", path, &[], Body::from_stream(chunks.chain(stream::pending())))
+    };
+    let paths = ["/v2/namespaces/stalled", "/v2/namespaces/stalled/query"];
+    let small_uploads = paths.into_iter().cycle().take(200).map(|path| stall_upload(path, 1));
+    let stalled = [stall_upload(paths[0], 1 << 20)].into_iter().chain(small_uploads);
+    let others = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let started_at = tokio::time::Instant::now();
+        assert_eq!(node.export_rows().await.as_array().unwrap().len(), 4);
+        for padding_size in [0, 1 << 20] {
+            let write = format!(r#"{{"deletes": [1]{}}}"#, " ".repeat(padding_size));
+            node.send_request("POST", NAMESPACE_PATH, &[], write).await.expect_json();
+        }
+        assert!(started_at.elapsed() < Duration::from_secs(1));
+    };
+    futures::join!(futures::future::join_all(stalled), others);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
     let node = TestNode::start_with_documents().await;
     let padding = Bytes::from(vec![b' '; 1 << 20]);
