@@ -19,6 +19,7 @@ pub struct Engine {
     pub(crate) registry: Registry,
     pub(crate) compactor: Compactor,
     pub(crate) maintenance_timers: MaintenanceTimers,
+    pub(crate) running_sweeps: sweep::RunningSweeps,
 }
 
 impl Engine {
@@ -34,6 +35,7 @@ impl Engine {
             registry: Registry::new(runtime.clone(), config.head_cache_bytes),
             compactor: Compactor::new(config.compaction_concurrency),
             maintenance_timers: MaintenanceTimers::default(),
+            running_sweeps: sweep::RunningSweeps::default(),
             config,
             runtime,
             storage,

@@ -5,12 +5,14 @@
 //! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
 //! The incarnation does the same for listing markers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{ObjectEntry, Priority, RequestContext, keys};
+use parking_lot::Mutex;
 
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::compaction::policy;
@@ -23,6 +25,26 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A pass sleeps this many times, and sweeps an equal share of the slots in between.
 const STEPS_PER_PASS: usize = 64;
+
+/// The slots that are being swept.
+#[derive(Default)]
+pub(crate) struct RunningSweeps(Mutex<BTreeSet<u16>>);
+
+struct SweepGuard<'a>(&'a RunningSweeps, u16);
+
+impl RunningSweeps {
+    /// Returns `None` if `slot` is being swept.
+    fn register_sweep(&self, slot: u16) -> Option<SweepGuard<'_>> {
+        let is_new = self.0.lock().insert(slot);
+        is_new.then(|| SweepGuard(self, slot))
+    }
+}
+
+impl Drop for SweepGuard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
 
 /// Starts the task that sweeps every owned slot once per `sweep_interval`.
 pub(crate) fn start_sweep(engine: &Arc<Engine>) {
@@ -46,11 +68,13 @@ pub(crate) fn start_sweep(engine: &Arc<Engine>) {
 }
 
 impl Engine {
-    /// Sweeps every namespace of `slot`, if this node owns it.
+    /// Sweeps every namespace of `slot`, if this node owns it and is not sweeping it already.
+    /// Overlapping sweeps would repeat each other's deletions and starve compaction.
     pub async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
         if self.ownership.get_activation_time(slot).is_none() {
             return Ok(());
         }
+        let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
         let (prefix, mut start_after) = (keys::get_slot_prefix(slot), None);
         loop {
             let context = self.create_sweep_context();

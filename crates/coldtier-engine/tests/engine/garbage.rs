@@ -105,3 +105,12 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
     sweep_namespace(&node).await;
     assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweeps_of_one_slot_do_not_overlap() {
+    let node = TestNode::start_owner().await;
+    join(sweep_namespace(&node), sweep_namespace(&node)).await;
+    assert_eq!(node.store.take_requests().len(), 1);
+    sweep_namespace(&node).await;
+    assert_eq!(node.store.take_requests().len(), 1);
+}
