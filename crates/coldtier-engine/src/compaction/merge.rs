@@ -124,10 +124,20 @@ async fn read_batch(
 
 #[async_trait]
 impl Mutation for Merge {
-    /// Substitutes the output for the inputs, and deletes from it the rows that died meanwhile.
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_generation(head, [&self.output.segment])?;
+        self.replace_inputs(scope, head).map(|()| WriteOutcome::default())
+    }
+}
+
+impl Merge {
+    /// Substitutes the output for the inputs, and deletes from it the rows that died meanwhile.
+    pub(super) fn replace_inputs(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &mut Head,
+    ) -> CommitResult<()> {
         let NewSegment { mut segment, ordinals } = self.output.clone();
-        check_generation(head, [&segment])?;
         let mut dead_rows = RoaringBitmap::new();
         let mut input_offset = 0;
         for input in &self.inputs {
@@ -145,6 +155,6 @@ impl Mutation for Merge {
             self.inputs.iter().any(|input| input.id == old.id)
         });
         head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
-        Ok(WriteOutcome::default())
+        Ok(())
     }
 }

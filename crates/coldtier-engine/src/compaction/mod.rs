@@ -15,7 +15,7 @@ use coldtier_storage::Priority;
 
 pub(crate) use self::compactor::Compactor;
 use crate::Engine;
-use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
+use crate::commit::{CommitError, CommitResult, CommitScope};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
@@ -77,7 +77,9 @@ impl Engine {
                     scope.context,
                 )
                 .await?;
-            merge.apply(scope, head).await?;
+            // The output is of the base head's generation, so no earlier sweep deletes it. A sweep
+            // that shares this swap sees it referenced.
+            merge.replace_inputs(scope, head)?;
         }
         Ok(())
     }

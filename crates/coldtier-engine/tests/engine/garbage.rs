@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coldtier_engine::{Consistency, EngineConfig};
 use coldtier_storage::keys;
-use futures::future::join;
+use futures::future::{join, join3, try_join_all};
 
 use crate::harness::*;
 
@@ -113,4 +113,24 @@ async fn sweeps_of_one_slot_do_not_overlap() {
     assert_eq!(node.store.take_requests().len(), 1);
     sweep_namespace(&node).await;
     assert_eq!(node.store.take_requests().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_shares_a_swap_with_writes_that_overfill_the_tail() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let orphan_key = keys::get_object_key(node.name.as_str(), &format!("0-{:032x}", 1));
+    node.store.objects.put_object(&orphan_key, Default::default());
+    // The slow swap makes the sweep and the other writes form one group.
+    node.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
+    let later_writes = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        try_join_all((0..20).map(|i| node.write_rows(create_upsert(i * 40..i * 40 + 40)))).await
+    };
+    let (first_result, later_result, ()) =
+        join3(node.write_rows(create_upsert(0..1)), later_writes, sweep_namespace(&node)).await;
+    first_result.unwrap();
+    later_result.unwrap();
+    assert_eq!(node.store.objects.get_object(&orphan_key), None);
+    node.fail_over().await.assert_ids(0..800).await;
 }
