@@ -39,6 +39,8 @@ interleaving is searched.
 | 3 of the first 200 seeds | A listing marker stayed forever after a failed write to a deleted namespace, or after a PUT that applied late. The deleted namespace stayed listed. | The sweep lists the markers of deleted and re-created namespaces. It raises a tombstone's incarnation before it deletes one, as it does the generation for segments. |
 | 5 of 3,000 | Only the control thread detected pauses. With the request threads stalled, a write waited in its socket, got a fresh deadline, and committed after writes that were sent up to 80 s later. | A second tick on the request threads; a gap of 5 s starts the same quarantine. |
 | 2 of about 19,000 | A query joined a head read that had spent its deadline in an outage, and failed although storage was back. | A query whose joined read fails reads again. |
+| Seed 37,017 | Sweeps of one slot overlapped, repeated each other's deletions and starved compaction, so writes got 429 for 40 s. Only callers of `sweep_slot` can cause this; the node's own sweep is sequential. | A slot that is being swept is skipped. |
+| Seed 53,330 | A livelock. A sweep raised the generation in the same group as a flush of the tail, whose object then counted as too old. The group was retried until the sweep's deadline, and each attempt left an orphan: about 30,000 in that run. Writes were blocked meanwhile. | The flush of a commit skips the generation check. Its object is of the base head's generation, and a sweep in the same swap sees it referenced. |
 
 Each has a unit test, because a seed is a different run after any code change. No run found a lost or
 duplicated write, a stale read, a wrong result or a missing object in unweakened code.
