@@ -122,6 +122,9 @@ impl CachedObject {
     ) -> Result<Option<StorageError>, StorageError> {
         let RoundReads { own, joined } = self.start_round(ranges, token, context, blocks);
         context.counters.record_shared_reads(joined.len() as u64);
+        let [own, joined] = [own, joined].map(|reads| {
+            reads.into_iter().map(|read| wait_for_blocks(read, ranges)).collect::<Vec<_>>()
+        });
         let (own, joined) =
             futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
         blocks.extend(own.into_iter().flatten());
@@ -242,6 +245,20 @@ fn join_reads(
     let missing = reads.subtract_from(ranges, |_, extent| joined.push(&extent.value));
     joined.dedup_by_key(|pending| pending.range.start);
     (missing, joined.into_iter().cloned().collect())
+}
+
+/// Returns the blocks of `read` that overlap `ranges`, which are sorted and disjoint. Holding whole
+/// chunks until a round ends would pin memory outside the cache's bound.
+async fn wait_for_blocks(
+    read: SharedRead,
+    ranges: &[Range<u64>],
+) -> Result<Vec<Block>, StorageError> {
+    let mut blocks = read.await?;
+    blocks.retain(|block| {
+        let index = ranges.partition_point(|range| range.end <= block.start);
+        ranges.get(index).is_some_and(|range| range.start < block.get_range().end)
+    });
+    Ok(blocks)
 }
 
 fn index_blocks(blocks: Vec<Block>) -> ExtentMap<Block> {
