@@ -143,7 +143,8 @@ impl LogCursor {
         }
     }
 
-    async fn read_entries(&mut self) -> Result<Vec<LogEntry>> {
+    /// Returns the entries since the last call.
+    pub async fn read_entries(&mut self) -> Result<Vec<LogEntry>> {
         let mut entries = Vec::new();
         for (shard, query) in &mut self.shards {
             let page = shard.get_log(query).await?;

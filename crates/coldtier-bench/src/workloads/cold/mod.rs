@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{ValueEnum, value_parser};
-use coldtier_simstore::LogEntry;
+use coldtier_simstore::{LogEntry, Profile};
 use futures::future::join_all;
 use serde::Serialize;
 
 use super::{CommonArgs, Measurement, Run};
 use crate::cli::parse_positive;
-use crate::driver::PlannedQuery;
+use crate::driver::{Driver, PlannedQuery};
 use crate::progress::create_progress_bar;
 use crate::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use crate::random::Random;
@@ -42,17 +42,34 @@ pub(crate) struct ColdArgs {
     /// First edit each namespace this many times, then kill the nodes and empty their disks.
     #[arg(long, env = "COLDTIER_EDITS", default_value_t = 0)]
     edits: u32,
+    /// Send a file save as each namespace's first request, and the query once it is acknowledged.
+    #[arg(long, env = "COLDTIER_WRITE_FIRST")]
+    write_first: bool,
+    /// Send this many further queries, in parallel, when a cold query has been answered.
+    #[arg(long, env = "COLDTIER_BURST", default_value_t = 0)]
+    burst: usize,
+    /// Start the next round without waiting for prefetch or repeating the queries warm.
+    #[arg(long, env = "COLDTIER_COLD_ONLY")]
+    cold_only: bool,
     #[command(flatten)]
     pub common: CommonArgs,
     #[command(flatten)]
     queries: QueryArgs,
 }
 
+/// The requests that one namespace gets in a round.
+struct Session {
+    edit_seed: Option<u64>,
+    query: PlannedQuery,
+    burst: Vec<PlannedQuery>,
+}
+
 /// One query, sent cold and then warm.
 struct Sample {
     /// Indexes into the history's queries.
     cold_index: usize,
-    warm_index: usize,
+    burst_indexes: Vec<usize>,
+    warm_index: Option<usize>,
     /// The store's requests for the namespace, from the cold query until prefetch ended.
     log_entries: Vec<LogEntry>,
 }
@@ -84,19 +101,30 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
     let start_usage = run.target.stores.get_usage().await?;
     let mut samples = Vec::new();
     for round in classes.chunks(catalogs.len()) {
-        let plan_query = |(&class, (namespace_index, catalog)): (_, &(usize, _))| PlannedQuery {
-            namespace_index: *namespace_index,
-            class,
-            query: arguments.queries.generate_query(class, catalog, &mut random),
+        let plan_session = |(&class, (namespace_index, catalog)): (_, &(usize, _))| {
+            let edit_seed = arguments.write_first.then(|| random.sample_u64());
+            let mut plan_query = |class: Option<QueryClass>| {
+                let class = class.unwrap_or_else(|| *random.choose_item(&classes));
+                let query = arguments.queries.generate_query(class, catalog, &mut random);
+                PlannedQuery { namespace_index: *namespace_index, class, query }
+            };
+            let query = plan_query(Some(class));
+            let burst = (0..arguments.burst).map(|_| plan_query(None)).collect();
+            Session { edit_seed, query, burst }
         };
-        let queries: Vec<_> = round.iter().zip(&catalogs).map(plan_query).collect();
-        samples.extend(run_round(run, &queries, interval).await?);
+        let sessions: Vec<_> = round.iter().zip(&catalogs).map(plan_session).collect();
+        samples.extend(run_round(run, &sessions, interval, arguments.cold_only).await?);
         progress.inc(round.len() as u64);
     }
     drop(progress);
     let usage = run.target.stores.get_usage_since(start_usage).await?;
     run.check_answers().await;
-    Ok(report::report_cold(run, &samples, run.target.stores.get_profile().await?, usage))
+    // The log has no latency to tell rounds apart by, or does not say which request made a read.
+    let profile = run.target.stores.get_profile().await?;
+    let has_log = profile.is_some_and(|profile| profile != Profile::Instant)
+        && !arguments.write_first
+        && arguments.burst == 0;
+    Ok(report::report_cold(run, &samples, has_log, usage))
 }
 
 /// The namespaces advance in step, so that none has time to settle before the nodes are killed.
@@ -113,25 +141,45 @@ async fn send_edits(run: &Run, namespaces: &[usize], edit_count: u32, random: &m
     }
 }
 
-async fn run_round(run: &Run, queries: &[PlannedQuery], interval: Duration) -> Result<Vec<Sample>> {
+async fn run_round(
+    run: &Run,
+    sessions: &[Session],
+    interval: Duration,
+    is_cold_only: bool,
+) -> Result<Vec<Sample>> {
     let driver = &run.driver;
     run.target.client.drop_caches().await.context("dropping caches")?;
     let mut log = run.target.stores.open_log(run.corpus.get_name_prefix()).await?;
     let start = driver.get_time();
-    let send_cold = async |(query, position): (&PlannedQuery, u32)| {
-        let scheduled = start + interval * position;
-        driver.sleep_until(scheduled).await;
-        driver.execute_query(query.clone(), scheduled, |_| true).await
+    let send_cold = |(session, position)| run_session(driver, session, start + interval * position);
+    let mut samples = join_all(sessions.iter().zip(0..).map(send_cold)).await;
+    let mut entries = if is_cold_only {
+        log.read_entries().await?
+    } else {
+        log.read_until_idle(PREFETCH_TIMEOUT).await?
     };
-    let cold_indexes = join_all(queries.iter().zip(0..).map(&send_cold)).await;
-    let mut entries = log.read_until_idle(PREFETCH_TIMEOUT).await?;
 
-    let mut samples = Vec::new();
-    for (query, cold_index) in queries.iter().zip(cold_indexes) {
-        let warm_index = driver.execute_query(query.clone(), driver.get_time(), |_| true).await;
+    for (Session { query, .. }, sample) in sessions.iter().zip(&mut samples) {
         let key_part = format!("/{}/", run.corpus.get_name(query.namespace_index));
-        let log_entries = entries.extract_if(.., |entry| entry.key.contains(&key_part)).collect();
-        samples.push(Sample { cold_index, warm_index, log_entries });
+        sample.log_entries = entries.extract_if(.., |e| e.key.contains(&key_part)).collect();
+        if !is_cold_only {
+            let repetition = driver.execute_query(query.clone(), driver.get_time(), |_| true);
+            sample.warm_index = Some(repetition.await);
+        }
     }
     Ok(samples)
+}
+
+async fn run_session(driver: &Driver, session: &Session, mut scheduled: Duration) -> Sample {
+    driver.sleep_until(scheduled).await;
+    if let Some(seed) = session.edit_seed {
+        let mut random = Random::new(seed, 0);
+        driver.execute_edit(session.query.namespace_index, scheduled, &mut random).await;
+        scheduled = driver.get_time();
+    }
+    let cold_index = driver.execute_query(session.query.clone(), scheduled, |_| true).await;
+    let answered = driver.get_time();
+    let send_query = |query: &PlannedQuery| driver.execute_query(query.clone(), answered, |_| true);
+    let burst_indexes = join_all(session.burst.iter().map(send_query)).await;
+    Sample { cold_index, burst_indexes, warm_index: None, log_entries: Vec::new() }
 }

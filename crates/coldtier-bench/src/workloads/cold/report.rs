@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_simstore::Profile;
 use serde::Serialize;
 use serde_json::json;
 
@@ -17,8 +16,9 @@ use crate::workloads::{Headline, Measurement, Run};
 #[derive(Serialize)]
 struct ClassReport {
     cold: QuerySummary,
+    burst: QuerySummary,
     warm: QuerySummary,
-    /// Absent if there is no log, or if the profile has no latency to tell reads apart by.
+    /// Absent if there is no log, or if its reads cannot be attributed.
     store_log: Option<LogReport>,
 }
 
@@ -31,13 +31,14 @@ struct LogReport {
 
 impl ClassReport {
     fn new(history: &History, samples: &[&Sample], has_log: bool) -> Self {
-        let summarize = |get_index: fn(&Sample) -> usize| {
-            let queries = samples.iter().map(|sample| &history.queries[get_index(sample)]);
-            QuerySummary::new(&Vec::from_iter(queries))
+        let summarize = |get_indexes: fn(&Sample) -> &[usize]| {
+            let indexes = samples.iter().flat_map(|sample| get_indexes(sample));
+            QuerySummary::new(&Vec::from_iter(indexes.map(|&index| &history.queries[index])))
         };
         Self {
-            cold: summarize(|sample| sample.cold_index),
-            warm: summarize(|sample| sample.warm_index),
+            cold: summarize(|sample| std::slice::from_ref(&sample.cold_index)),
+            burst: summarize(|sample| &sample.burst_indexes),
+            warm: summarize(|sample| sample.warm_index.as_slice()),
             store_log: has_log.then(|| LogReport::new(history, samples)),
         }
     }
@@ -66,11 +67,10 @@ impl LogReport {
 pub(super) fn report_cold(
     run: &Run,
     samples: &[Sample],
-    profile: Option<Profile>,
+    has_log: bool,
     usage: Option<StoreUsage>,
 ) -> Measurement {
     let history = &run.history;
-    let has_log = profile.is_some_and(|profile| profile != Profile::Instant);
     let mut samples_by_class = BTreeMap::<_, Vec<_>>::new();
     for sample in samples {
         samples_by_class.entry(history.queries[sample.cold_index].class).or_default().push(sample);
@@ -85,6 +85,7 @@ pub(super) fn report_cold(
     let all = ClassReport::new(history, &Vec::from_iter(samples), has_log);
     let edits = WriteSummary::new(&Vec::from_iter(&history.writes));
     all.print_cold_row("all cold");
+    table::print_queries("all bursts", &all.burst);
     table::print_queries("all repeated warm", &all.warm);
     table::print_writes("", &edits);
     match &all.store_log {
