@@ -86,8 +86,9 @@ the noise, so 0.6 was chosen from the counts. The exhaustive scan took 272 and 8
 
 **Tighter bounds did not help.** A term's bound is its weight. With the list's largest frequency and smallest length
 from the skip table, scanned postings fell only to 14,760 and 40,316 (1% and 3%): a common term always has some short
-row that repeats it. The query path does not use the skip table's bounds. Per-window bounds may pay in segments of
-millions of rows; that is untested.
+row that repeats it. So the bounds were removed from the format, which saves 4 bytes a block and 2 a term.
+Per-window bounds may save CPU time in segments of millions of rows; that is untested. They cannot save
+reads, because exact live document frequencies need the whole list once a row is deleted.
 
 **Wrong guess:** that decoding would dominate. The profile had 37% in the scoring passes, at about 50 instructions per
 posting before the third step, and 5% in `decode_block`.

@@ -3,7 +3,7 @@
 //! A segment is a small *root*, which is kept in the namespace's head, and its *data*:
 //!
 //! ```text
-//! row blocks | row index (large segments) | value fields | id field | text fields | vector codes
+//! row blocks | row index (large segments) | text fields | id field | value fields | vector codes
 //! ```
 //!
 //! The root locates every term block, column value and row block, so each is one read away.
@@ -35,7 +35,7 @@ pub use column::{Column, ColumnValues};
 pub use dictionary::Dictionary;
 pub use field::{Field, FieldTotals};
 pub use key::{KeyRange, decode_key, encode_id_key, encode_key};
-pub use postings::{BLOCK_LENGTH, BlockBounds, END_ORDINAL, PostingCursor, Postings};
+pub use postings::{BLOCK_LENGTH, END_ORDINAL, PostingCursor, Postings};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use row::Row;

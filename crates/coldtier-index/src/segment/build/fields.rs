@@ -36,7 +36,7 @@ pub(super) fn write_field(
             )));
         }
         encoded_postings.clear();
-        write_postings(&mut encoded_postings, postings, |ordinal| column[ordinal as usize] - 1);
+        write_postings(&mut encoded_postings, postings);
         let rank = dictionary.add_term(key, postings.len() as u32, &encoded_postings)?;
         if matches!(source, FieldSource::Id | FieldSource::Scalar(_)) {
             postings.iter().for_each(|posting| column[posting.ordinal as usize] = rank + 1);

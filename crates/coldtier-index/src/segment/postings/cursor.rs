@@ -2,9 +2,7 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 
-use super::{
-    BLOCK_LENGTH, Block, BlockBounds, END_ORDINAL, Postings, SkipEntry, read_varint_posting,
-};
+use super::{BLOCK_LENGTH, Block, END_ORDINAL, Postings, SkipEntry, read_varint_posting};
 use crate::model::Result;
 use crate::segment::encoding::{Decoder, corruption_error};
 
@@ -14,8 +12,6 @@ pub struct PostingCursor {
     postings: Postings,
     /// The decoded block.
     block: Block,
-    /// The block of the last [`Self::seek_block`].
-    lookahead_block: Block,
     position: usize,
     length: usize,
     ordinals: [u32; BLOCK_LENGTH],
@@ -26,11 +22,10 @@ pub struct PostingCursor {
 
 impl PostingCursor {
     pub(super) fn open(postings: Postings) -> Result<Self> {
-        let block = postings.get_first_block()?;
+        let block = postings.get_first_block();
         let mut cursor = Self {
             postings,
             block,
-            lookahead_block: block,
             position: 0,
             length: 0,
             ordinals: [0; BLOCK_LENGTH],
@@ -83,7 +78,7 @@ impl PostingCursor {
 
     /// Moves to the first posting of the next block and returns its ordinal.
     pub fn advance_block(&mut self) -> Result<u32> {
-        self.block = self.postings.get_next_block(&self.block)?;
+        self.block = self.postings.get_next_block(&self.block);
         self.decode_block()?;
         Ok(self.ordinal())
     }
@@ -94,29 +89,13 @@ impl PostingCursor {
         if self.ordinal() >= target {
             return Ok(self.ordinal());
         }
-        if self.ordinals[self.length - 1] < target {
-            self.seek_block(target)?;
-            if self.lookahead_block.index != self.block.index {
-                self.block = self.lookahead_block;
-                self.decode_block()?;
+        if self.block.last_ordinal < target {
+            while self.block.last_ordinal < target {
+                self.block = self.postings.get_next_block(&self.block);
             }
+            self.decode_block()?;
         }
         self.advance_by(self.get_ordinals().partition_point(|&ordinal| ordinal < target))
-    }
-
-    /// Returns the bounds of the block in which [`Self::seek`] would search for `target`, using
-    /// only the skip table: the cursor does not move. Beyond the last block, `last_ordinal` is
-    /// [`END_ORDINAL`] and `max_frequency` is 0.
-    #[inline]
-    pub fn seek_block(&mut self, target: u32) -> Result<BlockBounds> {
-        let lookahead = &mut self.lookahead_block;
-        if lookahead.index < self.block.index || lookahead.previous_ordinal >= Some(target) {
-            *lookahead = self.block;
-        }
-        while lookahead.bounds.last_ordinal < target {
-            *lookahead = self.postings.get_next_block(lookahead)?;
-        }
-        Ok(lookahead.bounds)
     }
 
     fn decode_block(&mut self) -> Result<()> {
@@ -157,7 +136,7 @@ impl PostingCursor {
     }
 
     fn validate_ordinals(&self) -> Result<()> {
-        let Block { index, previous_ordinal, bounds, .. } = self.block;
+        let Block { index, previous_ordinal, .. } = self.block;
         let ordinals = &self.ordinals[..self.length];
         // `fold` has no early exit, so it vectorizes.
         let pairs = ordinals.iter().zip(&ordinals[1..]);
@@ -166,7 +145,7 @@ impl PostingCursor {
         if !is_ascending
             || previous_ordinal >= Some(ordinals[0])
             || last_ordinal >= self.postings.row_count
-            || (self.length == BLOCK_LENGTH && last_ordinal != bounds.last_ordinal)
+            || (self.length == BLOCK_LENGTH && last_ordinal != self.block.last_ordinal)
         {
             return Err(corruption_error(format!("posting block {index} has invalid ordinals")));
         }

@@ -25,53 +25,25 @@ pub(super) struct Posting {
     pub(super) frequency: u32,
 }
 
-/// Bounds on a run of postings, from which a scorer bounds their BM25 scores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockBounds {
-    /// No posting has a larger ordinal. The bound is exact for a full block.
-    pub last_ordinal: u32,
-    /// No posting has a larger term frequency.
-    pub max_frequency: u32,
-    /// No posting belongs to a row with fewer tokens.
-    pub min_length: u32,
-}
-
-impl BlockBounds {
-    /// The bounds beyond the last block.
-    const EXHAUSTED: Self =
-        Self { last_ordinal: END_ORDINAL, max_frequency: 0, min_length: u32::MAX };
-}
-
 /// The description of a full block.
 struct SkipEntry {
-    bounds: BlockBounds,
+    last_ordinal: u32,
     ordinal_bit_width: u8,
     frequency_bit_width: u8,
 }
 
 impl SkipEntry {
-    const SIZE: usize = 10;
+    const SIZE: usize = 6;
 
     fn write(&self, output: &mut Vec<u8>) {
-        let saturate = |value: u32| u16::try_from(value).unwrap_or(u16::MAX).to_le_bytes();
-        output.extend_from_slice(&self.bounds.last_ordinal.to_le_bytes());
-        output.extend_from_slice(&saturate(self.bounds.max_frequency));
-        output.extend_from_slice(&saturate(self.bounds.min_length));
+        output.extend_from_slice(&self.last_ordinal.to_le_bytes());
         output.extend_from_slice(&[self.ordinal_bit_width, self.frequency_bit_width]);
     }
 
     #[inline]
     fn parse(bytes: &[u8; Self::SIZE]) -> Self {
-        let max_frequency = match u16::from_le_bytes([bytes[4], bytes[5]]) {
-            u16::MAX => u32::MAX,
-            frequency => frequency.into(),
-        };
-        let bounds = BlockBounds {
-            last_ordinal: u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]),
-            max_frequency,
-            min_length: u16::from_le_bytes([bytes[6], bytes[7]]).into(),
-        };
-        Self { bounds, ordinal_bit_width: bytes[8], frequency_bit_width: bytes[9] }
+        let last_ordinal = u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]);
+        Self { last_ordinal, ordinal_bit_width: bytes[4], frequency_bit_width: bytes[5] }
     }
 
     fn get_block_size(&self) -> usize {
@@ -126,19 +98,6 @@ impl Postings {
         self.document_count
     }
 
-    /// Returns the bounds of the whole list.
-    pub fn compute_bounds(&self) -> Result<BlockBounds> {
-        let mut block = self.get_first_block()?;
-        let mut total = block.bounds;
-        while block.bounds != BlockBounds::EXHAUSTED {
-            total.last_ordinal = block.bounds.last_ordinal;
-            total.max_frequency = total.max_frequency.max(block.bounds.max_frequency);
-            total.min_length = total.min_length.min(block.bounds.min_length);
-            block = self.get_next_block(&block)?;
-        }
-        Ok(total)
-    }
-
     /// Returns a cursor at the first posting.
     pub fn open_cursor(&self) -> Result<PostingCursor> {
         PostingCursor::open(self.clone())
@@ -159,7 +118,7 @@ impl Postings {
 
     /// Decodes a list of one posting, which is common enough to be worth avoiding a cursor.
     fn read_only_ordinal(&self) -> Result<u32> {
-        let mut decoder = Decoder::at(&self.bytes, self.get_first_block()?.start)?;
+        let mut decoder = Decoder::at(&self.bytes, self.get_first_block().start)?;
         let ordinal = read_varint_posting(&mut decoder, 0)?.ordinal;
         (ordinal < self.row_count).then_some(ordinal).ok_or_else(|| {
             corruption_error(format!("posting ordinal {ordinal} exceeds {} rows", self.row_count))
@@ -176,36 +135,25 @@ impl Postings {
         entries.get(block_index).map(SkipEntry::parse)
     }
 
-    fn get_first_block(&self) -> Result<Block> {
+    fn get_first_block(&self) -> Block {
         self.locate_block(0, self.get_skip_table_size(), None)
     }
 
     #[inline]
-    fn get_next_block(&self, block: &Block) -> Result<Block> {
-        self.locate_block(block.index + 1, block.end, Some(block.bounds.last_ordinal))
+    fn get_next_block(&self, block: &Block) -> Block {
+        self.locate_block(block.index + 1, block.end, Some(block.last_ordinal))
     }
 
     #[inline]
-    fn locate_block(
-        &self,
-        index: usize,
-        start: usize,
-        previous_ordinal: Option<u32>,
-    ) -> Result<Block> {
-        let (start, end, bounds) = if let Some(entry) = self.get_skip_entry(index) {
-            (start, start + entry.get_block_size(), entry.bounds)
-        } else if index * BLOCK_LENGTH < self.document_count as usize {
-            let mut decoder = Decoder::at(&self.bytes, start)?;
-            let bounds = BlockBounds {
-                last_ordinal: self.row_count - 1,
-                max_frequency: decoder.read_varint_u32()?,
-                min_length: decoder.read_varint_u32()?,
-            };
-            (self.bytes.len() - decoder.remaining.len(), self.bytes.len(), bounds)
-        } else {
-            (start, start, BlockBounds::EXHAUSTED)
+    fn locate_block(&self, index: usize, start: usize, previous_ordinal: Option<u32>) -> Block {
+        let (end, last_ordinal) = match self.get_skip_entry(index) {
+            Some(entry) => (start + entry.get_block_size(), entry.last_ordinal),
+            None if index * BLOCK_LENGTH < self.document_count as usize => {
+                (self.bytes.len().max(start), self.row_count - 1)
+            }
+            None => (start, END_ORDINAL),
         };
-        Ok(Block { index, start, end, previous_ordinal, bounds })
+        Block { index, start, end, previous_ordinal, last_ordinal }
     }
 }
 
@@ -216,5 +164,6 @@ struct Block {
     start: usize,
     end: usize,
     previous_ordinal: Option<u32>,
-    bounds: BlockBounds,
+    /// No posting has a larger ordinal. The bound is exact for a full block.
+    last_ordinal: u32,
 }

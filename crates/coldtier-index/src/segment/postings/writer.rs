@@ -2,51 +2,35 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 
-use super::{BLOCK_LENGTH, BlockBounds, Posting, SkipEntry};
+use super::{BLOCK_LENGTH, Posting, SkipEntry};
 use crate::segment::encoding::write_varint;
 
-/// Appends `postings`, which ascend by ordinal. `get_length` returns the token count of a row.
-pub(in crate::segment) fn write_postings(
-    output: &mut Vec<u8>,
-    postings: &[Posting],
-    get_length: impl Fn(u32) -> u32,
-) {
-    let compute_bounds = |block: &[Posting]| {
-        block.iter().fold(BlockBounds::EXHAUSTED, |bounds, posting| BlockBounds {
-            last_ordinal: posting.ordinal,
-            max_frequency: bounds.max_frequency.max(posting.frequency),
-            min_length: bounds.min_length.min(get_length(posting.ordinal)),
-        })
-    };
+/// Appends `postings`, which ascend by ordinal.
+pub(in crate::segment) fn write_postings(output: &mut Vec<u8>, postings: &[Posting]) {
     let (full_blocks, partial_block) = postings.as_chunks::<BLOCK_LENGTH>();
     let mut packed_blocks = Vec::new();
     let mut previous_ordinal = None;
     for block in full_blocks {
-        let bounds = compute_bounds(block);
-        pack_block(&mut packed_blocks, block, previous_ordinal, bounds).write(output);
-        previous_ordinal = Some(bounds.last_ordinal);
+        let entry = pack_block(&mut packed_blocks, block, previous_ordinal);
+        entry.write(output);
+        previous_ordinal = Some(entry.last_ordinal);
     }
     output.extend_from_slice(&packed_blocks);
-    if !partial_block.is_empty() {
-        let bounds = compute_bounds(partial_block);
-        write_varint(output, bounds.max_frequency.into());
-        write_varint(output, bounds.min_length.into());
-        write_varint_postings(output, partial_block, previous_ordinal);
-    }
+    write_varint_postings(output, partial_block, previous_ordinal);
 }
 
 fn pack_block(
     output: &mut Vec<u8>,
     block: &[Posting; BLOCK_LENGTH],
     previous_ordinal: Option<u32>,
-    bounds: BlockBounds,
 ) -> SkipEntry {
     let packer = BitPacker4x::new();
     let ordinals = block.map(|posting| posting.ordinal);
     let frequencies = block.map(|posting| posting.frequency - 1);
     let ordinal_bit_width = packer.num_bits_strictly_sorted(previous_ordinal, &ordinals);
     let frequency_bit_width = packer.num_bits(&frequencies);
-    let entry = SkipEntry { bounds, ordinal_bit_width, frequency_bit_width };
+    let last_ordinal = ordinals[BLOCK_LENGTH - 1];
+    let entry = SkipEntry { last_ordinal, ordinal_bit_width, frequency_bit_width };
     let start = output.len();
     output.resize(start + entry.get_block_size(), 0);
     let output = &mut output[start..];

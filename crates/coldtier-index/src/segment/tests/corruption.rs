@@ -37,7 +37,6 @@ async fn read_field(segment: &Segment, reader: &Reader, attribute: &Attribute) -
     let is_in_bounds = |ordinal: &u32| *ordinal < segment.row_count();
     field
         .scan_terms(&KeyRange::default(), |_, term| {
-            term.postings.compute_bounds()?;
             term.postings.open_cursor()?.seek(150)?;
             term.postings.for_each_block(|block| assert!(block.iter().all(is_in_bounds)))
         })

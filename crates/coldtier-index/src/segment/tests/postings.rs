@@ -4,12 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::segment::postings::{Posting, write_postings};
-use crate::segment::{BLOCK_LENGTH, BlockBounds, END_ORDINAL, Postings};
-
-/// Lengths on both sides of the 16 bits of a skip entry.
-fn get_length(ordinal: u32) -> u32 {
-    if ordinal < 100_000 { ordinal % 97 + 1 } else { 70_000 + ordinal % 97 }
-}
+use crate::segment::{BLOCK_LENGTH, END_ORDINAL, Postings};
 
 fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
     let length = prop_oneof![1..600usize, (1..4usize).prop_map(|count| count * BLOCK_LENGTH)];
@@ -29,16 +24,9 @@ fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
 
 fn encode_postings(expected: &[Posting], extra_row_count: u32) -> Postings {
     let mut bytes = Vec::new();
-    write_postings(&mut bytes, expected, get_length);
+    write_postings(&mut bytes, expected);
     let row_count = expected.last().unwrap().ordinal + 1 + extra_row_count;
     Postings::new(bytes.into(), expected.len() as u32, row_count).unwrap()
-}
-
-fn assert_bounds(bounds: BlockBounds, postings: &[Posting]) {
-    for posting in postings.iter().take_while(|posting| posting.ordinal <= bounds.last_ordinal) {
-        assert!(posting.frequency <= bounds.max_frequency);
-        assert!(get_length(posting.ordinal) >= bounds.min_length);
-    }
 }
 
 proptest! {
@@ -48,16 +36,13 @@ proptest! {
         let mut ordinals = Vec::new();
         postings.for_each_block(|block| ordinals.extend_from_slice(block)).unwrap();
         prop_assert!(ordinals.into_iter().eq(expected.iter().map(|posting| posting.ordinal)));
-        let bounds = postings.compute_bounds().unwrap();
-        prop_assert_eq!(bounds.last_ordinal, expected.last().unwrap().ordinal);
-        assert_bounds(bounds, &expected);
     }
 
     #[test]
     fn cursor_follows_the_list(
         expected in generate_postings(),
         extra_row_count in 0..5u32,
-        operations in vec((0..4, -20..200isize, 0..3u32), 1..40),
+        operations in vec((0..3, -20..200isize, 0..3u32), 1..40),
     ) {
         let mut cursor = encode_postings(&expected, extra_row_count).open_cursor().unwrap();
         let mut position = 0usize;
@@ -68,14 +53,9 @@ proptest! {
             match operation {
                 0 => (position, _) = (position + 1, cursor.advance().unwrap()),
                 1 => (position, _) = (target_position, cursor.seek(target).unwrap()),
-                2 => {
+                _ => {
                     position = (position + 1).next_multiple_of(BLOCK_LENGTH);
                     cursor.advance_block().unwrap();
-                }
-                _ => {
-                    let bounds = cursor.seek_block(target).unwrap();
-                    prop_assert!(bounds.last_ordinal >= target);
-                    assert_bounds(bounds, expected.get(target_position..).unwrap_or_default());
                 }
             }
             let exhausted = Posting { ordinal: END_ORDINAL, frequency: 0 };
