@@ -8,7 +8,10 @@
 //! ```
 //!
 //! Since `<c, s>` is stored, one set of tables for `<q, s>` serves every cluster, while the error
-//! stays proportional to `|q - c| |r|`.
+//! stays proportional to `|q - c| |r|`. Large columns replace `s` and `scale` by noise-shaped ones.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::simd::{
     BLOCK_ROW_COUNT, Block, ScoreCoefficients, Simd, TABLE_ENTRY_MAX, TableGroup, round_to_byte,
@@ -38,6 +41,61 @@ pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
     f32::from_le_bytes(block.scales.as_chunks().0[row_index])
 }
 
+/// Returns the length to which each of the signs of `residual` is scaled in an estimate.
+pub(super) fn compute_sign_magnitude(residual: &[f32]) -> f32 {
+    let simd = Simd::detect();
+    let absolute_sum = simd.sum_terms(residual, residual, |x, _| x.abs());
+    simd.compute_dot_product(residual, residual) / absolute_sum.max(f32::MIN_POSITIVE)
+}
+
+/// A noise-shaped code, which represents a residual by `magnitude * signs`.
+pub(super) struct ShapedCode {
+    pub(super) signs: Vec<f32>,
+    pub(super) magnitude: f32,
+}
+
+/// The quantization errors of a few noise-shaped codes. They give the standard error for any
+/// query, which is larger than without shaping for one that resembles no row.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ErrorSample {
+    /// One byte per element, in units of [`Self::STEP`] standard errors of an unshaped code.
+    elements: Bytes,
+}
+
+impl ErrorSample {
+    /// This many errors determine the standard error within 13%.
+    pub(super) const ERROR_COUNT: usize = 32;
+    const STEP: f32 = 1.0 / 16.0;
+
+    /// Returns the stored form of the error of the `code` of `residual`.
+    pub(super) fn encode_error(residual: &[f32], code: &ShapedCode) -> Vec<u8> {
+        let ShapedCode { signs, magnitude } = code;
+        let unit = Self::STEP * magnitude * UNREPRESENTED_FRACTION.sqrt();
+        let errors = residual.iter().zip(signs).map(|(value, sign)| magnitude * sign - value);
+        errors.map(|error| round_to_byte((error / unit).clamp(-127.0, 127.0))).collect()
+    }
+
+    /// Selects evenly spaced `errors`, which are results of [`Self::encode_error`].
+    pub(super) fn new(errors: &[Vec<u8>]) -> Self {
+        let stride = errors.len().div_ceil(Self::ERROR_COUNT).max(1);
+        Self { elements: errors.iter().step_by(stride).flatten().copied().collect() }
+    }
+
+    /// Returns the standard error for `query`, rotated and minus a centroid, relative to that of
+    /// unshaped codes, or `None` if the codes are not shaped.
+    pub(super) fn compute_error_factor(&self, query: &[f32]) -> Option<f32> {
+        let simd = Simd::detect();
+        let errors = self.elements.chunks_exact(query.len());
+        let norm = (errors.len() as f32 * simd.compute_dot_product(query, query)).sqrt();
+        if !norm.is_normal() {
+            return None;
+        }
+        let multiply = |x: f32, element: u8| x * f32::from(element.cast_signed());
+        let products = errors.map(|error| simd.sum_terms(query, error, multiply) / norm);
+        Some(Self::STEP * products.map(|product| product * product).sum::<f32>().sqrt())
+    }
+}
+
 /// Encodes a sequence of residuals as blocks.
 #[derive(Default)]
 pub(super) struct BlockWriter {
@@ -46,14 +104,23 @@ pub(super) struct BlockWriter {
 }
 
 impl BlockWriter {
-    /// Appends the code of `residual`. `penalty` is added to every estimate of its distance.
-    pub(super) fn add_residual(&mut self, residual: &[f32], centroid: &[f32], penalty: f32) {
+    /// Appends the code of `residual`: `shaped`, or its own signs. `penalty` is added to every
+    /// estimate of its distance.
+    pub(super) fn add_residual(
+        &mut self,
+        residual: &[f32],
+        shaped: Option<&ShapedCode>,
+        centroid: &[f32],
+        penalty: f32,
+    ) {
+        let (signs, magnitude) = match shaped {
+            Some(code) => (&code.signs[..], code.magnitude),
+            None => (residual, compute_sign_magnitude(residual)),
+        };
         let simd = Simd::detect();
-        let compute_signed_sum =
-            |vector| simd.sum_terms(residual, vector, |r, x: f32| if r > 0.0 { x } else { -x });
-        let squared_norm = simd.compute_dot_product(residual, residual);
-        let scale = 2.0 * squared_norm / compute_signed_sum(residual).max(f32::MIN_POSITIVE);
-        let offset = squared_norm + scale * compute_signed_sum(centroid) + penalty;
+        let signed_sum = simd.sum_terms(signs, centroid, |s, x: f32| if s > 0.0 { x } else { -x });
+        let scale = 2.0 * magnitude;
+        let offset = simd.compute_dot_product(residual, residual) + scale * signed_sum + penalty;
 
         let block_length = get_block_length(residual.len());
         let block_start = self.row_count / BLOCK_ROW_COUNT * block_length;
@@ -63,7 +130,7 @@ impl BlockWriter {
         factors.as_chunks_mut().0[row_index] = offset.to_le_bytes();
         factors.as_chunks_mut().0[BLOCK_ROW_COUNT + row_index] = scale.to_le_bytes();
         let code_columns = codes.as_chunks_mut::<BLOCK_ROW_COUNT>().0;
-        for (column, values) in code_columns.iter_mut().zip(residual.as_chunks::<8>().0) {
+        for (column, values) in code_columns.iter_mut().zip(signs.as_chunks::<8>().0) {
             column[row_index] = (0..8).map(|bit| u8::from(values[bit] > 0.0) << bit).sum();
         }
         self.row_count += 1;
@@ -191,7 +258,7 @@ mod tests {
                 let query: Vec<f32> =
                     centroid.iter().zip(&query_residual).map(|(x, y)| x + y).collect();
                 let mut writer = BlockWriter::default();
-                writer.add_residual(&residual, &centroid, 0.0);
+                writer.add_residual(&residual, None, &centroid, 0.0);
                 let bytes = writer.into_bytes();
                 let block = iterate_blocks(&bytes, bit_count).next().unwrap();
 

@@ -11,6 +11,11 @@ pub(super) const DEPTH_MIN: u32 = 2048;
 /// Non-matching rows that rank behind this many matches per neighbor do not deepen a probe.
 const LEADING_MATCHES_PER_NEIGHBOR: f32 = 64.0;
 
+/// Queries that resemble the rows have an error factor of 0.5 to 0.8, and random ones of 1.2.
+const TYPICAL_ERROR_FACTOR_MAX: f32 = 0.85;
+/// A random query gets about five times the depth.
+const ATYPICAL_DEPTH_EXPONENT: i32 = 5;
+
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a
 /// query finds nearly all of that many nearest neighbors.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,6 +24,13 @@ pub(super) struct ProbeDepths(pub(super) [u32; NEIGHBOR_COUNTS.len()]);
 impl ProbeDepths {
     /// The depths of a segment that is always scanned whole.
     pub(super) const UNLIMITED: Self = Self([u32::MAX; NEIGHBOR_COUNTS.len()]);
+
+    /// Deepens the probe of a query outside the main directions of the rows, by which they were
+    /// clustered. The `error_factor` of noise-shaped codes reveals such a query.
+    pub(super) fn adjust_to_query(self, error_factor: Option<f32>) -> Self {
+        let excess = error_factor.map_or(1.0, |factor| factor / TYPICAL_ERROR_FACTOR_MAX).max(1.0);
+        Self(self.0.map(|depth| (depth as f32 * excess.powi(ATYPICAL_DEPTH_EXPONENT)) as u32))
+    }
 
     /// Returns the depth for any `neighbor_count`.
     fn interpolate_depth(&self, neighbor_count: f32) -> f32 {

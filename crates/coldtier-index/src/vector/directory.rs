@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use super::codes::{BlockWriter, LookupTables, get_block_length, iterate_blocks};
+use super::codes::{BlockWriter, LookupTables, ShapedCode, get_block_length, iterate_blocks};
 use super::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::model::{IndexError, Result};
 
@@ -48,6 +48,13 @@ pub(super) fn decode_cluster<'a>(cluster: &'a [u8], query: &[f32]) -> (f32, &'a 
     (distance, blocks)
 }
 
+/// Returns `query` minus the centroid of `cluster`.
+pub(super) fn subtract_centroid(cluster: &[u8], query: &[f32]) -> Vec<f32> {
+    let step = f32::from_le_bytes(cluster.as_chunks().0[0]);
+    let subtract = |(x, element): (&f32, &u8)| x - step * f32::from(element.cast_signed());
+    query.iter().zip(&cluster[4..]).map(subtract).collect()
+}
+
 /// Builds a directory, one cluster at a time.
 #[derive(Default)]
 pub(super) struct DirectoryWriter {
@@ -59,11 +66,17 @@ pub(super) struct DirectoryWriter {
 
 impl DirectoryWriter {
     /// Appends a cluster. Clusters are ranked by the distance to `centroid` plus `penalty`.
-    pub(super) fn add_cluster(&mut self, row_count: u32, centroid: &[f32], penalty: f32) {
+    pub(super) fn add_cluster(
+        &mut self,
+        row_count: u32,
+        centroid: &[f32],
+        code: Option<&ShapedCode>,
+        penalty: f32,
+    ) {
         self.add_boundary();
         self.position_count += row_count;
         self.block_count += row_count.div_ceil(BLOCK_ROW_COUNT as u32);
-        self.centroids.add_residual(centroid, &vec![0.0; centroid.len()], penalty);
+        self.centroids.add_residual(centroid, code, &vec![0.0; centroid.len()], penalty);
     }
 
     fn add_boundary(&mut self) {

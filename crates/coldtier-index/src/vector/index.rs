@@ -10,6 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::codes::ErrorSample;
 use super::depth::ProbeDepths;
 use super::directory::{get_clusters_length, get_directory_length};
 use super::space::get_padded_dimension_count;
@@ -33,6 +34,8 @@ pub(super) struct Header {
     pub(super) depths: ProbeDepths,
     /// The point that is subtracted from every vector before the rotation.
     pub(super) center: Vec<f32>,
+    /// Empty unless the codes are noise-shaped.
+    pub(super) error_sample: ErrorSample,
 }
 
 /// The index of one vector column of a segment.

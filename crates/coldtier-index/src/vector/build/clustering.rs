@@ -4,7 +4,7 @@
 //! partition is then loaded, split recursively into clusters, and refined as a whole. Clusters are
 //! in depth-first order, with siblings along a short path, so a query's clusters form few ranges.
 
-use super::kmeans::{Centroids, refine_clusters};
+use super::kmeans::{Centroids, refine_clusters, trim_clusters};
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
 use crate::model::Result;
@@ -90,6 +90,7 @@ impl Splitter<'_> {
         let mut clusters = self.split_points(points, &points.list_indexes(), 0);
         let (size_min, size_max) = (self.cluster_size / 3, 2 * self.cluster_size);
         refine_clusters(points, &mut clusters, size_min, size_max, self.loader.parallelism);
+        trim_clusters(points, &mut clusters);
         clusters
     }
 

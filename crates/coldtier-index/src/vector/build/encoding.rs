@@ -1,6 +1,7 @@
 //! Encodes the vectors of one cluster.
 
-use crate::vector::codes::{BlockWriter, quantize_to_bytes};
+use super::shaping::NoiseShaper;
+use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::encode_cluster;
 use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
@@ -13,12 +14,19 @@ pub(super) struct EncodedCluster {
     pub(super) bytes: Vec<u8>,
     pub(super) row_count: u32,
     pub(super) centroid: Vec<f32>,
+    pub(super) centroid_code: Option<ShapedCode>,
     /// What the directory adds to the centroid's distance.
     pub(super) penalty: f32,
+    /// The error of one noise-shaped code, for the [`ErrorSample`].
+    pub(super) error: Option<Vec<u8>>,
 }
 
 /// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place.
-pub(super) fn encode_vectors(vectors: &mut [f32], bit_count: usize) -> EncodedCluster {
+pub(super) fn encode_vectors(
+    vectors: &mut [f32],
+    bit_count: usize,
+    shaper: Option<&NoiseShaper>,
+) -> EncodedCluster {
     let row_count = vectors.len() / bit_count;
     let weight = (row_count as f32).recip();
     let mut mean = vec![0.0; bit_count];
@@ -27,17 +35,22 @@ pub(super) fn encode_vectors(vectors: &mut [f32], bit_count: usize) -> EncodedCl
     let step = quantize_to_bytes(&mean, &mut elements);
     let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
 
+    let shape_code = |residual: &[f32]| shaper?.shape_code(residual);
     let mut blocks = BlockWriter::default();
-    let mut variance = 0.0;
+    let (mut variance, mut error) = (0.0, None);
     for vector in vectors.chunks_exact_mut(bit_count) {
         add_scaled(vector, -1.0, &centroid);
         variance += weight * Simd::detect().compute_dot_product(vector, vector);
-        blocks.add_residual(vector, &centroid, 0.0);
+        let shaped = shape_code(vector);
+        error = error.or_else(|| Some(ErrorSample::encode_error(vector, shaped.as_ref()?)));
+        blocks.add_residual(vector, shaped.as_ref(), &centroid, 0.0);
     }
     EncodedCluster {
         bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
         row_count: row_count as u32,
+        centroid_code: shape_code(&centroid),
         centroid,
         penalty: RANKING_VARIANCE_WEIGHT * variance,
+        error,
     }
 }

@@ -3,7 +3,7 @@
 use super::loader::{Parallelism, select_sample};
 use super::points::{Point, Points};
 use crate::vector::directory::pack_key;
-use crate::vector::simd::Simd;
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 
 const TRAINING_POINTS_PER_CENTROID: usize = 64;
 const TRAINING_ITERATION_COUNT: usize = 6;
@@ -14,6 +14,11 @@ const REFINEMENT_NEIGHBOR_COUNT: usize = 48;
 
 /// The fraction of a group's variance that is added to the distances of its centroid.
 const VARIANCE_WEIGHT: f32 = 0.3;
+
+/// A cluster gives away up to this many points to save its last block of codes, if each is at most
+/// this fraction farther, in squared distance, from its new centroid.
+const TRIMMED_COUNT_MAX: usize = 12;
+const TRIMMED_DISTANCE_INCREASE_MAX: f32 = 0.15;
 
 /// The means of groups of points.
 pub(super) struct Centroids {
@@ -57,12 +62,13 @@ impl Centroids {
         Self::compute(points, &groups)
     }
 
+    fn compute_distance(&self, point: Point<'_>, label: u32, simd: Simd) -> f32 {
+        point.compute_distance(self.points.get_point(label), simd) + self.penalties[label as usize]
+    }
+
     fn find_nearest(&self, point: Point<'_>, labels: impl Iterator<Item = u32>) -> Option<u32> {
         let simd = Simd::detect();
-        let compute_key = |label: u32| {
-            let distance = point.compute_distance(self.points.get_point(label), simd);
-            pack_key(distance + self.penalties[label as usize], label)
-        };
+        let compute_key = |label: u32| pack_key(self.compute_distance(point, label, simd), label);
         labels.map(compute_key).min().map(|key| key as u32)
     }
 
@@ -159,5 +165,38 @@ pub(super) fn refine_clusters(
         }
         refined.retain(|cluster| !cluster.is_empty());
         *clusters = refined;
+    }
+}
+
+/// Moves points that are about as near to another cluster out of a cluster's partial block of
+/// codes, whose padding is otherwise a tenth of the bytes that a search reads.
+pub(super) fn trim_clusters(points: &Points, clusters: &mut [Vec<u32>]) {
+    let (simd, centroids) = (Simd::detect(), Centroids::compute(points, clusters));
+    for label in 0..clusters.len() as u32 {
+        let cluster = &clusters[label as usize];
+        let excess_count = cluster.len() % BLOCK_ROW_COUNT;
+        if !(1..=TRIMMED_COUNT_MAX).contains(&excess_count) || excess_count == cluster.len() {
+            continue;
+        }
+        // An earlier cluster can only fill its padding.
+        let mut neighbors = centroids.list_neighbors(label, REFINEMENT_NEIGHBOR_COUNT);
+        neighbors.retain(|&other| {
+            let padding_count = clusters[other as usize].len().wrapping_neg() % BLOCK_ROW_COUNT;
+            other > label || (other < label && padding_count >= excess_count)
+        });
+        let find_move = |&index: &u32| {
+            let point = points.get_point(index);
+            let target = centroids.find_nearest(point, neighbors.iter().copied())?;
+            let [current, new] =
+                [label, target].map(|l| centroids.compute_distance(point, l, simd));
+            let increase = new / current - 1.0;
+            (increase <= TRIMMED_DISTANCE_INCREASE_MAX).then_some((increase, index, target))
+        };
+        let mut moves: Vec<_> = cluster.iter().filter_map(find_move).collect();
+        moves.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for &(_, index, target) in moves.get(..excess_count).unwrap_or_default() {
+            clusters[label as usize].retain(|&other| other != index);
+            clusters[target as usize].push(index);
+        }
     }
 }

@@ -6,12 +6,15 @@ mod encoding;
 mod kmeans;
 mod loader;
 mod points;
+mod shaping;
 
 use std::io::Write;
 
 use self::calibration::Calibrator;
 use self::encoding::encode_vectors;
 use self::loader::VectorLoader;
+use self::shaping::NoiseShaper;
+use super::codes::ErrorSample;
 use super::depth::ProbeDepths;
 use super::directory::{Directory, DirectoryWriter};
 use super::distance::get_stored_length;
@@ -127,7 +130,8 @@ impl VectorLayout {
         let clustered = &self.order[..clustered_count as usize];
         let center = loader.compute_center(clustered)?;
         let mut calibrator = Calibrator::new(loader, clustered, &center)?;
-        let mut directory = DirectoryWriter::default();
+        let shaper = NoiseShaper::train(loader, clustered, &center)?;
+        let (mut directory, mut errors) = (DirectoryWriter::default(), Vec::new());
 
         let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
             *end += size;
@@ -138,13 +142,16 @@ impl VectorLayout {
                 let indexes = &clustered[positions.start as usize..positions.end as usize];
                 let mut vectors = loader.load_rotated(indexes, &center)?;
                 let matches = calibrator.find_matches(&vectors, positions.start);
-                Ok::<_, IndexError>((encode_vectors(&mut vectors, loader.bit_count), matches))
+                let cluster = encode_vectors(&mut vectors, loader.bit_count, shaper.as_ref());
+                Ok::<_, IndexError>((cluster, matches))
             });
             for result in results {
                 let (cluster, matches) = result?;
                 write_data(&cluster.bytes)?;
-                directory.add_cluster(cluster.row_count, &cluster.centroid, cluster.penalty);
+                let code = cluster.centroid_code.as_ref();
+                directory.add_cluster(cluster.row_count, &cluster.centroid, code, cluster.penalty);
                 calibrator.add_matches(matches);
+                errors.extend(cluster.error);
             }
         }
 
@@ -162,6 +169,7 @@ impl VectorLayout {
             is_directory_in_root: directory.len() <= ROOT_DIRECTORY_LENGTH_MAX,
             depths: depths.unwrap_or(ProbeDepths::UNLIMITED),
             center,
+            error_sample: ErrorSample::new(&errors),
         };
         Ok((header, directory))
     }

@@ -15,8 +15,12 @@ pub(super) struct Point<'a> {
 impl Point<'_> {
     #[inline]
     pub(super) fn compute_distance(self, other: Self, simd: Simd) -> f32 {
-        let product = simd.compute_byte_dot_product(self.elements, other.elements) as f32;
-        self.squared_norm + other.squared_norm - 2.0 * self.step * other.step * product
+        self.squared_norm + other.squared_norm - 2.0 * self.compute_product(other, simd)
+    }
+
+    #[inline]
+    fn compute_product(self, other: Self, simd: Simd) -> f32 {
+        self.step * other.step * simd.compute_byte_dot_product(self.elements, other.elements) as f32
     }
 
     /// Adds `factor` times this point to `vector`.
@@ -61,6 +65,17 @@ impl Points {
     pub(super) fn append(&mut self, other: &Self) {
         self.elements.extend_from_slice(&other.elements);
         self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
+    }
+
+    /// Returns the dot product of each point with `other`.
+    pub(super) fn multiply_point(&self, other: Point<'_>) -> Vec<f32> {
+        let simd = Simd::detect();
+        self.iterate_points().map(|point| point.compute_product(other, simd)).collect()
+    }
+
+    /// Returns the dot product of each point with the quantized `vector`.
+    pub(super) fn multiply_vector(&self, vector: &[f32]) -> Vec<f32> {
+        self.multiply_point(Self::from_vectors(vector, vector.len()).get_point(0))
     }
 
     pub(super) fn get_dimension_count(&self) -> usize {

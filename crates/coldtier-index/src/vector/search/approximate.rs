@@ -12,9 +12,14 @@ use crate::vector::space::convert_to_squared_distance;
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
 const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 
-/// The distance between an estimate and its bounds, in standard errors. It yields about two
-/// candidates per neighbor, which miss under 1% of the scanned neighbors.
-const FIRST_PASS_ERROR_COUNT: f32 = 1.3;
+/// The distance between an estimate and its bounds, in standard errors. It yields 1.5 to 2
+/// candidates per neighbor, which miss about 1% of the scanned neighbors.
+const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
+
+/// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
+/// hold neighbors, so the bounds are widened.
+const DENSE_CANDIDATE_RATIO: usize = 10;
+const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
 const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
@@ -43,6 +48,12 @@ struct Candidates {
     is_opposed: bool,
 }
 
+impl Candidates {
+    fn count_rows(&self) -> usize {
+        self.positions.iter().map(Vec::len).sum()
+    }
+}
+
 /// Returns the nearest rows to the normalized `query`, zero vectors excepted.
 ///
 /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
@@ -62,9 +73,13 @@ pub(super) async fn search_approximately(
 
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
-    let Candidates { positions, threshold, is_opposed } =
-        select_candidates(rows, query, &pass).await?;
-    let candidate_count: usize = positions.iter().map(Vec::len).sum();
+    let mut candidates = select_candidates(rows, query, &pass).await?;
+    if candidates.count_rows() / DENSE_CANDIDATE_RATIO >= neighbor_count {
+        let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
+        candidates = select_candidates(rows, query, &pass).await?;
+    }
+    let candidate_count = candidates.count_rows();
+    let Candidates { positions, threshold, is_opposed } = candidates;
     let neighbors = score_positions(rows, positions, search).await?;
     let get_squared_distance = |rank: usize| {
         neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))

@@ -66,7 +66,7 @@ impl<'a> Column<'a> {
         self.live.segment.open_data(self.reader)
     }
 
-    fn has_few_codes(&self) -> bool {
+    pub(super) fn has_few_codes(&self) -> bool {
         let range = self.index.get_clusters_range();
         range.end - range.start <= SPECULATIVE_CODES_LENGTH_MAX
     }

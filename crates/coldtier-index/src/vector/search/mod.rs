@@ -9,6 +9,7 @@
 mod approximate;
 mod candidates;
 mod column;
+mod extents;
 mod mask;
 mod probe;
 

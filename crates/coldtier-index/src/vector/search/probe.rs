@@ -6,10 +6,11 @@ use bytes::Bytes;
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
+use super::extents::{RankedCluster, retain_cheap_clusters};
 use crate::model::Result;
 use crate::vector::codes::{LookupTables, get_block_length, get_scale, iterate_blocks};
-use crate::vector::depth::ProbeProgress;
-use crate::vector::directory::{Directory, decode_cluster};
+use crate::vector::depth::{ProbeDepths, ProbeProgress};
+use crate::vector::directory::{Directory, decode_cluster, subtract_centroid};
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, iterate_set_bits, prefetch_bytes};
 use crate::vector::space::add_scaled;
@@ -49,8 +50,10 @@ pub(super) async fn probe_clusters(
     rotate_vector(&mut rotated, &mut vec![0.0; bit_count]);
     let tables = LookupTables::new(&rotated);
 
+    let error_factor = index.header.error_sample.compute_error_factor(&rotated);
+    let depths = index.header.depths.adjust_to_query(error_factor);
     let Selection { positions, ranges, is_opposed } =
-        select_clusters(rows, &directory, &tables, neighbor_count)?;
+        select_clusters(rows, &directory, &tables, depths, neighbor_count)?;
     let clusters = data.read_ranges(&ranges).await?;
     Ok(Probe { query: rotated, tables, positions, clusters, is_opposed })
 }
@@ -68,27 +71,32 @@ fn select_clusters(
     rows: &MatchingRows<'_>,
     directory: &Directory<'_>,
     tables: &LookupTables,
+    depths: ProbeDepths,
     neighbor_count: usize,
 ) -> Result<Selection> {
     let index = rows.column.index;
     let header = &index.header;
     let selectivity = rows.count_clustered_matches() as f32 / header.clustered_count as f32;
-    let mut progress = ProbeProgress::new(header.depths, neighbor_count, selectivity);
-    let (mut all_positions, mut ranges) = (Vec::with_capacity(256), Vec::with_capacity(256));
+    let mut progress = ProbeProgress::new(depths, neighbor_count, selectivity);
+    let mut clusters = Vec::with_capacity(256);
     for cluster_index in directory.rank_clusters(tables) {
         let positions =
             directory.get_positions(cluster_index, header.clustered_count, header.block_count)?;
         let match_count = rows.count_matches(positions.clone());
         progress.add_cluster(positions.len(), match_count);
         if match_count > 0 {
-            all_positions.push(positions);
-            ranges.push(directory.get_byte_range(cluster_index, index.data_offset));
+            let bytes = directory.get_byte_range(cluster_index, index.data_offset);
+            clusters.push(RankedCluster { positions, bytes, match_count });
             if progress.is_deep_enough() {
                 break;
             }
         }
     }
-    Ok(Selection { positions: all_positions, ranges, is_opposed: progress.is_opposed() })
+    if !rows.column.has_few_codes() {
+        retain_cheap_clusters(&mut clusters);
+    }
+    let (positions, ranges) = clusters.into_iter().map(|c| (c.positions, c.bytes)).unzip();
+    Ok(Selection { positions, ranges, is_opposed: progress.is_opposed() })
 }
 
 impl Probe {
@@ -106,6 +114,11 @@ impl Probe {
         let lower_error_count =
             if is_single_cluster { SINGLE_CLUSTER_ERROR_COUNT } else { error_count };
         let tables = self.tables.get_groups();
+        let Some(nearest) = self.clusters.first() else { return };
+        let error_sample = &rows.column.index.header.error_sample;
+        let error_factor = error_sample
+            .compute_error_factor(&subtract_centroid(nearest, &self.query))
+            .unwrap_or(1.0);
         let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
         // A cluster has a chunk for each block, and one more because of its centroid.
         let block_length = get_block_length(self.query.len());
@@ -115,7 +128,8 @@ impl Probe {
         for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
             prefetch_chunk();
             let (centroid_distance, blocks) = decode_cluster(cluster, &self.query);
-            let unit_error = self.tables.compute_unit_error(centroid_distance);
+            let unit_error =
+                self.tables.compute_unit_error(error_factor * error_factor * centroid_distance);
             let coefficients =
                 self.tables.get_coefficients(centroid_distance, lower_error_count * unit_error);
             let unit_width = (lower_error_count + error_count) * unit_error;

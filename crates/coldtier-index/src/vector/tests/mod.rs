@@ -210,3 +210,12 @@ fn generate_topical(seed: u64, count: usize, topic_weight: f32) -> Vec<Vec<f32>>
     }
     vectors
 }
+
+/// Returns vectors whose deviation falls with the axis, like that of embeddings with their rank.
+fn generate_anisotropic(seed: u64, count: usize) -> Vec<Vec<f32>> {
+    let mut vectors = generate_uniform(seed, count, 256);
+    for vector in &mut vectors {
+        vector.iter_mut().zip(8u16..).for_each(|(value, axis)| *value /= f32::from(axis));
+    }
+    vectors
+}

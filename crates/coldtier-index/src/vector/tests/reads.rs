@@ -1,6 +1,7 @@
 //! The rounds and ranges that a search reads.
 
 use super::*;
+use crate::vector::rotation::rotate_vector;
 
 fn count_ranges(round: &Round) -> usize {
     round.values().map(Vec::len).sum()
@@ -91,4 +92,20 @@ fn large_directory_costs_one_round_beside_the_filter() {
         let (neighbors, rounds) = fixture.try_search(&fixture.create_search(&query, 1), matches);
         assert_eq!((&neighbors.unwrap()[..], rounds.len()), (&expected[..], round_count));
     }
+}
+
+#[test]
+fn noise_shaping_lowers_the_error_only_for_queries_like_the_rows() {
+    let fixture = Fixture::build(EuclideanSquared, generate_anisotropic(1, 10_000));
+    let header =
+        &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
+    let compute_mean_factor = |mut queries: Vec<Vec<f32>>| {
+        let compute_factor = |query: &mut Vec<f32>| {
+            rotate_vector(query, &mut [0.0; 256]);
+            header.error_sample.compute_error_factor(query).unwrap()
+        };
+        queries.iter_mut().map(compute_factor).sum::<f32>() / 20.0
+    };
+    assert!(compute_mean_factor(generate_anisotropic(2, 20)) < 0.7);
+    assert!((1.0..1.5).contains(&compute_mean_factor(generate_uniform(2, 20, 256))));
 }

@@ -122,3 +122,20 @@ fn recall_holds_in_a_column_of_several_partitions() {
     let fixture = Fixture::build(EuclideanSquared, generate_uniform(1, 140_000, 4));
     assert_unfiltered_recall("partitions", &fixture, &generate_uniform(2, 20, 4), 10);
 }
+
+#[test]
+fn recall_holds_for_queries_outside_the_main_directions_of_the_rows() {
+    let fixture = Fixture::build(CosineDistance, generate_anisotropic(1, 10_000));
+    assert_unfiltered_recall("similar", &fixture, &generate_anisotropic(2, QUERY_COUNT), 10);
+    assert_unfiltered_recall("isotropic", &fixture, &generate_uniform(2, QUERY_COUNT, 256), 10);
+}
+
+#[test]
+fn recall_holds_when_isolated_clusters_are_dropped() {
+    // Repeating the elements keeps the distances, and makes the codes exceed 12 MiB.
+    let widen = |vectors: Vec<Vec<f32>>| vectors.iter().map(|vector| vector.repeat(384)).collect();
+    let fixture = Fixture::build(EuclideanSquared, widen(generate_uniform(1, 20_000, 12)));
+    let queries: Vec<_> = widen(generate_uniform(2, 20, 12));
+    assert_unfiltered_recall("unfiltered", &fixture, &queries, 10);
+    assert_recall("one in 5", &fixture, &queries, 10, |_| Some(|row| row % 5 == 0));
+}
