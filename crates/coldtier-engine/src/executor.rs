@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
+use crate::read_budget::ReadBudget;
 use crate::{Engine, NamespaceName, Result};
 
 /// The cached objects of one snapshot.
@@ -32,6 +33,8 @@ pub(crate) struct Executor {
     context: RequestContext,
     /// The pool that computes; `None` is the calling task.
     pool: Option<BlockingClass>,
+    /// Without a budget, a request has the default cost.
+    pub(crate) budget: Option<ReadBudget>,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -50,6 +53,7 @@ impl Engine {
             objects: Arc::new(SegmentObjects(objects.collect())),
             context: context.clone(),
             pool,
+            budget: None,
             round_trip_count: 0,
         }
     }
@@ -130,6 +134,10 @@ impl Executor {
 
     async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
         let counters = &self.context.counters;
+        if let Some(budget) = self.budget {
+            let needed_bytes = round.values().map(|ranges| count_distinct_bytes(ranges)).sum();
+            self.context.request_cost = budget.compute_request_cost(counters, needed_bytes);
+        }
         let earlier_wait_count = counters.count_storage_waits();
         let fetches = round
             .iter()
@@ -145,4 +153,16 @@ impl Executor {
         }
         Ok(())
     }
+}
+
+/// Returns the size of the union of `ranges`.
+pub(crate) fn count_distinct_bytes(ranges: &[Range<u64>]) -> u64 {
+    let mut ranges = ranges.to_vec();
+    ranges.sort_by_key(|range| range.start);
+    let (mut byte_count, mut covered_end) = (0, 0);
+    for range in ranges {
+        byte_count += range.end.saturating_sub(range.start.max(covered_end));
+        covered_end = covered_end.max(range.end);
+    }
+    byte_count
 }

@@ -1,6 +1,5 @@
 //! Shows the reads that a query needs on a node with an empty cache.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use coldtier_index::model::QueryRequest;
@@ -8,6 +7,7 @@ use coldtier_index::plan::{EmptyCache, Plan, Round};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
+use crate::executor::count_distinct_bytes;
 use crate::{Engine, NamespaceName, Result};
 
 impl Engine {
@@ -47,17 +47,7 @@ impl Engine {
 
 fn describe_round(round_number: usize, round: &Round) -> impl Iterator<Item = String> {
     round.iter().map(move |(name, ranges)| {
-        let (range_count, byte_count) = (ranges.len(), count_distinct_bytes(ranges.clone()));
+        let (range_count, byte_count) = (ranges.len(), count_distinct_bytes(ranges));
         format!("round {round_number}: segment {name}, {range_count} ranges, {byte_count} bytes")
     })
-}
-
-fn count_distinct_bytes(mut ranges: Vec<Range<u64>>) -> u64 {
-    ranges.sort_by_key(|range| range.start);
-    let (mut byte_count, mut covered_end) = (0, 0);
-    for range in ranges {
-        byte_count += range.end.saturating_sub(range.start.max(covered_end));
-        covered_end = covered_end.max(range.end);
-    }
-    byte_count
 }

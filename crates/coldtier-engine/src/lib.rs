@@ -24,6 +24,7 @@ mod ownership;
 mod preload;
 mod query;
 mod query_cost;
+mod read_budget;
 mod recall;
 mod registry;
 mod replication;

@@ -7,6 +7,7 @@ use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
 use crate::query_cost::is_expensive;
+use crate::read_budget::ReadBudget;
 use crate::{
     Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,
 };
@@ -29,6 +30,7 @@ impl Engine {
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
+            executor.budget = Some(ReadBudget::new(&request, row_count, contents.count_objects()));
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             let result = executor
                 .run_plan(|reader| async move {

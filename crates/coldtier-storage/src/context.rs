@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use coldtier_runtime::Instant;
 
+const DEFAULT_REQUEST_COST: u64 = 1 << 20;
+
 /// The scheduling class of a request, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -46,6 +48,8 @@ pub struct RequestContext {
     pub tenant: u64,
     /// Every call returns by this instant.
     pub deadline: Instant,
+    /// The unneeded bytes that a foreground round reads to save one request.
+    pub request_cost: u64,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
 }
@@ -53,7 +57,8 @@ pub struct RequestContext {
 impl RequestContext {
     /// Creates a context with new counters.
     pub fn new(priority: Priority, tenant: u64, deadline: Instant) -> Self {
-        Self { priority, tenant, deadline, counters: Arc::default() }
+        let request_cost = DEFAULT_REQUEST_COST;
+        Self { priority, tenant, deadline, request_cost, counters: Arc::default() }
     }
 }
 

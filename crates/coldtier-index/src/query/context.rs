@@ -10,6 +10,10 @@ use crate::model::{
 use crate::plan::{Reader, try_join_all};
 use crate::segment::{Field, LiveSegment, Segment, Snapshot};
 
+/// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
+/// save no round.
+const SMALL_SNAPSHOT_SIZE: u64 = 8 << 20;
+
 /// A snapshot and the reader of its segments.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
@@ -20,14 +24,16 @@ pub(super) struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    /// Adds the small segments to the first round, so that they need no other.
+    /// Adds all of a small snapshot to the first round, so that it needs no other.
     pub(super) fn new(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
         result_bytes: &'a AtomicUsize,
     ) -> Self {
         let context = Self { snapshot, reader, result_bytes };
-        context.iter_segments().for_each(|segment| segment.request_small_data(reader));
+        if context.iter_segments().map(Segment::data_length).sum::<u64>() <= SMALL_SNAPSHOT_SIZE {
+            context.iter_segments().for_each(|segment| segment.request_all_data(reader));
+        }
         context
     }
 

@@ -17,8 +17,8 @@ use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Sch
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::vector::VectorIndex;
 
-/// Data up to this size transfers in less time than a round trip takes.
-const SMALL_DATA_SIZE: u64 = 4 << 20;
+/// An id field up to this size transfers in less time than a round trip takes.
+const SMALL_ID_FIELD_SIZE: u64 = 4 << 20;
 
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
@@ -137,11 +137,9 @@ impl Segment {
         self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)
     }
 
-    /// Adds all the data to the next round if it is small, so that no later read needs a round.
-    pub fn request_small_data(&self, reader: &Reader) {
-        if self.data_length() <= SMALL_DATA_SIZE {
-            request_uncached_range(self.open_data(reader), 0..self.data_length());
-        }
+    /// Adds all the data to the next round, so that no later read needs a round.
+    pub fn request_all_data(&self, reader: &Reader) {
+        request_uncached_range(self.open_data(reader), 0..self.data_length());
     }
 
     /// Adds the row index of a large segment to the next round, so that a later
@@ -156,7 +154,7 @@ impl Segment {
     /// It does nothing if the field is not small.
     pub fn request_ids(&self, reader: &Reader) {
         let field = self.open_id_field(reader);
-        if field.get_size() <= SMALL_DATA_SIZE {
+        if field.get_size() <= SMALL_ID_FIELD_SIZE {
             field.request_all();
         }
     }

@@ -12,10 +12,15 @@ use super::extent_map::{ExtentMap, get_length, normalize_ranges};
 use super::memory::{QueueKind, concatenate_blocks};
 use super::object::FillToken;
 use super::pages::{Block, align_range};
-use super::planner::{CostModel, WHOLE_OBJECT_LENGTH};
+use super::planner::CostModel;
 use super::shared_read::{Fill, Granularity, PendingRead, PendingReads, SharedRead};
 use crate::scheduler::Pressure;
 use crate::{BackendError, Priority, RequestContext, StorageError};
+
+/// A foreground miss on an object up to this size reads all of it, in one GET.
+const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
+/// An object up to this size is never read in chunks.
+const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 
 /// The GETs that one round waits for.
 struct RoundReads {
@@ -178,7 +183,7 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let model =
-            CostModel::for_foreground(&missing, self.object.length, pressure != Pressure::None)
+            CostModel::for_foreground(&missing, context.request_cost, pressure != Pressure::None)
                 .scale_to_bandwidth(self.tiers.storage.get_bandwidth(), pressure);
         let mut reads = model.plan_reads(&missing);
         let granularity = self.select_granularity(reads.len(), pressure, context);
@@ -210,7 +215,7 @@ impl CachedObject {
         pressure: Pressure,
         context: &RequestContext,
     ) -> Granularity {
-        if context.priority != Priority::Query || self.object.length <= WHOLE_OBJECT_LENGTH {
+        if context.priority != Priority::Query || self.object.length <= SMALL_OBJECT_LENGTH {
             return Granularity::Ranges;
         }
         let mut demand = self.object.demand.lock();

@@ -9,17 +9,15 @@ use super::extent_map::get_length;
 use super::pages::PAGE_SIZE;
 use crate::scheduler::Pressure;
 
-/// A foreground miss on an object up to this size reads all of it, which saves the next round.
-pub(super) const WHOLE_OBJECT_LENGTH: u64 = 5 << 20;
-/// With the head, a small namespace takes four GETs.
-const WHOLE_OBJECT_REQUESTS: u64 = 3;
-/// 15 ms at 90 MB/s.
-const FOREGROUND_READ_LENGTH: u64 = 1_350_000;
+/// The longest GET is a third of its round's bytes, within this range: 15 to 19 ms at 90 MB/s.
+const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
+const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
 /// A round that needs more full-length GETs than this lengthens them instead.
-const PREFERRED_REQUEST_COUNT: u64 = 16;
+const LARGE_ROUND_REQUEST_COUNT: u64 = 6;
 /// 47 ms at 90 MB/s.
 const MAX_FOREGROUND_READ_LENGTH: u64 = 4 << 20;
-const FOREGROUND_REQUEST_COST: u64 = 1 << 20;
+/// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
+const MAX_EXTENT_REQUEST_COUNT: u64 = 8;
 /// Scales the length and the request cost while requests are the scarce resource.
 const PRESSURE_FACTOR: u64 = 3;
 /// Saving a GET is worth at most 1 ms of the node's bandwidth. See `journal/cache-loss.md`.
@@ -43,17 +41,19 @@ impl CostModel {
     /// Returns the model of a round that a client waits for.
     pub(super) fn for_foreground(
         ranges: &[Range<u64>],
-        object_length: u64,
+        request_cost: u64,
         is_request_limited: bool,
     ) -> Self {
-        let is_whole = object_length <= WHOLE_OBJECT_LENGTH;
-        let request_count = if is_whole { WHOLE_OBJECT_REQUESTS } else { PREFERRED_REQUEST_COUNT };
-        let length = ranges.iter().map(get_length).sum::<u64>().div_ceil(request_count);
-        let length = length.clamp(FOREGROUND_READ_LENGTH, MAX_FOREGROUND_READ_LENGTH);
+        let byte_count: u64 = ranges.iter().map(get_length).sum();
+        let length = byte_count
+            .div_ceil(SMALL_ROUND_REQUEST_COUNT)
+            .clamp(FOREGROUND_READ_LENGTHS.start, FOREGROUND_READ_LENGTHS.end)
+            .max(byte_count.div_ceil(LARGE_ROUND_REQUEST_COUNT))
+            .min(MAX_FOREGROUND_READ_LENGTH);
         let factor = if is_request_limited { PRESSURE_FACTOR } else { 1 };
         Self {
             max_length: (factor * length).next_multiple_of(PAGE_SIZE),
-            request_cost: factor * FOREGROUND_REQUEST_COST,
+            request_cost: factor * request_cost,
         }
     }
 
@@ -68,26 +68,30 @@ impl CostModel {
 
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
-        let parts: Vec<_> = ranges.iter().flat_map(|range| self.split_evenly(range)).collect();
-        // `best[n]` is the least cost of the first `n` parts, and the first part of its last GET.
+        // `best[n]` is the least cost of the first `n` ranges, and the first range of its last extent.
         let mut best = vec![(0, 0)];
-        for (last, part) in parts.iter().enumerate() {
-            let spans = (0..=last).rev().map(|first| (part.end - parts[first].start, first));
-            let cheapest = spans
-                .take_while(|&(length, _)| length <= self.max_length)
-                .map(|(length, first)| (best[first].0 + length + self.request_cost, first))
+        for (last, range) in ranges.iter().enumerate() {
+            let length_max = get_length(range).max(MAX_EXTENT_REQUEST_COUNT * self.max_length);
+            let extents = (0..=last).rev().map(|first| (range.end - ranges[first].start, first));
+            let cheapest = extents
+                .take_while(|&(length, _)| length <= length_max)
+                .map(|(length, first)| (best[first].0 + self.compute_cost(length), first))
                 .min();
             best.extend(cheapest);
         }
-        let mut reads = Vec::new();
-        let mut remaining_count = parts.len();
+        let mut extents = Vec::new();
+        let mut remaining_count = ranges.len();
         while remaining_count > 0 {
             let (_, first) = best[remaining_count];
-            reads.push(parts[first].start..parts[remaining_count - 1].end);
+            extents.push(ranges[first].start..ranges[remaining_count - 1].end);
             remaining_count = first;
         }
-        reads.reverse();
-        reads
+        extents.iter().rev().flat_map(|extent| self.split_evenly(extent)).collect()
+    }
+
+    /// Returns the cost of reading an extent of `length` bytes.
+    fn compute_cost(self, length: u64) -> u64 {
+        length + self.request_cost * length.div_ceil(self.max_length)
     }
 
     fn split_evenly(self, range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
@@ -114,7 +118,7 @@ mod tests {
     const MODEL: CostModel = CostModel { max_length: 40 * PAGE_SIZE, request_cost: 15 * PAGE_SIZE };
 
     fn compute_cost(reads: &[Range<u64>]) -> u64 {
-        reads.iter().map(|read| get_length(read) + MODEL.request_cost).sum()
+        reads.iter().map(|read| MODEL.compute_cost(get_length(read))).sum()
     }
 
     /// Tries every subset of the gaps.
@@ -126,8 +130,6 @@ mod tests {
             normalize_ranges(ranges.iter().cloned().chain(gaps).collect())
         };
         let plans = (0..1 << (ranges.len() - 1)).map(build_reads);
-        let plans =
-            plans.filter(|reads| reads.iter().all(|read| get_length(read) <= MODEL.max_length));
         plans.map(|reads| compute_cost(&reads)).min().unwrap()
     }
 

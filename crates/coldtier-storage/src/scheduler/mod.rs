@@ -84,7 +84,7 @@ impl Call<'_> {
     }
 
     fn create_claim(&self) -> Claim {
-        let RequestContext { priority, tenant, deadline, ref counters } = *self.context;
+        let RequestContext { priority, tenant, deadline, ref counters, .. } = *self.context;
         let class = match priority {
             _ if self.promotion.initialized() => Class::Promoted,
             Priority::Lease | Priority::Query => Class::Query,

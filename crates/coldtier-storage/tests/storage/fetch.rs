@@ -59,8 +59,8 @@ async fn round_merges_near_ranges_and_splits_long_ones() {
     let mut ranges: Vec<_> = rows.map(|start| start..start + 2000).collect();
     ranges.push(32 * MIB..37 * MIB);
     let (object, start) = (fixture.open_uncached(), Instant::now());
-    assert_eq!(fixture.count_requests(&object, &ranges).await, 6 + 4);
-    assert!(start.elapsed() <= LATENCY + Duration::from_millis(15));
+    assert_eq!(fixture.count_requests(&object, &ranges).await, 6 + 3);
+    assert!(start.elapsed() <= LATENCY + Duration::from_millis(20));
     assert_eq!(fixture.count_requests(&object, &ranges).await, 0);
 }
 
@@ -76,10 +76,10 @@ async fn throttled_partition_gets_fewer_requests() {
 
 #[tokio::test(start_paused = true)]
 async fn small_object_is_read_whole() {
-    let fixture = Fixture::new(4 * MIB).await;
+    let fixture = Fixture::new(900_000).await;
     let object = fixture.open_uncached();
-    assert_eq!(fixture.count_requests(&object, &[10..20]).await, 3);
-    assert!(object.get_range(0..4 * MIB).unwrap() == fixture.contents);
+    assert_eq!(fixture.count_requests(&object, &[10..20]).await, 1);
+    assert!(object.get_range(0..900_000).unwrap() == fixture.contents);
 }
 
 #[tokio::test(start_paused = true)]

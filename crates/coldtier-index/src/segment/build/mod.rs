@@ -155,8 +155,8 @@ impl SegmentBuilder {
         Ok(())
     }
 
-    /// Returns the fields in stored order, which puts those of a keyword query next to one another
-    /// and to the vector codes.
+    /// Returns the fields in stored order. The value fields are last, so that a filter shares a
+    /// request with the vector codes that follow them.
     fn list_fields(&self) -> Vec<FieldSource<'_>> {
         let attributes = self.schema.attributes.values().filter(|a| self.has_values[&a.id]);
         let values =
@@ -165,7 +165,7 @@ impl SegmentBuilder {
                 _ => FieldSource::Scalar(a.id),
             });
         let texts = attributes.filter_map(|a| Some(FieldSource::Text(a.id, a.full_text.as_ref()?)));
-        values.chain([FieldSource::Id]).chain(texts).collect()
+        texts.chain([FieldSource::Id]).chain(values).collect()
     }
 
     fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {

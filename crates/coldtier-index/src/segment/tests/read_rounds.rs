@@ -45,7 +45,7 @@ fn requested_ranges_save_the_second_round() {
     };
     assert_eq!(count_rounds(|_, _| {}), 2);
     assert_eq!(count_rounds(Segment::request_ids), 1);
-    assert_eq!(count_rounds(Segment::request_small_data), 1);
+    assert_eq!(count_rounds(Segment::request_all_data), 1);
 }
 
 #[test]

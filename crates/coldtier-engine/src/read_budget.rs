@@ -1,0 +1,68 @@
+//! The requests and bytes that a cold query aims for, from which follows how its ranges are merged.
+//!
+//! No fixed price of a request suits every query: one that must read all vector codes and many
+//! posting lists is short of bytes, and one that reads scattered rows is short of requests. The
+//! budget is not a limit; a query always reads what it needs. See `journal/read-planner.md`.
+
+use coldtier_index::model::{Query, QueryRequest};
+use coldtier_storage::RequestCounters;
+
+/// The budget of one subquery for 10 results, in a namespace of up to `BASE_ROW_COUNT` rows.
+const BASE_ROW_COUNT: f64 = 50_000.0;
+const BASE_RESULT_COUNT: f64 = 10.0;
+const BASE_REQUEST_COUNT: f64 = 16.0;
+const BASE_BYTE_COUNT: f64 = 10e6;
+
+/// With these powers of the row count, 1M rows have 36 requests and 32 MB.
+const REQUEST_EXPONENT: f64 = 0.27;
+const BYTE_EXPONENT: f64 = 0.39;
+
+const REQUESTS_PER_FURTHER_SUBQUERY: f64 = 8.0;
+/// One for its indexes and one for its rows.
+const REQUESTS_PER_FURTHER_OBJECT: f64 = 2.0;
+
+/// The range of the request cost, as shares of the byte budget.
+const REQUEST_COST_SHARE_MIN: f64 = 0.014;
+const REQUEST_COST_SHARE_MAX: f64 = 0.14;
+
+/// The request cost, as a multiple of the spare bytes per remaining request. Few gaps are short
+/// enough to be merged, and those average half of the cost.
+const REQUEST_COST_FACTOR: f64 = 3.5;
+
+/// The share of the bytes that the round after the head leaves for rows.
+const ROW_BYTE_SHARE: f64 = 0.13;
+
+/// The budget of one query, its head included.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadBudget {
+    request_count: f64,
+    byte_count: f64,
+}
+
+impl ReadBudget {
+    pub(crate) fn new(request: &QueryRequest, row_count: u64, object_count: usize) -> Self {
+        let limits = request.queries.iter().map(|query| match query {
+            Query::Rows(query) => query.limit,
+            Query::Aggregate(_) => 0,
+        });
+        let result_factor = (limits.max().unwrap_or(0) as f64 / BASE_RESULT_COUNT).max(1.0).sqrt();
+        let size_factor = (row_count as f64 / BASE_ROW_COUNT).max(1.0);
+        let request_count = BASE_REQUEST_COUNT * size_factor.powf(REQUEST_EXPONENT)
+            + REQUESTS_PER_FURTHER_SUBQUERY * request.queries.len().saturating_sub(1) as f64
+            + REQUESTS_PER_FURTHER_OBJECT * object_count.saturating_sub(1) as f64;
+        Self {
+            request_count: request_count * result_factor,
+            byte_count: BASE_BYTE_COUNT * size_factor.powf(BYTE_EXPONENT) * result_factor,
+        }
+    }
+
+    /// Returns the unneeded bytes that are worth one request in a round that needs `needed_bytes`.
+    pub(crate) fn compute_request_cost(self, spent: &RequestCounters, needed_bytes: u64) -> u64 {
+        let reserved_share = if spent.get_request_count() <= 1 { ROW_BYTE_SHARE } else { 0.0 };
+        let spare_bytes = (1.0 - reserved_share) * self.byte_count
+            - (spent.get_storage_bytes() + needed_bytes) as f64;
+        let remaining_count = (self.request_count - spent.get_request_count() as f64).max(1.0);
+        let share = REQUEST_COST_FACTOR * spare_bytes / remaining_count / self.byte_count;
+        (share.clamp(REQUEST_COST_SHARE_MIN, REQUEST_COST_SHARE_MAX) * self.byte_count) as u64
+    }
+}
