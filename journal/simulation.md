@@ -63,3 +63,21 @@ slot, so no sweep visits it. It stays listed. The recovery check exempts exactly
 - **Every crashed node may come back.** Then a cluster without takeover recovers too. One restart in
   ten is now omitted.
 
+## The long run
+
+Seeds 0 to 99,999 took 15 minutes on 9 threads at low priority, on a machine with a load average
+near 100. They cover 33 days of virtual time, 3.0 million acknowledged writes, 13.2 million
+answered queries, 1.0 million incidents and 13.3 million faulty storage requests.
+
+No seed broke a safety check. Three did not recover: 37,017 and 53,330 above, and 72,475, which shows
+the same livelock as 53,330. The run preceded both fixes and the confirmation of forwarded writes.
+With all three, seeds 100,000 to 104,999 pass. That is too few to show the absence of a failure that
+took 30,000 seeds, so the long run is still to be repeated.
+
+## Weakened rules
+
+`experiments/weakened-rules` has 56 patches and the table of results. The simulation catches 49, and
+45 of those within 300 seeds. Five of the rest protect no promise. Two are real gaps of the fault
+schedule, missed in 2,000 seeds each: an activation delay without slack for clock drift, and the
+omission of the guards' last check before a swap. Both first appeared to be caught, as a replay, by the
+checker that miscounted evictions; every `ReplayedWrite` result was measured again after its correction.
