@@ -38,8 +38,6 @@ pub(crate) fn configure_process(args: &ProcessArgs) {
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
     raise_descriptor_limit();
-    // Returns freed memory to the system after one second instead of four.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
     if args.exit_on_stdin_close {
         std::thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();

@@ -20,7 +20,11 @@ use crate::{Engine, EngineError, Result, WriteOutcome};
 
 /// Together these bound the rows that a merge holds outside its builder.
 const BATCH_BYTES: u64 = 3 << 20;
-const READ_AHEAD_BATCH_COUNT: usize = 4;
+const READ_AHEAD_BATCH_COUNT_MIN: usize = 4;
+const READ_AHEAD_BATCH_COUNT_MAX: usize = 12;
+
+/// Read-ahead may take this fraction of the input, which clustering needs afterwards anyway.
+const READ_AHEAD_DIVISOR: usize = 6;
 
 /// A larger output is written to a scratch file.
 const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
@@ -71,6 +75,7 @@ impl Engine {
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<NewSegment> {
+        let started_at = self.runtime.now();
         let mut builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
 
         let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
@@ -79,19 +84,33 @@ impl Engine {
             let read = read_batch(executor.clone(), schema.clone(), segment, ordinals);
             self.runtime.spawn_scoped(TaskClass::Normal, read)
         };
-        let mut reads = stream::iter(batches).map(start_read).buffered(READ_AHEAD_BATCH_COUNT);
+        let read_ahead_count = (batches.len() / READ_AHEAD_DIVISOR)
+            .clamp(READ_AHEAD_BATCH_COUNT_MIN, READ_AHEAD_BATCH_COUNT_MAX);
+        let mut reads = stream::iter(batches).map(start_read).buffered(read_ahead_count);
         while let Some(documents) = reads.next().await {
             let documents = documents?;
             let add_batch = move || {
-                documents.iter().try_for_each(|document| builder.add(document))?;
+                documents.into_iter().try_for_each(|document| builder.add(&document))?;
                 Ok::<_, IndexError>(builder)
             };
             builder = self.runtime.run_blocking(pool, add_batch).await?;
         }
 
+        let read_at = self.runtime.now();
         let finish = move || SegmentOutput::finish(builder, scratch_directory.as_deref());
         let output = self.runtime.run_blocking(pool, finish).await?;
-        self.store_segment(namespace, output, context).await
+        let built_at = self.runtime.now();
+        let output = self.store_segment(namespace, output, context).await?;
+        tracing::debug!(
+            namespace = %namespace.name,
+            input_count = inputs.len(),
+            row_count = output.segment.count_rows(),
+            read_time = ?(read_at - started_at),
+            build_time = ?(built_at - read_at),
+            upload_time = ?(self.runtime.now() - built_at),
+            "merged segments",
+        );
+        Ok(output)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use coldtier_index::model::Schema;
 
+use super::compactor::MEDIUM_MERGE_BYTES_MAX;
 use crate::EngineConfig;
 use crate::head::{Contents, HeadSegment};
 
@@ -58,11 +59,20 @@ pub(crate) fn select_active_inputs<'a>(
         tail.extend(objects.first().filter(|object| object.estimate_live_bytes() <= bytes_max));
         return tail;
     }
+    let compacting = contents.segments.iter().filter(|s| compacting_ids.contains(&s.id));
+    let has_long_merge = is_long_merge(&compacting.collect::<Segments>());
+    // A second long merge would only queue, with inputs that count against the limit.
+    while has_long_merge && is_long_merge(&objects) {
+        objects.pop();
+    }
+    let is_blocked = has_long_merge
+        && compacting_ids.len() <= TIER_SEGMENT_COUNT_MIN
+        && contents.count_objects() >= config.segment_count_max;
     let is_outdated = |object| needs_rewrite(&[object], &contents.schema, ACTIVE_DELETED_RATIO_MAX);
     let tier_count = count_tier(&objects);
     let input_count = if let Some(index) = objects.iter().copied().position(is_outdated) {
         index + 1
-    } else if tier_count >= TIER_SEGMENT_COUNT_MIN {
+    } else if tier_count >= TIER_SEGMENT_COUNT_MIN || is_blocked {
         tier_count
     } else if compacting_ids.is_empty() && objects.len() > (config.segment_count_max / 2).max(1) {
         // The sizes are too uneven for a tier, but the count must stay clear of its limit.
@@ -71,7 +81,16 @@ pub(crate) fn select_active_inputs<'a>(
         0
     };
     objects.truncate(input_count);
+    if is_long_merge(&objects) {
+        // The other objects keep merging meanwhile, which makes room for writes.
+        objects.drain(..input_count.saturating_sub(TIER_SEGMENT_COUNT_MIN));
+    }
     objects
+}
+
+/// Reports whether merging `inputs` takes longer than a write can wait. See `journal/bulk-ingest.md`.
+fn is_long_merge(inputs: &[&HeadSegment]) -> bool {
+    count_live_bytes(inputs) > MEDIUM_MERGE_BYTES_MAX
 }
 
 /// Selects the inputs that leave one base object and at most one small one.

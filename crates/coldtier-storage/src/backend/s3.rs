@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{FutureExt, poll_fn};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, AwsCredentialProvider};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
@@ -14,6 +16,8 @@ use object_store::{
     ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     StaticCredentialProvider, UpdateVersion,
 };
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::block_in_place;
 
 use super::s3_transport::{ClassifyingConnector, convert_error};
 use super::{Backend, BackendError, ETag, ObjectEntry, Operation, PutCondition, Request, Response};
@@ -23,6 +27,7 @@ use crate::{Priority, SetupError};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// S3 returns at most this many keys for one request.
 const MAX_LIST_LIMIT: usize = 1000;
+const MAX_INLINE_SIGNED_LENGTH: usize = 2 << 20;
 
 /// The source of the keys that sign requests.
 #[derive(Clone)]
@@ -135,7 +140,9 @@ impl Backend for S3Backend {
                 client.create_multipart(path).await.map(Response::UploadCreated)
             }
             Operation::UploadPart { upload_id, part_index, body } => {
-                let part = client.put_part(path, &upload_id, part_index, body.into()).await;
+                let length = body.len();
+                let upload = client.put_part(path, &upload_id, part_index, body.into());
+                let part = run_upload(length, upload).await;
                 part.map(|part| Response::Stored(ETag::new(part.content_id)))
             }
             Operation::CompleteUpload { upload_id, parts } => {
@@ -229,8 +236,23 @@ async fn put_object(
             PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
         }
     };
-    let result = client.put_opts(path, body.into(), mode.into()).await?;
+    let result = run_upload(body.len(), client.put_opts(path, body.into(), mode.into())).await?;
     require_etag(result.e_tag).map(Response::Stored)
+}
+
+/// Runs `upload`, whose first poll hashes the body for its signature, at about 2 MB a millisecond.
+/// For a large body, the other tasks of this thread move to another one meanwhile.
+async fn run_upload<F: Future + Unpin>(body_length: usize, mut upload: F) -> F::Output {
+    if body_length > MAX_INLINE_SIGNED_LENGTH
+        && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
+    {
+        let poll_once =
+            |context: &mut Context| Poll::Ready(block_in_place(|| upload.poll_unpin(context)));
+        if let Poll::Ready(output) = poll_fn(poll_once).await {
+            return output;
+        }
+    }
+    upload.await
 }
 
 fn require_etag(header: Option<String>) -> object_store::Result<ETag> {

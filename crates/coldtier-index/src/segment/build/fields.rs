@@ -9,6 +9,7 @@ use super::dictionary::DictionaryWriter;
 use super::invert::{FieldSource, RunReader};
 use super::output::DataWriter;
 use super::spill::SpillBuffer;
+use super::term_table::read_key_prefix;
 use crate::model::{IndexError, Result};
 use crate::segment::field::{FieldLayout, FieldTotals};
 use crate::segment::postings::{Posting, write_postings};
@@ -65,23 +66,29 @@ fn merge_runs(
     mut readers: Vec<RunReader>,
     mut visit: impl FnMut(&[u8], &[Posting]) -> Result<()>,
 ) -> Result<()> {
-    // Equal keys leave the heap in run order, so their postings ascend.
+    // Equal keys leave the heap in run order, so their postings ascend. The prefix decides most
+    // comparisons without reading the keys.
     let mut heap = BinaryHeap::new();
     for (run_index, reader) in readers.iter_mut().enumerate() {
         let mut key = Vec::new();
         if reader.advance(&mut key)? {
-            heap.push(Reverse((key, run_index)));
+            heap.push(Reverse((read_key_prefix(&key), key, run_index)));
         }
     }
     let (mut current_key, mut postings) = (Vec::new(), Vec::new());
-    while let Some(Reverse((smallest_key, _))) = heap.peek() {
+    while let Some(Reverse((smallest_prefix, smallest_key, _))) = heap.peek() {
         current_key.clone_from(smallest_key);
+        let current_prefix = *smallest_prefix;
         postings.clear();
-        while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == current_key) {
-            let Reverse((key, run_index)) = &mut *top;
+        while let Some(mut top) =
+            heap.peek_mut().filter(|top| top.0.0 == current_prefix && top.0.1 == current_key)
+        {
+            let Reverse((prefix, key, run_index)) = &mut *top;
             let reader = &mut readers[*run_index];
             reader.for_each_posting(|posting| postings.push(posting))?;
-            if !reader.advance(key)? {
+            if reader.advance(key)? {
+                *prefix = read_key_prefix(key);
+            } else {
                 PeekMut::pop(top);
             }
         }

@@ -6,9 +6,8 @@
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
 use super::spill::{RecordReader, SpillBuffer};
+use super::term_table::TermTable;
 use crate::model::{AttributeId, Document, FullTextOptions, Result, Value};
 use crate::segment::encoding::{Decoder, write_offset, write_slice};
 use crate::segment::key::{encode_id_key, encode_key};
@@ -27,21 +26,37 @@ pub(super) enum FieldSource<'a> {
     Text(AttributeId, &'a FullTextOptions),
 }
 
-/// Accumulates the postings of one field.
+/// The state of a term in an [`Inverter`].
+#[derive(Clone, Copy, Default)]
+struct TermState {
+    posting_count: u32,
+    /// One more than the index of the term's last posting.
+    postings_end: u32,
+}
+
+/// Accumulates the postings of one field, without an allocation per term.
 pub(super) struct Inverter<'a> {
     source: FieldSource<'a>,
     lengths: Vec<Posting>,
-    terms: FxHashMap<Vec<u8>, Vec<Posting>>,
+    table: TermTable,
+    /// By term number.
+    terms: Vec<TermState>,
+    /// Each posting with its term number, in ascending order of ordinal.
+    postings: Vec<(u32, Posting)>,
+    /// The index of the current row's first posting.
+    row_start: u32,
 }
 
 impl<'a> Inverter<'a> {
     pub(super) fn new(source: FieldSource<'a>) -> Self {
-        Self { source, lengths: Vec::new(), terms: FxHashMap::default() }
+        let (lengths, table, terms, postings) = Default::default();
+        Self { source, lengths, table, terms, postings, row_start: 0 }
     }
 
     /// Adds a row. Ordinals must ascend.
     pub(super) fn add(&mut self, ordinal: u32, document: &Document) {
         let mut token_count = 0;
+        self.row_start = self.postings.len() as u32;
         match self.source {
             FieldSource::Id => self.add_key(ordinal, &encode_id_key(&document.id)),
             FieldSource::Scalar(attribute_id) | FieldSource::Array(attribute_id) => {
@@ -63,28 +78,48 @@ impl<'a> Inverter<'a> {
         self.lengths.push(Posting { ordinal, frequency: token_count });
     }
 
+    #[inline]
     fn add_key(&mut self, ordinal: u32, key: &[u8]) {
-        let posting = Posting { ordinal, frequency: 1 };
-        let Some(postings) = self.terms.get_mut(key) else {
-            self.terms.insert(key.to_vec(), vec![posting]);
-            return;
-        };
-        match postings.last_mut() {
-            Some(last) if last.ordinal == ordinal => last.frequency += 1,
-            _ => postings.push(posting),
+        let term_number = self.table.insert_key(key);
+        if term_number as usize == self.terms.len() {
+            self.terms.push(TermState::default());
+        }
+        let term = &mut self.terms[term_number as usize];
+        if term.postings_end > self.row_start {
+            self.postings[term.postings_end as usize - 1].1.frequency += 1;
+        } else {
+            self.postings.push((term_number, Posting { ordinal, frequency: 1 }));
+            term.posting_count += 1;
+            term.postings_end = self.postings.len() as u32;
         }
     }
 
-    pub(super) fn encode_run(self) -> Result<Vec<u8>> {
-        let mut terms: Vec<_> = self.terms.into_iter().collect();
-        terms.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+    pub(super) fn encode_run(mut self) -> Result<Vec<u8>> {
+        // A counting sort groups the postings by term and keeps their order.
+        let mut start = 0;
+        for term in &mut self.terms {
+            term.postings_end = start;
+            start += term.posting_count;
+        }
+        let mut sorted = vec![Posting { ordinal: 0, frequency: 0 }; self.postings.len()];
+        for (term_number, posting) in self.postings {
+            let end = &mut self.terms[term_number as usize].postings_end;
+            sorted[*end as usize] = posting;
+            *end += 1;
+        }
+
         let (mut run, mut entry) = (Vec::new(), Vec::new());
-        for (key, postings) in [(Vec::new(), self.lengths)].into_iter().chain(terms) {
+        let mut write_entry = |key: &[u8], postings: &[Posting]| {
             entry.clear();
-            write_slice(&mut entry, &key);
-            write_varint_postings(&mut entry, &postings, None);
-            write_offset(&mut run, entry.len())?;
-            run.extend_from_slice(&entry);
+            write_slice(&mut entry, key);
+            write_varint_postings(&mut entry, postings, None);
+            write_offset(&mut run, entry.len()).map(|()| run.extend_from_slice(&entry))
+        };
+        write_entry(&[], &self.lengths)?;
+        for term_number in self.table.list_sorted_terms() {
+            let TermState { posting_count, postings_end } = self.terms[term_number as usize];
+            let range = (postings_end - posting_count) as usize..postings_end as usize;
+            write_entry(self.table.get_key(term_number), &sorted[range])?;
         }
         Ok(run)
     }

@@ -13,6 +13,7 @@ mod rows;
 mod scratch_file;
 mod spill;
 mod staging;
+mod term_table;
 mod vectors;
 
 use std::collections::BTreeMap;
@@ -60,6 +61,7 @@ pub struct SegmentBuilder {
     has_values: BTreeMap<AttributeId, bool>,
     id_type: Option<ScalarType>,
     rows: StagedRows,
+    encoder: RowEncoder<'static>,
     /// In ascending order of attribute id. The first that is not empty orders the rows.
     vector_columns: Vec<VectorColumn>,
 }
@@ -78,6 +80,7 @@ impl SegmentBuilder {
             has_values: collect_attribute_ids(&schema).into_iter().map(|id| (id, false)).collect(),
             id_type: schema.id_type,
             rows: StagedRows::new(scratch_directory.clone()),
+            encoder: RowEncoder::default(),
             vector_columns,
             schema,
             scratch_directory,
@@ -90,8 +93,8 @@ impl SegmentBuilder {
         self.vector_columns.iter().try_for_each(|column| column.check_type(document))?;
         let attributes =
             document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
-        let mut row = Vec::new();
-        RowEncoder::default().write_row(&mut row, &document.id, attributes);
+        let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
+        self.encoder.write_row(&mut row, &document.id, attributes);
         let (row_index, row_offset) = (self.rows.row_count(), self.rows.append(&row)?);
         let row = Row { bytes: row.into(), symbols: &SymbolTable::default() };
         for column in &mut self.vector_columns {

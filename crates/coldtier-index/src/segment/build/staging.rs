@@ -47,6 +47,10 @@ impl StagedRows {
         self.offsets[indexes.end as usize] - self.offsets[indexes.start as usize]
     }
 
+    pub(super) fn get_mean_size(&self) -> usize {
+        (self.get_size(0..self.row_count()) / u64::from(self.row_count().max(1))) as usize
+    }
+
     pub(super) fn read_document(&self, index: u32) -> Result<Document> {
         let mut bytes = vec![0; self.get_size(index..index + 1) as usize];
         self.spill.read_at(self.offsets[index as usize], &mut bytes)?;

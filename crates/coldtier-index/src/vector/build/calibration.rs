@@ -10,7 +10,6 @@ use crate::model::Result;
 use crate::vector::codes::LookupTables;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{Directory, pack_key};
-use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
 
 const QUERY_COUNT: usize = 256;
@@ -94,16 +93,17 @@ impl Calibrator {
         if self.queries.is_empty() {
             return matches;
         }
-        let simd = Simd::detect();
         let points = Points::from_vectors(vectors, self.points.get_dimension_count());
+        let indexes = points.list_indexes();
         for (query_index, query) in self.queries.iter().enumerate() {
             let query_point = self.points.get_point(query_index as u32);
-            for (point, position) in points.iterate_points().zip(first_position..) {
-                let key = pack_key(point.compute_distance(query_point, simd), position);
+            points.visit_distances(query_point, &indexes, |index, distance| {
+                let position = first_position + index;
+                let key = pack_key(distance, position);
                 if key < query.key_max && !query.term_positions.contains(&position) {
                     matches.push((query_index, key));
                 }
-            }
+            });
         }
         matches
     }

@@ -66,16 +66,18 @@ impl Centroids {
         point.compute_distance(self.points.get_point(label), simd) + self.penalties[label as usize]
     }
 
-    fn find_nearest(&self, point: Point<'_>, labels: impl Iterator<Item = u32>) -> Option<u32> {
-        let simd = Simd::detect();
-        let compute_key = |label: u32| pack_key(self.compute_distance(point, label, simd), label);
-        labels.map(compute_key).min().map(|key| key as u32)
+    fn find_nearest(&self, point: Point<'_>, labels: &[u32]) -> Option<u32> {
+        let mut key_min = u64::MAX;
+        self.points.visit_distances(point, labels, |label, distance| {
+            key_min = key_min.min(pack_key(distance + self.penalties[label as usize], label));
+        });
+        (!labels.is_empty()).then_some(key_min as u32)
     }
 
     /// Returns the index of the nearest centroid of each point of `indexes`.
     pub(super) fn label_points(&self, points: &Points, indexes: &[u32]) -> Vec<u32> {
-        let labels = 0..self.penalties.len() as u32;
-        let find_label = |&index| self.find_nearest(points.get_point(index), labels.clone());
+        let labels = self.points.list_indexes();
+        let find_label = |&index| self.find_nearest(points.get_point(index), &labels);
         indexes.iter().filter_map(find_label).collect()
     }
 
@@ -90,12 +92,11 @@ impl Centroids {
 
     /// Returns the `count` centroids that are nearest to centroid `label`, itself included.
     fn list_neighbors(&self, label: u32, count: usize) -> Vec<u32> {
-        let (simd, centroid) = (Simd::detect(), self.points.get_point(label));
-        let compute_key = |(other, other_label): (Point<'_>, u32)| {
-            let distance = centroid.compute_distance(other, simd);
-            pack_key(if other_label == label { f32::MIN } else { distance }, other_label)
-        };
-        let mut keys: Vec<u64> = self.points.iterate_points().zip(0..).map(compute_key).collect();
+        let (centroid, labels) = (self.points.get_point(label), self.points.list_indexes());
+        let mut keys = Vec::with_capacity(labels.len());
+        self.points.visit_distances(centroid, &labels, |other, distance| {
+            keys.push(pack_key(if other == label { f32::MIN } else { distance }, other));
+        });
         if count < keys.len() {
             keys.select_nth_unstable(count);
         }
@@ -147,7 +148,7 @@ pub(super) fn refine_clusters(
             neighbors.retain(|&other| iteration > 0 || clusters[other as usize].len() >= size_min);
             let find_target = |&index| {
                 let point = points.get_point(index);
-                centroids.find_nearest(point, neighbors.iter().copied()).unwrap_or(label)
+                centroids.find_nearest(point, &neighbors).unwrap_or(label)
             };
             clusters[label as usize].iter().map(find_target).collect::<Vec<u32>>()
         });
@@ -186,7 +187,7 @@ pub(super) fn trim_clusters(points: &Points, clusters: &mut [Vec<u32>]) {
         });
         let find_move = |&index: &u32| {
             let point = points.get_point(index);
-            let target = centroids.find_nearest(point, neighbors.iter().copied())?;
+            let target = centroids.find_nearest(point, &neighbors)?;
             let [current, new] =
                 [label, target].map(|l| centroids.compute_distance(point, l, simd));
             let increase = new / current - 1.0;

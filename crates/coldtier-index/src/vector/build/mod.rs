@@ -32,6 +32,10 @@ const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
 /// The number of clusters that are encoded, in parallel, before they are written.
 const ENCODING_BATCH_LENGTH: usize = 128;
 
+/// Until a batch has given the calibration a distance bound, it records every pair of a sample
+/// query and a row.
+const FIRST_BATCH_LENGTH: usize = 12;
+
 /// The vectors of a column. They are read several times, in any order, from several threads.
 pub trait VectorSource: Sync {
     /// Returns the number of vectors.
@@ -137,7 +141,9 @@ impl VectorLayout {
             *end += size;
             Some(*end - size..*end)
         });
-        for batch in positions.collect::<Vec<_>>().chunks(ENCODING_BATCH_LENGTH) {
+        let positions: Vec<_> = positions.collect();
+        let (first_batch, rest) = positions.split_at(FIRST_BATCH_LENGTH.min(positions.len()));
+        for batch in [first_batch].into_iter().chain(rest.chunks(ENCODING_BATCH_LENGTH)) {
             let results = loader.parallelism.map_items(batch, |positions| {
                 let indexes = &clustered[positions.start as usize..positions.end as usize];
                 let mut vectors = loader.load_rotated(indexes, &center)?;

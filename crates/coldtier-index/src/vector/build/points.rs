@@ -1,7 +1,7 @@
 //! Vectors at one byte per element: a quarter of the memory, and integer dot products.
 
 use crate::vector::codes::quantize_to_bytes;
-use crate::vector::simd::Simd;
+use crate::vector::simd::{PRODUCT_BATCH_LENGTH, Simd};
 use crate::vector::space::add_scaled;
 
 /// A vector whose value is `step * elements`.
@@ -69,8 +69,10 @@ impl Points {
 
     /// Returns the dot product of each point with `other`.
     pub(super) fn multiply_point(&self, other: Point<'_>) -> Vec<f32> {
-        let simd = Simd::detect();
-        self.iterate_points().map(|point| point.compute_product(other, simd)).collect()
+        let mut products = vec![0.0; self.steps_and_squared_norms.len()];
+        let store_product = |index, product| products[index as usize] = product;
+        self.visit_products(other, &self.list_indexes(), store_product);
+        products
     }
 
     /// Returns the dot product of each point with the quantized `vector`.
@@ -91,6 +93,43 @@ impl Points {
         let (step, squared_norm) = self.steps_and_squared_norms[index as usize];
         let start = index as usize * self.chunks_per_point;
         Point { elements: &self.elements[start..][..self.chunks_per_point], step, squared_norm }
+    }
+
+    /// Calls `visit` with each of `indexes` and the dot product of that point with `other`.
+    #[inline]
+    pub(super) fn visit_products(
+        &self,
+        other: Point<'_>,
+        indexes: &[u32],
+        mut visit: impl FnMut(u32, f32),
+    ) {
+        let simd = Simd::detect();
+        for batch in indexes.chunks(PRODUCT_BATCH_LENGTH) {
+            let get_elements =
+                |lane: usize| self.get_point(batch[lane.min(batch.len() - 1)]).elements;
+            let products =
+                simd.compute_byte_dot_products(other.elements, std::array::from_fn(get_elements));
+            for (&index, product) in batch.iter().zip(products) {
+                visit(
+                    index,
+                    self.steps_and_squared_norms[index as usize].0 * other.step * product as f32,
+                );
+            }
+        }
+    }
+
+    /// Calls `visit` with each of `indexes` and the distance of that point from `other`.
+    #[inline]
+    pub(super) fn visit_distances(
+        &self,
+        other: Point<'_>,
+        indexes: &[u32],
+        mut visit: impl FnMut(u32, f32),
+    ) {
+        self.visit_products(other, indexes, |index, product| {
+            let squared_norm = self.steps_and_squared_norms[index as usize].1;
+            visit(index, squared_norm + other.squared_norm - 2.0 * product);
+        });
     }
 
     pub(super) fn iterate_points(&self) -> impl Iterator<Item = Point<'_>> {

@@ -2,7 +2,9 @@
 
 use std::arch::x86_64::*;
 
-use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup, avx2, portable};
+use super::{
+    BLOCK_ROW_COUNT, Block, PRODUCT_BATCH_LENGTH, ScoreCoefficients, TableGroup, avx2, portable,
+};
 
 pub(super) fn is_supported() -> bool {
     avx2::is_supported()
@@ -77,6 +79,45 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
         bias_sums = _mm512_dpbusd_epi32(bias_sums, bias, right);
     }
     _mm512_reduce_add_epi32(_mm512_sub_epi32(sums, bias_sums))
+}
+
+#[target_feature(enable = "avx512bw,avx512vnni")]
+pub(super) fn compute_byte_dot_products(
+    left: &[[i8; 64]],
+    rights: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+) -> [i32; PRODUCT_BATCH_LENGTH] {
+    assert!(rights.iter().all(|right| right.len() == left.len()));
+    let bias = _mm512_set1_epi8(i8::MIN);
+    let mut bias_sums = _mm512_setzero_si512();
+    let mut sums = [_mm512_setzero_si512(); PRODUCT_BATCH_LENGTH];
+    for (index, left) in left.iter().enumerate() {
+        let left = load_register(left);
+        bias_sums = _mm512_dpbusd_epi32(bias_sums, bias, left);
+        for (sums, right) in sums.iter_mut().zip(&rights) {
+            let right = _mm512_xor_si512(load_register(&right[index]), bias);
+            *sums = _mm512_dpbusd_epi32(*sums, right, left);
+        }
+    }
+    let add_pairs =
+        |a, b| _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+    // Element `i` of the result is the sum of all elements of argument `i`.
+    let reduce_four = |a, b, c, d| {
+        let (first, last) = (add_pairs(a, b), add_pairs(c, d));
+        let sums = _mm512_add_epi32(
+            _mm512_unpacklo_epi64(first, last),
+            _mm512_unpackhi_epi64(first, last),
+        );
+        let sums =
+            _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
+        _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums))
+    };
+    let [a, b, c, d, e, f, g, h] = sums;
+    let products = _mm256_sub_epi32(
+        _mm256_set_m128i(reduce_four(e, f, g, h), reduce_four(a, b, c, d)),
+        _mm256_set1_epi32(_mm512_reduce_add_epi32(bias_sums)),
+    );
+    // SAFETY: both types are 32 bytes, of which any values are valid.
+    unsafe { std::mem::transmute(products) }
 }
 
 #[target_feature(enable = "avx512bw")]

@@ -16,6 +16,9 @@ use std::sync::LazyLock;
 /// The number of rows whose codes are interleaved and scanned together.
 pub(super) const BLOCK_ROW_COUNT: usize = 16;
 
+/// The number of byte dot products that are computed together.
+pub(super) const PRODUCT_BATCH_LENGTH: usize = 8;
+
 /// The number of partial sums of a floating-point reduction: four AVX-512 registers.
 const LANE_COUNT: usize = 64;
 
@@ -120,6 +123,22 @@ impl Simd {
     #[inline]
     pub(super) fn compute_byte_dot_product(self, left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
         dispatch!(self, compute_byte_dot_product(left, right))
+    }
+
+    /// Computes [`Self::compute_byte_dot_product`] of `left` and each of `rights`, which have its
+    /// length. The products share the loads of `left` and their reduction.
+    #[inline]
+    pub(super) fn compute_byte_dot_products(
+        self,
+        left: &[[i8; 64]],
+        rights: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+    ) -> [i32; PRODUCT_BATCH_LENGTH] {
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Avx512 => unsafe { avx512::compute_byte_dot_products(left, rights) },
+            _ => rights.map(|right| self.compute_byte_dot_product(left, right)),
+        }
     }
 
     /// Converts little-endian half-precision elements.

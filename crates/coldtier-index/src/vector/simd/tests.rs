@@ -54,6 +54,13 @@ fn byte_dot_product_matches_the_scalar_reference() {
         for simd in Simd::list_supported() {
             let product = simd.compute_byte_dot_product(left.as_chunks().0, right.as_chunks().0);
             assert_eq!(product, expected, "{simd:?}");
+            let (left, right) = (left.as_chunks().0, right.as_chunks().0);
+            for right_index in 0..PRODUCT_BATCH_LENGTH {
+                let mut rights = [left; PRODUCT_BATCH_LENGTH];
+                rights[right_index] = right;
+                let expected = rights.map(|right| simd.compute_byte_dot_product(left, right));
+                assert_eq!(simd.compute_byte_dot_products(left, rights), expected, "{simd:?}");
+            }
         }
     }
 }
