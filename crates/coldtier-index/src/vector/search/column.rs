@@ -28,6 +28,9 @@ pub(super) struct Column<'a> {
     pub(super) index: &'a VectorIndex,
     /// The number of final positions whose distance is known to be that of a zero vector.
     zero_count: u32,
+    /// Whether some segment of the snapshot has too many codes to request them whole. Requesting
+    /// those of the others would then save no round.
+    pub(super) is_in_large_snapshot: bool,
     live: &'a LiveSegment,
     reader: &'a Reader,
 }
@@ -57,8 +60,18 @@ impl<'a> Column<'a> {
             }
             let is_cosine = search.metric == DistanceMetric::CosineDistance;
             let zero_count = if is_cosine { index.header.zero_count } else { 0 };
-            columns.push(Self { segment_index, index, zero_count, live, reader });
+            let is_in_large_snapshot = false;
+            columns.push(Self {
+                segment_index,
+                index,
+                zero_count,
+                is_in_large_snapshot,
+                live,
+                reader,
+            });
         }
+        let is_large = !columns.iter().all(Self::has_few_codes);
+        columns.iter_mut().for_each(|column| column.is_in_large_snapshot = is_large);
         Ok(columns)
     }
 
@@ -66,7 +79,7 @@ impl<'a> Column<'a> {
         self.live.segment.open_data(self.reader)
     }
 
-    pub(super) fn has_few_codes(&self) -> bool {
+    fn has_few_codes(&self) -> bool {
         let range = self.index.get_clusters_range();
         range.end - range.start <= SPECULATIVE_CODES_LENGTH_MAX
     }
@@ -78,7 +91,7 @@ impl<'a> Column<'a> {
         if is_approximate && let Some(range) = self.index.get_directory_range() {
             request_uncached_range(data, range);
         }
-        if is_approximate && self.has_few_codes() {
+        if is_approximate && !self.is_in_large_snapshot {
             request_uncached_range(data, self.index.get_clusters_range());
         }
     }

@@ -92,7 +92,7 @@ fn select_clusters(
             }
         }
     }
-    if !rows.column.has_few_codes() {
+    if rows.column.is_in_large_snapshot {
         retain_cheap_clusters(&mut clusters);
     }
     let (positions, ranges) = clusters.into_iter().map(|c| (c.positions, c.bytes)).unzip();
