@@ -18,8 +18,8 @@ const REQUEST_EXPONENT: f64 = 0.27;
 const BYTE_EXPONENT: f64 = 0.39;
 
 const REQUESTS_PER_FURTHER_SUBQUERY: f64 = 8.0;
-/// One for its indexes and one for its rows.
-const REQUESTS_PER_FURTHER_OBJECT: f64 = 2.0;
+/// Its indexes and rows take requests of their own, and bytes that the others must save.
+const REQUESTS_PER_FURTHER_OBJECT: f64 = 6.0;
 
 /// The range of the request cost, as shares of the byte budget.
 const REQUEST_COST_SHARE_MIN: f64 = 0.014;

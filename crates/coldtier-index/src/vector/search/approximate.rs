@@ -42,16 +42,12 @@ struct Pass {
 struct Candidates {
     /// The positions to score exactly in each segment.
     positions: Vec<Vec<u32>>,
+    /// The number of those that codes selected. The others are scored whatever their distance.
+    candidate_count: usize,
     /// The estimated upper bound of the squared distance of the last neighbor.
     threshold: f32,
     /// Whether the filter excludes rows near the query in particular.
     is_opposed: bool,
-}
-
-impl Candidates {
-    fn count_rows(&self) -> usize {
-        self.positions.iter().map(Vec::len).sum()
-    }
 }
 
 /// Returns the nearest rows to the normalized `query`, zero vectors excepted.
@@ -74,12 +70,11 @@ pub(super) async fn search_approximately(
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
     let mut candidates = select_candidates(rows, query, &pass).await?;
-    if candidates.count_rows() / DENSE_CANDIDATE_RATIO >= neighbor_count {
+    if candidates.candidate_count / DENSE_CANDIDATE_RATIO >= neighbor_count {
         let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
         candidates = select_candidates(rows, query, &pass).await?;
     }
-    let candidate_count = candidates.count_rows();
-    let Candidates { positions, threshold, is_opposed } = candidates;
+    let Candidates { positions, candidate_count, threshold, is_opposed } = candidates;
     let neighbors = score_positions(rows, positions, search).await?;
     let get_squared_distance = |rank: usize| {
         neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
@@ -131,8 +126,10 @@ async fn select_candidates(
         }
         positions.push(rows.list_scored_positions(first_unscanned));
     }
-    for candidate in collector.trim_candidates() {
+    let candidates = collector.trim_candidates();
+    let candidate_count = candidates.len();
+    for candidate in candidates {
         positions[candidate.column_index as usize].push(candidate.position);
     }
-    Ok(Candidates { positions, threshold: collector.get_threshold(), is_opposed })
+    Ok(Candidates { positions, candidate_count, threshold: collector.get_threshold(), is_opposed })
 }
