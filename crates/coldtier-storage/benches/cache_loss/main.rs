@@ -37,6 +37,8 @@ struct Scenario {
     seed_count: u64,
     /// Namespaces per node that have a segment, and their share of the queries.
     large_namespaces: (f64, f64),
+    /// Sends only the queries of the hottest segment's partition, which saves time and memory.
+    is_one_partition: bool,
     is_throttled: bool,
     has_latency_tail: bool,
     bytes_per_second: u64,
@@ -48,6 +50,7 @@ const SCALED: Scenario = Scenario {
     node_count: 3,
     seed_count: 16,
     large_namespaces: (2.7, 0.3),
+    is_one_partition: false,
     is_throttled: false,
     has_latency_tail: false,
     bytes_per_second: 1_250_000_000,
@@ -55,6 +58,8 @@ const SCALED: Scenario = Scenario {
     duration: Duration::from_secs(60),
 };
 const SCALED_30: Scenario = Scenario { node_count: 30, seed_count: 1, ..SCALED };
+const THROTTLED_300: Scenario =
+    Scenario { node_count: 300, is_one_partition: true, is_throttled: true, ..SCALED_30 };
 const PRODUCTION: Scenario = Scenario {
     seed_count: 1,
     large_namespaces: (33.0, 1.0),
@@ -62,7 +67,7 @@ const PRODUCTION: Scenario = Scenario {
     ..SCALED
 };
 const SLOW_LINK: u64 = 60_000_000;
-const SCENARIOS: [(&str, Scenario); 10] = [
+const SCENARIOS: [(&str, Scenario); 12] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
@@ -72,6 +77,8 @@ const SCENARIOS: [(&str, Scenario); 10] = [
         "cluster-30-slow-throttled",
         Scenario { is_throttled: true, bytes_per_second: SLOW_LINK, ..SCALED_30 },
     ),
+    ("cluster-300-throttled", THROTTLED_300),
+    ("cluster-300-slow-throttled", Scenario { bytes_per_second: SLOW_LINK, ..THROTTLED_300 }),
     ("production", PRODUCTION),
     ("production-tail", Scenario { has_latency_tail: true, ..PRODUCTION }),
     ("production-throttled", Scenario { is_throttled: true, ..PRODUCTION }),
@@ -92,7 +99,7 @@ async fn main() {
     println!("p50/p99 in ms: first queries | first to 50,000 rows | all to 50,000 rows; per run");
     for (name, scenario) in SCENARIOS {
         if filters.is_empty() || filters.iter().any(|filter| name.contains(filter)) {
-            print!("{name:26}");
+            print!("{name:27}");
             measure_scenario(scenario, &contents).await;
         }
     }
@@ -189,7 +196,9 @@ async fn send_queries(
         sleep_until(start + offset).await;
         let namespace = &namespaces[popularity.sample(&mut random)];
         let query_count = if random.random_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 1 };
-        for _ in 0..query_count {
+        // The first hexadecimal digit of the id selects the partition.
+        let is_sent = !scenario.is_one_partition || namespace.id >> 60 == namespaces[0].id >> 60;
+        for _ in (0..query_count).filter(|_| is_sent) {
             let query = time_query(namespace.clone(), SmallRng::from_rng(&mut random));
             queries.push(tokio::spawn(query));
         }
