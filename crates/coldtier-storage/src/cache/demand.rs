@@ -1,7 +1,7 @@
 //! Decides when the queries of one object stop reading their own ranges and share large reads.
 //!
-//! Each cold query costs about a dozen GETs, and so does all of a 100 MB object. Reading ranges
-//! until that has cost as much as reading the object bounds the total at twice the optimum. The
+//! A cold query costs about a dozen GETs, and all of a 100 MB object costs six. Reading ranges only
+//! until that has cost as much as reading the object bounds the GETs at any query rate. The
 //! measurements are in `journal/cache-loss.md`.
 
 use std::ops::Range;
@@ -18,8 +18,10 @@ const DECAY_SECONDS: f64 = 1.0;
 const IDLE_REQUEST_COUNT: f64 = 0.5;
 /// A little more than the GETs of one cold query.
 const MIN_ALLOWED_REQUESTS: f64 = 16.0;
-/// The GETs that are worth one second of the node's bandwidth.
-const REQUESTS_PER_LINK_SECOND: f64 = 160.0;
+/// A query waits longer for a chunk than for its ranges, so a chunk costs as much as this many GETs.
+const REQUESTS_PER_CHUNK: f64 = 2.5;
+/// The GETs that are worth a wait of one second behind the chunks of other queries.
+const REQUESTS_PER_BACKLOG_SECOND: f64 = 160.0;
 /// Scales the allowed GETs while the partition throttles.
 const THROTTLING_FACTOR: f64 = 0.125;
 /// Scales the allowed GETs while the active objects exceed the cache.
@@ -34,8 +36,9 @@ const MAX_CHUNK_LENGTH: u64 = 16 << 20;
 /// The cost of reading a whole object.
 #[derive(Clone, Copy)]
 pub(super) struct LoadCost {
-    /// The time that the node's link needs for it and for the other hot objects.
-    pub(super) seconds: f64,
+    pub(super) chunk_count: u64,
+    /// The time that the node's link needs for the chunks that queries already wait for.
+    pub(super) backlog_seconds: f64,
     pub(super) evicts_active_data: bool,
 }
 
@@ -67,7 +70,8 @@ impl Demand {
 
     /// Returns whether the recent GETs are worth more than `cost`.
     pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
-        let allowance = MIN_ALLOWED_REQUESTS.max(cost.seconds * REQUESTS_PER_LINK_SECOND);
+        let allowance = MIN_ALLOWED_REQUESTS.max(cost.chunk_count as f64 * REQUESTS_PER_CHUNK)
+            + cost.backlog_seconds * REQUESTS_PER_BACKLOG_SECOND;
         let factor = match pressure {
             Pressure::Throttling => THROTTLING_FACTOR,
             _ if cost.evicts_active_data => EVICTION_FACTOR,

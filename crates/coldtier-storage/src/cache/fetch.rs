@@ -74,8 +74,8 @@ impl CachedObject {
         let (storage, length) = (&self.tiers.storage, self.object.length);
         let now = storage.get_runtime().now();
         let cost = LoadCost {
-            seconds: (length + storage.sum_promoted_bytes()) as f64
-                / storage.get_bandwidth() as f64,
+            chunk_count: length.div_ceil(self.create_chunk_grid().get_chunk_length()),
+            backlog_seconds: storage.sum_promoted_bytes() as f64 / storage.get_bandwidth() as f64,
             evicts_active_data: !self.tiers.fill_budget.can_afford(length, now),
         };
         length <= self.tiers.get_fill_limits().total_bytes
