@@ -117,7 +117,7 @@ impl Engine {
         };
         if let OutputData::File(file, _) = data {
             let verify = move || file.verify_checksum().map_err(IndexError::from);
-            self.runtime.run_blocking(BlockingClass::Background, verify).await?;
+            self.runtime.run_blocking(BlockingClass::Bulk, verify).await?;
         }
         let segment = HeadSegment::new(name.nonce, Segment::open(built.root, location)?);
         Ok(NewSegment { segment, ordinals: built.ordinals.into() })

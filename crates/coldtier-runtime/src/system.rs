@@ -75,15 +75,31 @@ impl SystemPlatform {
     }
 }
 
-/// Only Linux has a nice value per thread.
+/// Sets the nice value of the calling thread, and gives it a long time slice. From Linux 6.12 on, a
+/// thread with a shorter slice preempts it on wake-up instead of waiting for the next timer tick.
+#[cfg(target_os = "linux")]
 fn lower_thread_priority(nice_value: i32) {
-    #[cfg(target_os = "linux")]
-    if let Err(error) =
-        rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice_value)
-    {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    const TIME_SLICE: Duration = Duration::from_millis(20);
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: nice_value,
+        sched_priority: 0,
+        sched_runtime: TIME_SLICE.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call reads `attributes.size` bytes of `attributes`, which outlives it.
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+        let error = io::Error::last_os_error();
+        tracing::warn!(nice_value, %error, "cannot lower the priority of a background thread");
     }
 }
+
+/// Only Linux has a nice value per thread.
+#[cfg(not(target_os = "linux"))]
+fn lower_thread_priority(_nice_value: i32) {}
 
 impl Platform for SystemPlatform {
     fn now(&self) -> Instant {

@@ -10,7 +10,7 @@ const MIB: u64 = 1 << 20;
 /// The limits of the size classes. Each has its own queue, so that no merge waits for a much
 /// longer one.
 const SMALL_MERGE_BYTES_MAX: u64 = 4 * MIB;
-pub(super) const MEDIUM_MERGE_BYTES_MAX: u64 = 256 * MIB;
+const MEDIUM_MERGE_BYTES_MAX: u64 = 256 * MIB;
 
 /// A merge that spills holds its buffers, and a third of its input for clustering up to a limit.
 const BUFFER_MIB: u64 = 24;

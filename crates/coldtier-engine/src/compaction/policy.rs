@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use coldtier_index::model::Schema;
 
-use super::compactor::MEDIUM_MERGE_BYTES_MAX;
 use crate::EngineConfig;
 use crate::head::{Contents, HeadSegment};
 
@@ -16,6 +15,10 @@ const TIER_SEGMENT_COUNT_MIN: usize = 4;
 
 /// A flush absorbs objects up to this multiple of `tail_bytes`, and so stays quick.
 const FLUSH_SIZE_FACTOR_MAX: u64 = 4;
+
+/// A merge above this multiple of `tail_bytes` may take longer than a write can wait for it. See
+/// `journal/bulk-ingest.md`.
+const LONG_MERGE_SIZE_FACTOR: u64 = 512;
 
 /// The share of deleted bytes that causes a rewrite during writes, and when idle. The second one
 /// bounds the stored bytes of a settled namespace.
@@ -59,6 +62,9 @@ pub(crate) fn select_active_inputs<'a>(
         tail.extend(objects.first().filter(|object| object.estimate_live_bytes() <= bytes_max));
         return tail;
     }
+    let is_long_merge = |inputs: &[&HeadSegment]| {
+        count_live_bytes(inputs) > LONG_MERGE_SIZE_FACTOR * config.tail_bytes
+    };
     let compacting = contents.segments.iter().filter(|s| compacting_ids.contains(&s.id));
     let has_long_merge = is_long_merge(&compacting.collect::<Segments>());
     // A second long merge would only queue, with inputs that count against the limit.
@@ -86,11 +92,6 @@ pub(crate) fn select_active_inputs<'a>(
         objects.drain(..input_count.saturating_sub(TIER_SEGMENT_COUNT_MIN));
     }
     objects
-}
-
-/// Reports whether merging `inputs` takes longer than a write can wait. See `journal/bulk-ingest.md`.
-fn is_long_merge(inputs: &[&HeadSegment]) -> bool {
-    count_live_bytes(inputs) > MEDIUM_MERGE_BYTES_MAX
 }
 
 /// Selects the inputs that leave one base object and at most one small one.

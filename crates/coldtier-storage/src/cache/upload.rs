@@ -10,6 +10,7 @@ use std::slice;
 use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::sync::Mutex;
 
 use super::extent_map::get_length;
 use super::memory::{QueueKind, concatenate_blocks};
@@ -24,8 +25,8 @@ use crate::{BackendError, ETag, RequestContext, StorageError};
 const MAX_SINGLE_PUT_LENGTH: u64 = 16 << 20;
 const MIN_PART_LENGTH: u64 = 8 << 20;
 const MAX_PART_COUNT: u64 = 10_000;
-/// 290 MB/s, with about 100 MiB of buffers.
-const MAX_CONCURRENT_PARTS: usize = 6;
+/// 480 MB/s, with about 90 MiB of buffers.
+const MAX_CONCURRENT_PARTS: usize = 10;
 
 enum Source {
     Local(UploadSource),
@@ -37,6 +38,8 @@ struct Upload<'a> {
     token: FillToken,
     source: Source,
     context: &'a RequestContext,
+    /// Parts are prepared in turn, so that an upload takes one thread and one source buffer.
+    preparation_lock: Mutex<()>,
 }
 
 impl BlockCache {
@@ -83,7 +86,8 @@ impl BlockCache {
     ) -> Result<(), StorageError> {
         let destination = self.open(key, length);
         let token = FillToken::new(&destination.object);
-        let upload = Upload { destination, token, source, context };
+        let upload =
+            Upload { destination, token, source, context, preparation_lock: Mutex::default() };
         let result = if length <= MAX_SINGLE_PUT_LENGTH {
             upload.write_whole().await
         } else {
@@ -177,11 +181,13 @@ impl Upload<'_> {
 
     /// Returns the pages of `range`, and adds its bytes to the cache.
     async fn prepare_part(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
+        let is_local = matches!(self.source, Source::Local(_));
+        let _guard = if is_local { Some(self.preparation_lock.lock().await) } else { None };
         let block = Block { start: range.start, bytes: self.read_source(range).await? };
         let (tiers, token) = (self.destination.tiers.clone(), self.token.clone());
         let limits = tiers.get_fill_limits();
         let end = block.get_range().end;
-        let is_cached = matches!(self.source, Source::Local(_)) && end <= limits.total_bytes;
+        let is_cached = is_local && end <= limits.total_bytes;
         let encode = move || {
             let pages = PageCodec::for_store(token.object.length).encode(slice::from_ref(&block));
             (pages, if is_cached { block.split_for_cache() } else { Vec::new() })

@@ -32,7 +32,7 @@ const MAX_BATCH_SIZE: u64 = 8 << 20;
 const BATCH_ROW_COUNT: u32 = 32 << 10;
 
 /// The size of the batches in memory at once.
-const PARALLEL_SIZE: u64 = 32 << 20;
+const PARALLEL_SIZE: u64 = 56 << 20;
 
 /// A build with fewer batches stays on the calling thread.
 const MIN_PARALLEL_BATCH_COUNT: usize = 3;
