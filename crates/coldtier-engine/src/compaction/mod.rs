@@ -63,10 +63,7 @@ impl Engine {
         });
         let Some(contents) = &head.contents else { return Ok(()) };
         let inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
-        // A sweep in this group would fence the output at every attempt, so the next group merges.
-        let committed_generation =
-            scope.namespace.get_cached_head().stored.head.log.upload_generation;
-        if !inputs.is_empty() && head.log.upload_generation <= committed_generation {
+        if !inputs.is_empty() {
             let (schema, inputs) = (contents.schema.clone(), inputs.into_iter().cloned().collect());
             let merge = self
                 .merge_segments(
