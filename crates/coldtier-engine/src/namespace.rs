@@ -15,10 +15,13 @@ use crate::freshness::SharedRead;
 use crate::head::StoredHead;
 
 /// The memory of a namespace without its head.
-const OVERHEAD_BYTES: u64 = 1024;
+const OVERHEAD_BYTES: u64 = 2560;
 
 /// The memory of an opened segment beyond its stored root and inline data.
 const SEGMENT_OVERHEAD_BYTES: u64 = 2048;
+
+/// The memory of an attribute in the schema or in a decoded root.
+const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
 
 /// A namespace that this node has touched. Holding a reference pins it in the registry, so a slow
 /// response can never install an old head in the place of an evicted newer one.
@@ -113,5 +116,8 @@ impl Drop for Namespace {
 
 fn estimate_memory(stored: &StoredHead) -> u64 {
     let segment_count = stored.head.get_segments().len() as u64;
-    OVERHEAD_BYTES + segment_count * SEGMENT_OVERHEAD_BYTES + stored.encoded_length * 5 / 4
+    let attribute_count =
+        stored.head.contents.as_ref().map_or(0, |c| c.schema.attributes.len() as u64);
+    let segment_bytes = SEGMENT_OVERHEAD_BYTES + attribute_count * ATTRIBUTE_OVERHEAD_BYTES;
+    OVERHEAD_BYTES + segment_count * segment_bytes + stored.encoded_length * 5 / 4
 }

@@ -92,3 +92,16 @@ async fn schema_change_rebuilds_the_segments() {
     sleep_seconds(2).await;
     assert_eq!(node.query_rows(query, Consistency::default()).await.unwrap().0.len(), 500);
 }
+
+#[tokio::test(start_paused = true)]
+async fn bulk_load_keeps_every_row_when_all_merges_are_long() {
+    let config = EngineConfig { tail_bytes: 64, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config.clone()).activate().await;
+    for start in (0..6000).step_by(100) {
+        node.write_rows(create_upsert(start..start + 100)).await.unwrap();
+        assert!(count_objects(&node.get_metadata().await) <= config.segment_count_max);
+    }
+    sleep_seconds(20).await;
+    assert!(count_objects(&node.get_metadata().await) <= 2);
+    node.assert_ids(0..6000).await;
+}

@@ -221,7 +221,7 @@ impl Segment {
         self.root
             .attributes
             .get(&attribute_id)
-            .map_or(Some(&EMPTY_FIELD), select_field)
+            .map_or(Some(&EMPTY_FIELD), |layout| select_field(layout))
             .ok_or_else(|| IndexError::IndexNotReady { attribute: name.to_owned() })
     }
 }

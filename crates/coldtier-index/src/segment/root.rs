@@ -20,8 +20,8 @@ pub(super) struct Root {
     pub(super) rows: RowLayout,
     pub(super) id_type: ScalarType,
     pub(super) ids: FieldLayout,
-    /// The attributes that some row has.
-    pub(super) attributes: BTreeMap<AttributeId, AttributeLayout>,
+    /// The attributes that some row has. A tree node has room for 11 values, used or not.
+    pub(super) attributes: BTreeMap<AttributeId, Box<AttributeLayout>>,
 }
 
 /// The indexes of one attribute.

@@ -35,7 +35,7 @@ use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::reader::collect_attribute_ids;
-use super::root::{AttributeLayout, Root, needs_value_field};
+use super::root::{Root, needs_value_field};
 use super::row::{Row, RowEncoder};
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
@@ -182,7 +182,7 @@ impl SegmentBuilder {
             rows,
             id_type: self.id_type.unwrap_or(ScalarType::Uint),
             ids: EMPTY_FIELD.clone(),
-            attributes: stored_ids.map(|(&id, _)| (id, AttributeLayout::default())).collect(),
+            attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
         for (source, runs) in fields.into_iter().zip(runs_by_field) {
             let field = write_field(output, source, &spill, &runs, self.rows.row_count())?;
