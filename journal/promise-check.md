@@ -1,0 +1,87 @@
+# Checking the promises from recorded histories
+
+## Problem
+
+The benchmark's checker compares sampled answers with the oracle, but it avoids the two cases that faults are about. It never sends
+concurrent writes to one id, because writes of one group commit share a version and their order is invisible. And it stops comparing
+after the first write with an unknown outcome. In the second long run below it could compare 43 answers.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Search for an order, as a linearizability checker does | Exponential in the open writes. An unknown write stays open forever, and a run has about 10,000. | Not built |
+| Add the position in the group to the response | An API change for a test, and unknown writes have no response | Not built |
+| A unique marker row for each write | Shows which writes applied, but not their order | Not enough |
+| A marker row, and a `patch_by_filter` that links the previous marker to it | One more row and one patch for each write | Chosen |
+
+The linked list comes from the system under test, but the checker does not trust it. It is a proposed order, which must explain every
+acknowledgement, every real-time relation and every row of every answer, the read-back included. The only remaining freedom is how many
+unknown writes a version contains. The shortest prefix that explains all answers of the version is always a safe choice, so the check is
+one pass: 182,194 operations took 46 CPU seconds, and 7 s on 8 cores.
+
+The price is that every recorded write has a patch. Writes without one run beside them in the corpus traffic, under the weaker checker.
+The tests falsify a correct record in over 20 ways and expect the matching verdict for each.
+
+## Runs
+
+A local rehearsal (3 nodes, 20 faults, 42,545 operations) found nothing. The other runs used seven virtual machines: five nodes of 4 cores,
+the store (`brief`) and the client. The round trip between them is about 3 ms. The client is never partitioned.
+
+Faults follow each other after about 1 s: pauses of a node or the store, kills, power loss of one node, all nodes or the store, restarts
+with empty disks, one-way and two-way partitions between nodes and from the store, 20% packet loss with delay, and replaced machines.
+
+| Run | Faults | Checked operations | Unknown writes (applied) | Violations |
+|---|---|---|---|---|
+| 1: development build | 87 | 1,379,019 | 7,309 (869) | 16 `NoReplay` |
+| 2: the fix below; the same faults and 31 more | 118 | 1,417,334 | 9,744 (903) | 0 |
+| 3: release build with handover, replicas and outage detection; the faults of run 2 | 118 | 1,426,135 | 8,556 (697) | 0 |
+
+## Finding: an abandoned write overwrote a newer one
+
+The five examples that the checker printed had one shape. A client timed out after 1 s and closed its connection. A newer write was sent 30 to
+570 ms later through another node and acknowledged. Then the abandoned write was applied over it.
+
+The design refuses a write that has outlived its client's connection. On the owner, however, that connection is the forwarder's. The forwarder
+did close it, but a close is a FIN behind the data. With a one-way partition or packet loss, the owner gets the request and sees an open
+connection until TCP has retransmitted the FIN. The fault is too short for an eviction, so no other guard applies. This cause is inferred from the
+faults at those times and from the fix; there was no packet capture. Loopback never delays a FIN, and the simulation
+treats a write as concurrent until every node can see the close, so neither could show it.
+
+| Fix | Verdict |
+|---|---|
+| Reset the connection instead of closing it | Discards unsent data, but the reset can be lost after the data has arrived |
+| A shorter deadline | The owner cannot tell how long a request was in transit |
+| The forwarder sends a recent reading of the owner's clock, and the owner refuses a write that a later arrival has overtaken | No extra message, but a bulk write to a busy namespace would always be overtaken |
+| The owner asks the forwarder before each swap | Chosen |
+
+The owner asks after it has formed the group and read the base head. Every write that can precede the forwarded one has arrived by then, so
+it was sent before the forwarder saw the client still waiting. A reply that is delayed does not weaken this. Without a reply in 500 ms the
+write is refused, and a live forwarder sends it again. The cost is one peer round trip for each swap that has forwarded writes, beside a
+PUT of 80 ms; it was not measured separately. A paused forwarder can delay one group by 500 ms. A test in virtual time delays a forwarded
+request by 2 s; it fails when the confirmation is ignored.
+
+Two gaps remain. A draining forwarder is not asked, because it closes its port before its last responses. And the link from the client to
+its node can delay a FIN in the same way, which no server can detect.
+
+## Finding: the slowest queries follow a node's return
+
+Five nodes, 335 queries/s on 8 namespaces of 50,000 rows, and 3,000 recorded events/s. One node is killed for 10 s, and another paused for 10 s.
+Each row is a single run. No query through a live node failed.
+
+| Build | Kill: slowest query, writes resume | Pause: slowest query, writes resume |
+|---|---|---|
+| Development build | 971 ms, 3.72 s | 2,793 ms, 3.83 s |
+| Release build, with preloading before a join and `--storage-bandwidth 240MB` | 626 ms, 3.75 s | 1,395 ms, 4.28 s |
+
+During the pause itself, the slowest recorded query took about 1,040 ms, which is the 750 ms until the forwarder gives up plus a cold query.
+The miss of 1.5 s came after the node resumed: it rejoined at once, got its slots back, and had to read everything that was written or
+compacted meanwhile. Queries of two or three round trips took over 2 s on it. So the figures include the 5 s after the return. The second
+row changes three things at once, and does not show the gain of each. An evicted node now also preloads before it rejoins, which has not been measured here.
+
+## Two test changes, reviewed
+
+- The conformance suite resent a swap after an unknown outcome, because MinIO closes a connection after a 412. That could hide a second
+  winner whose response was lost, and it tolerated dropped connections on every backend. Now each swap has its own connection and is sent once.
+- The query reference accepted a relative error of 1e-10 instead of equality at 11 digits, which is 2 to 20 times wider. Now the
+  11 digits must be equal again, after an allowance of 1e-14 for a score on a rounding boundary.
