@@ -19,7 +19,8 @@ A warm query reads about 100 ranges, from 2 KB to several MB, in 330 us of CPU. 
   is synced or locked. A file per block needs unbounded descriptors or an `open` for each read. `foyer`
   reads whole entries and runs its own tasks, outside the injected runtime. Neither was built.
 - **Shared reads.** A foreground GET is a task that lives while any waiter does. Prefetch GETs are
-  never shared: joining one could cost 173 ms plus its queue, against 80 ms for a new GET.
+  shared only with the queries of a hot segment (`cache-loss.md`): joining one could cost 173 ms plus
+  its queue, against 80 ms for a new GET.
 
 ## Measurements
 
@@ -63,8 +64,4 @@ earlier one that contains it.
 
 ## Open
 
-- The disk evicts first in, first out, so a namespace in constant use is fetched again once for each
-  pass of the ring. Rewriting referenced records before they are overwritten would prevent that.
-- Every miss may start a prefetch. When the active data exceeds the disk, that evicts data as useful
-  as what it loads; an admission rule needs a workload to measure it on.
 - Probation was tested for scan resistance, but its hit rate was not compared with other policies.

@@ -20,6 +20,9 @@ that never drains, and it resends conditional PUTs that may have applied.
   that fill it and still admits the others.
 - **A swap** is resent only after an error that proves that it did not apply.
 
+This is the first version. `cache-loss.md` adds the limits per partition and link, and refusal at a
+query's first request.
+
 ## Measurements
 
 `cargo bench -p coldtier-storage --bench scheduler`: 5,000 queries with rounds of 1, 4 and 8 GETs, and
