@@ -62,7 +62,7 @@ So sharing is the gain. Pacing removes only 15% of the 503s and no latency, beca
 store. It stays for stores where it is not. Its first version did nothing for a burst: each throttled request kept its
 permit, so a narrower window never took effect. A test found that. Remembering a 503 for 10 s instead of 1 s cut GETs from 60,320 to 37,544 (30 nodes, slow).
 
-An allowance of 8 halves the 503s on 3 nodes, and starting the whole prefetch at the moment a segment becomes hot lowers later queries' p99 from 213 to
+An allowance of 8 cuts the 503s on 3 nodes from 59 to 35, and starting the whole prefetch at the moment a segment becomes hot lowers later queries' p99 from 213 to
 153 ms. Neither moved first queries. Both put 100 MB beside the first query's second round, at a CPU cost that the model cannot show, so they were left out.
 
 ## A slow link
