@@ -10,7 +10,7 @@ state, not only after compaction.
 ## Options
 
 Round trips and prices are derived from each protocol, at $0.0004 per 1,000 GETs and $0.005 per
-1,000 PUTs or LISTs. Only the last option was built.
+1,000 PUTs or LISTs. Only the last option is in the product.
 
 | Log | Rounds before the first index byte | Rounds per commit | Why not |
 |---|--:|--:|---|
@@ -76,3 +76,18 @@ remains: a name whose first write stored the marker and then failed for good is 
 Skipping namespaces by modification time needs state that survives restarts, or it misses what a
 long outage left. Reading each head once a day is 463 GETs a second for 40 million namespaces, or
 0.023 per query at 20,000 queries a second, and has no state.
+
+## Measured against a numbered log
+
+`experiments/commit-log/compare.py` runs both protocols against the simulated store at 80 ms, alternately, with the
+payload sizes of a 50,000-row namespace: 96 saves of 22 KB, 140 KB of roots, and a flush or checkpoint every 24 saves.
+The log has its best form: keys descend, so one short LIST finds the checkpoint and the later entries, and they are
+read in parallel. Neither side decodes its payload, and the machine was loaded.
+
+| Protocol | Commit p50 / max | Written per commit | Cold open p50 / max | Requests | Dollars per million commits / opens |
+|---|---|--:|---|--:|---|
+| **Swapped head** | 90 / 123 ms | 415 KB | 88 / 108 ms | 1 | 5.00 / 0.40 |
+| Numbered log | 83 / 94 ms | 28 KB | 176 / 222 ms | 13.5 | 5.00 / 10.00 |
+
+The log writes a fifteenth of the bytes and commits 7 ms sooner. It costs every cold query a round trip and 25 times
+the price, so no size would meet its round-trip budget. The head stays.

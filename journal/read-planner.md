@@ -41,14 +41,37 @@ index. Cells are mean GETs / mean MB / p99 transfer time of the round in ms.
 - Over real sockets, a 5 MiB round takes 99 ms; the limit for four GETs is 94.6 ms
   (`cargo bench -p coldtier-storage --bench cache`).
 
+## A price for each round
+
+With the product's index, the fixed 1 MiB missed the budget in both directions. A filtered hybrid query must read 7.3 MB
+in its second round and was short of bytes, while a filtered vector query was short of requests. Replaying recorded
+rounds through the planner showed that no constant serves both (Django; GETs / MB of the second and third round):
+
+| Request cost | Filtered hybrid, code | 10% filter, prose |
+|---|---|---|
+| 0.1 MB | 32.1 / 9.1 | 25.8 / 7.7 |
+| 0.3 MB | 19.8 / 11.1 | 21.5 / 8.6 |
+| 0.6 MB | 17.0 / 12.3 | 18.9 / 9.6 |
+| 2 MB | 14.4 / 15.0 | 15.4 / 13.4 |
+
+The engine now gives each query a budget (`read_budget.rs`), and prices a round's requests at 3.5 times the spare bytes
+per remaining request. The constants were fitted to recorded rounds on Django and on synthetic data, so the budget
+describes these workloads; it does not limit any query. Choosing the plan with the smallest dominant share needs no
+budget, but it was not built: without knowing the next round it spends all requests in the second.
+
+Ranges are now joined first and split afterwards, so a filter's postings share a GET with the codes that follow them.
+The bound on a GET is a third of the round's bytes, from 1.35 to 1.75 MB. A bound of 1.0 MB for rows saved 4 ms and cost
+about one GET.
+
 ## Other rules
 
 These follow from arithmetic and were not varied.
 
 | Case | Rule | Reason |
 |---|---|---|
-| Object up to 5 MiB | A miss reads all of it in at most 3 GETs | It saves the next round; with the head, 4 GETs |
-| A round needs over 21 MB | The bound grows to a sixteenth of the round, up to 4 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows |
+| Object up to 1.35 MB | A miss reads all of it | It is one GET in any case |
+| All segments together up to 8 MiB | The query reads them whole | It saves a round. Beside a large segment it would save none |
+| A round needs over 10 MB | The bound grows to a sixth of the round, up to 4 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows |
 | The partition throttles, or queries fill half of the request limit | Cost and bound triple | 12.5 GETs become 8.4, for up to 30 ms more a round; a 503 costs 80 ms |
 | Prefetch and compaction | 8 MiB GETs | See `cache.md` |
 

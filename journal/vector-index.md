@@ -45,7 +45,7 @@ head that every commit rewrites. The size is 64, rising to 128 so that the direc
 350,000 rows. Adding part of a cluster's variance to its centroid's distance helps the ranking: for about 0.97 on
 prose, weight -0.3 scans 1.43 MB and weight 0.6 scans 0.98 MB. The same term in k-means made little difference here.
 
-Wider codes were not built. One bit needs only 18 candidates, and the scan, which is bound by memory bandwidth, is the
+[code-width.md](code-width.md) has the later changes to the codes, which the figures here precede. One bit needs only 18 candidates, and the scan, which is bound by memory bandwidth, is the
 largest cost; a second bit would double it to save at most 8 row reads.
 
 ## Probe depth

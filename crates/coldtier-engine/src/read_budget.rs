@@ -21,8 +21,9 @@ const REQUESTS_PER_FURTHER_SUBQUERY: f64 = 8.0;
 /// Its indexes and rows take requests of their own, and bytes that the others must save.
 const REQUESTS_PER_FURTHER_OBJECT: f64 = 6.0;
 
-/// The range of the request cost, as shares of the byte budget.
-const REQUEST_COST_SHARE_MIN: f64 = 0.014;
+/// The least request cost, as a share of the budget's bytes per request.
+const REQUEST_COST_RATIO_MIN: f64 = 0.33;
+/// The greatest request cost, as a share of the byte budget.
 const REQUEST_COST_SHARE_MAX: f64 = 0.14;
 
 /// The request cost, as a multiple of the spare bytes per remaining request. Few gaps are short
@@ -63,6 +64,21 @@ impl ReadBudget {
             - (spent.get_storage_bytes() + needed_bytes) as f64;
         let remaining_count = (self.request_count - spent.get_request_count() as f64).max(1.0);
         let share = REQUEST_COST_FACTOR * spare_bytes / remaining_count / self.byte_count;
-        (share.clamp(REQUEST_COST_SHARE_MIN, REQUEST_COST_SHARE_MAX) * self.byte_count) as u64
+        let share_min = REQUEST_COST_RATIO_MIN / self.request_count;
+        (share.clamp(share_min, REQUEST_COST_SHARE_MAX) * self.byte_count) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_cost_falls_with_the_spare_bytes_within_its_range() {
+        let budget = ReadBudget { request_count: 16.0, byte_count: 10e6 };
+        let compute_cost =
+            |needed| budget.compute_request_cost(&RequestCounters::default(), needed);
+        let costs = [0, 4_000_000, 7_000_000, 9_000_000, 900_000_000].map(compute_cost);
+        assert_eq!(costs.map(|cost| cost / 1000), [1400, 1028, 371, 206, 206]);
     }
 }
