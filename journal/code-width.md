@@ -67,5 +67,5 @@ saved only 0.08 MB more.
   queries that resemble rows. The same factor reveals such a query, and deepens its probe about five times: 0.96. Columns
   without shaping (under 8,192 rows or over 1,536 dimensions) have no such signal.
 - **A filter that leaves the 300 farthest rows** fell from 0.958 to 0.946. A lower trigger for the second pass changed
-  nothing, because the threshold was not refuted. Bounds now widen to 1.6 when an opposing filter leaves 10 candidates
-  per neighbor. Widening without that condition made queries on uniformly random vectors rerank most of the segment.
+  nothing, because the threshold was not refuted. Bounds now widen to 1.6 at 10 to 30 candidates per
+  neighbor. Without the upper limit, queries on uniformly random vectors reranked most of the segment, in five rounds.

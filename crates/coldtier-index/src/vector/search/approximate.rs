@@ -1,5 +1,7 @@
 //! Selects candidates from the codes of all segments together, and reranks them.
 
+use std::ops::Range;
+
 use super::candidates::CandidateCollector;
 use super::column::MatchingRows;
 use super::probe::probe_clusters;
@@ -16,9 +18,9 @@ const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 /// candidates per neighbor, which miss about 1% of the scanned neighbors.
 const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 
-/// With this many candidates per neighbor behind an opposing filter, the rows just beyond the
-/// bounds are numerous enough to hold neighbors, so the bounds are widened.
-const DENSE_CANDIDATE_RATIO: usize = 10;
+/// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
+/// hold neighbors, so the bounds are widened. With more, that would read most of the rows.
+const DENSE_CANDIDATE_RATIOS: Range<usize> = 10..30;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
@@ -70,8 +72,7 @@ pub(super) async fn search_approximately(
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
     let mut candidates = select_candidates(rows, query, &pass).await?;
-    if candidates.is_opposed && candidates.candidate_count / DENSE_CANDIDATE_RATIO >= neighbor_count
-    {
+    if DENSE_CANDIDATE_RATIOS.contains(&(candidates.candidate_count / neighbor_count)) {
         let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
         candidates = select_candidates(rows, query, &pass).await?;
     }
