@@ -40,12 +40,10 @@ fn main() -> Result<()> {
         Filter::Attribute("path".into(), predicate)
     };
     println!("{:<62} {:>8} {:>8}", "top 10, microseconds", "mean", "p99");
-    // A new snapshot has no cached statistics, like the first query after a write.
-    for (deleted_count, glob, is_new_snapshot) in [
+    for (deleted_count, glob, follows_write) in [
         (0, None, false),
         (0, Some("django/db/**"), false),
         (0, Some("**/*.py"), false),
-        (20, None, true),
         (2500, None, false),
         (2500, None, true),
     ] {
@@ -58,16 +56,17 @@ fn main() -> Result<()> {
                 texts.map(|record| create_request(&record.text, glob.map(create_glob))).collect();
             let mut durations = vec![f64::MAX; requests.len()];
             for _ in 0..5 {
-                let mut snapshot = Snapshot { schema: schema.clone(), segments: Vec::new() };
+                let live = LiveSegment::new(segment.clone(), deleted.clone());
+                let mut snapshot = Snapshot { schema: schema.clone(), segments: vec![live] };
                 for (request, duration) in requests.iter().zip(&mut durations) {
-                    if is_new_snapshot || snapshot.segments.is_empty() {
-                        snapshot.segments =
-                            vec![LiveSegment::new(segment.clone(), deleted.clone())];
+                    if follows_write {
+                        let rows = (0..10).map(|_| random.random_range(0..segment.row_count()));
+                        snapshot.segments[0] = snapshot.segments[0].without_rows(&rows.collect());
                     }
                     *duration = duration.min(time_request(&snapshot, request)?);
                 }
             }
-            let state = if is_new_snapshot { "new snapshot" } else { "same snapshot" };
+            let state = if follows_write { "10 more before each query" } else { "same snapshot" };
             let glob = glob.unwrap_or("no filter");
             print_durations(
                 &format!("{kind}, {glob}, {deleted_count} deleted, {state}"),
