@@ -53,7 +53,32 @@ pub(crate) struct Fairness {
 struct AccountTable {
     accounts: BTreeMap<NamespaceName, Arc<CpuAccount>>,
     next_pruning_at: Instant,
-    contended_until: Instant,
+    contention: Contention,
+}
+
+/// Tracks the light requests, which a heavy namespace would delay. Its own first requests are light
+/// too, and must not count: the handoff nearly doubles the CPU time of a short query.
+#[derive(Default)]
+struct Contention {
+    /// The namespace of the last light request, and when that request stops counting.
+    latest: Option<(NamespaceName, Instant)>,
+    /// The same time for the last light request of any other namespace.
+    previous_end: Instant,
+}
+
+impl Contention {
+    fn record_light_request(&mut self, name: &NamespaceName, now: Instant) {
+        self.previous_end = self.get_end(name);
+        self.latest = Some((name.clone(), now + CONTENTION_DURATION));
+    }
+
+    /// Returns until when other namespaces contend with namespace `name`.
+    fn get_end(&self, name: &NamespaceName) -> Instant {
+        match &self.latest {
+            Some((latest_name, end)) if latest_name != name => *end,
+            _ => self.previous_end,
+        }
+    }
 }
 
 impl Fairness {
@@ -104,8 +129,27 @@ impl Fairness {
         let entry = table.accounts.entry(name.clone());
         let account = entry.or_insert_with(|| Arc::new(CpuAccount::new(core_count))).clone();
         if account.get_load(now) <= heavy_load {
-            table.contended_until = now + CONTENTION_DURATION;
+            table.contention.record_light_request(name, now);
         }
-        (account, if now < table.contended_until { heavy_load } else { f64::INFINITY })
+        (account, if now < table.contention.get_end(name) { heavy_load } else { f64::INFINITY })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn namespace_contends_only_with_others() {
+        let [first, second] = ["first", "second"].map(|name| NamespaceName::parse(name).unwrap());
+        let (mut contention, start) = (Contention::default(), Instant::default());
+        contention.record_light_request(&first, start);
+        assert_eq!(contention.get_end(&first), start);
+        for seconds in [1, 2] {
+            contention.record_light_request(&second, start + Duration::from_secs(seconds));
+        }
+        let end = start + CONTENTION_DURATION;
+        assert_eq!(contention.get_end(&first), end + Duration::from_secs(2));
+        assert_eq!(contention.get_end(&second), end);
     }
 }
