@@ -112,7 +112,7 @@ async fn rejects_invalid_queries() {
         [{"rank_by": ["Product", -1, ["text", "BM25", "a"]]}, 400, "weight of Product is -1.0"],
         [{"rank_by": ["tags", "asc"]}, 400, "expected a scalar type"],
         [{"rank_by": ["id", "up"]}, 422, "\"asc\" or \"desc\""],
-        [{"rank_by": null}, 400, "requires rank_by or aggregate_by"],
+        [{"rank_by": null}, 400, "requires rank_by, aggregate_by or filters"],
         [{"top_k": null}, 400, "requires top_k or limit"],
         [{"top_k": 10001}, 400, "is 10001"],
         [{"top_k": "1"}, 422, "top_k: invalid type"],

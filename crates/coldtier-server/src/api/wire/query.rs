@@ -6,7 +6,7 @@ use coldtier_engine::RecallRequest;
 use coldtier_index::model::limits::MAX_RESULT_ROW_COUNT;
 use coldtier_index::model::{
     Aggregate, AggregateQuery, DistanceMetric, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, RowQuery, quote_text,
+    Query, QueryRequest, RankFusion, Ranking, RowQuery, SortKey, quote_text,
 };
 use serde::Deserialize;
 
@@ -177,8 +177,17 @@ impl QueryBody {
 
     fn take_row_query(&mut self) -> Result<RowQuery> {
         let require = |fields| ApiError::reject_value(format_args!("a query requires {fields}"));
-        let rank_by = self.rank_by.take().ok_or_else(|| require("rank_by or aggregate_by"))?;
-        let ranking = parse_ranking(&rank_by).map_err(|error| error.add_context("rank_by"))?;
+        let ranking = match self.rank_by.take() {
+            Some(rank_by) => {
+                parse_ranking(&rank_by).map_err(|error| error.add_context("rank_by"))?
+            }
+            // `get_by_ids` of langchain-turbopuffer sends filters without an order.
+            None if self.filters.is_some() => Ranking::Attributes(vec![SortKey {
+                attribute: ID_ATTRIBUTE.into(),
+                descending: false,
+            }]),
+            None => return Err(require("rank_by, aggregate_by or filters")),
+        };
         let filter = parse_filter_field("filters", self.filters.take())?;
         if matches!(ranking, Ranking::ExactNearest(_)) && filter.is_none() {
             return Err(ApiError::reject_value("rank_by: kNN requires filters"));

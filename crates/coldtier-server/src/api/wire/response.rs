@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use super::vector::encode_base64_vector;
 use super::write::WriteSummary;
 
-/// The form of vectors in a response. Base64 holds little-endian `f32` for every element type.
+/// The form of vectors in a response. Base64 holds little-endian elements of the column's type.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(in crate::api) enum VectorEncoding {
@@ -53,12 +53,19 @@ impl Serialize for WireValue<'_> {
             Value::Vector(vector) => match (self.1, vector) {
                 (VectorEncoding::Float, Vector::I8(elements)) => elements.serialize(serializer),
                 (VectorEncoding::Float, _) => vector.to_f32().serialize(serializer),
-                (VectorEncoding::Base64, _) => {
-                    encode_base64_vector(&vector.to_f32()).serialize(serializer)
-                }
+                (VectorEncoding::Base64, _) => encode_stored_vector(vector).serialize(serializer),
             },
         }
     }
+}
+
+fn encode_stored_vector(vector: &Vector) -> String {
+    let bytes: Vec<u8> = match vector {
+        Vector::F32(elements) => return encode_base64_vector(elements),
+        Vector::F16(elements) => elements.iter().flat_map(|value| value.to_le_bytes()).collect(),
+        Vector::I8(elements) => elements.iter().map(|value| value.cast_unsigned()).collect(),
+    };
+    BASE64_STANDARD.encode(bytes)
 }
 
 struct WireObject<'a>(&'a NamedValues);
