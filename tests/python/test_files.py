@@ -2,11 +2,13 @@
 
 import json
 import subprocess
+import uuid
 from datetime import datetime
 from pathlib import Path
 
 import pyarrow
 import pyarrow.parquet
+import pytest
 from conftest import REPOSITORY_ROOT, Cluster
 
 
@@ -25,6 +27,42 @@ def test_parquet_round_trip(cluster: Cluster, namespace_name: str, tmp_path: Pat
     cluster.run_command("export", namespace_name, tmp_path / "output.parquet")
     expected = table.to_pydict() | {"time": ["2024-01-02T03:04:05.000000000Z", None, None]}
     assert pyarrow.parquet.read_table(tmp_path / "output.parquet").to_pydict() == expected
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+@pytest.mark.parametrize("zone", [None, "Asia/Tokyo"])
+def test_parquet_logical_types_are_kept(
+    cluster: Cluster, namespace_name: str, tmp_path: Path, unit: str, zone: str | None
+) -> None:
+    row_id, timestamp_type = uuid.UUID(int=7), pyarrow.timestamp(unit, zone)
+    columns = {
+        "id": pyarrow.array([row_id.bytes], pyarrow.uuid()),
+        "time": pyarrow.array([datetime(2024, 1, 2, 3, 4, 5, 678000)], timestamp_type),
+        "times": pyarrow.array([[-1]], pyarrow.list_(timestamp_type)),
+    }
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "input.parquet")
+    cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
+    cluster.run_command("export", namespace_name, tmp_path / "output.jsonl")
+    assert json.loads((tmp_path / "output.jsonl").read_text()) == {
+        "id": str(row_id),
+        "time": "2024-01-02T03:04:05.678Z",
+        "times": ["1969-12-31T23:59:59.999Z"],
+    }
+
+
+@pytest.mark.parametrize("unit", ["us", "ns"])
+def test_parquet_time_of_day_is_refused(
+    cluster: Cluster,
+    namespace_name: str,
+    tmp_path: Path,
+    unit: str,
+    capfd: pytest.CaptureFixture[str],
+) -> None:
+    table = pyarrow.table({"id": [1], "start": pyarrow.array([5], pyarrow.time64(unit))})
+    pyarrow.parquet.write_table(table, tmp_path / "input.parquet")
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
+    assert 'row 1: column "start"' in capfd.readouterr().err
 
 
 def test_readme_requests_work_as_written(cluster: Cluster) -> None:

@@ -174,7 +174,14 @@ impl Batch {
             self.numbers.get(index.parse::<usize>().ok()?)
         };
         let find_by_id = || {
-            let names_id = |id: &Value| message.contains(&format!("upsert of id {id}:"));
+            let names_id = |id: &Value| {
+                let prefixes = [
+                    format!("upsert of id {id}:"),
+                    format!("upsert: id is {id},"),
+                    format!("id is {id},"),
+                ];
+                prefixes.iter().any(|prefix| message.starts_with(prefix))
+            };
             self.numbers_by_id.iter().find_map(|(id, number)| names_id(id).then_some(number))
         };
         let number = find_by_index().or_else(find_by_id);

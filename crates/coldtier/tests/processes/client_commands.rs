@@ -93,6 +93,8 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
     for (line, expected) in [
         (r#"{"id":"c","size":"large"}"#, "after 0 rows: line 3: "),
         (r#"{"id":"c","size":{"nested":1}}"#, "after 0 rows: line 3: "),
+        (r#"{"id":"c","vector":["N/A"]}"#, "after 0 rows: line 3: "),
+        (r#"{"id":1.5}"#, "after 0 rows: line 3: "),
         (r#"{"id":"c","size":"#, "after 1 rows: line 3, column "),
     ] {
         shell

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::add_context;
 use super::vector::read_vector_elements;
 use crate::model::{
-    DeclaredType, ElementType, Result, ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest,
-    quote_text,
+    DeclaredType, ElementType, NamedValues, Result, ScalarType, Schema, VECTOR_ATTRIBUTE, Value,
+    WriteRequest, quote_text,
 };
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
@@ -23,10 +23,27 @@ pub(super) fn infer_attribute_types<'a>(
     schema: &Schema,
     request: &'a WriteRequest,
 ) -> Result<BTreeMap<&'a str, DeclaredType>> {
-    let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
-    let filter_patch = request.patch_by_filter.iter().map(|(_, patch)| patch);
     let mut types = BTreeMap::new();
-    for (name, value) in rows.chain(filter_patch).flatten() {
+    for (operation, rows) in [("upsert", &request.upserts), ("patch", &request.patches)] {
+        for row in rows {
+            add_inferred_types(&mut types, schema, request, &row.attributes).map_err(|error| {
+                add_context(error, format_args!("{operation} of id {}", row.id))
+            })?;
+        }
+    }
+    if let Some((_, patch)) = &request.patch_by_filter {
+        add_inferred_types(&mut types, schema, request, patch)?;
+    }
+    Ok(types)
+}
+
+fn add_inferred_types<'a>(
+    types: &mut BTreeMap<&'a str, DeclaredType>,
+    schema: &Schema,
+    request: &WriteRequest,
+    values: &'a NamedValues,
+) -> Result<()> {
+    for (name, value) in values {
         let is_declared = request.schema.get(name).is_some_and(|c| c.declared_type.is_some());
         if is_declared || schema.attributes.contains_key(name) {
             continue;
@@ -38,7 +55,7 @@ pub(super) fn infer_attribute_types<'a>(
             *first = widen_type(*first, inferred);
         }
     }
-    Ok(types)
+    Ok(())
 }
 
 fn infer_value_type(name: &str, value: &Value) -> Result<Option<DeclaredType>> {
