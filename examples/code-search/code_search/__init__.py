@@ -1,0 +1,1 @@
+"""Hybrid search over a git checkout, on coldtier."""

@@ -1,0 +1,86 @@
+"""Reads the source files of a git checkout and splits them into chunks."""
+
+import hashlib
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+# Larger files are usually generated or data.
+FILE_BYTES_MAX = 512 * 1024
+# About the 256 tokens that the model reads.
+CHUNK_CHARACTERS_MAX = 800
+# From this length on, a chunk ends at the next paragraph.
+CHUNK_CHARACTERS_MIN = 400
+
+
+class CheckoutError(Exception):
+    """A git command failed."""
+
+
+@dataclass(frozen=True)
+class Chunk:
+    start_line: int
+    text: str
+
+    def select_excerpt(self, question: str, line_count: int) -> "Chunk":
+        """Returns `line_count` lines, from the first one that best matches `question`."""
+        # Longer words count for more, and a word's first letters stand in for its stem.
+        stems = {word[:6] for word in re.findall(r"[^\W_]{3,}", question.lower())}
+        lines = self.text.split("\n")
+        scores = [sum(len(stem) for stem in stems if stem in line.lower()) for line in lines]
+        offset = scores.index(max(scores))
+        return Chunk(
+            self.start_line + offset, "\n".join(lines[offset : offset + line_count]).rstrip()
+        )
+
+
+@dataclass(frozen=True)
+class SourceFile:
+    path: str
+    text: str
+
+    def compute_hash(self) -> str:
+        return hashlib.sha256(self.text.encode()).hexdigest()
+
+    def split_into_chunks(self) -> list[Chunk]:
+        """Returns runs of whole lines that together hold every line that is not blank."""
+        runs: list[tuple[int, list[str]]] = []
+        length, follows_blank_line = 0, False
+        # `splitlines` would also split at form feeds, which editors do not count as lines.
+        for line_number, line in enumerate(self.text.split("\n"), 1):
+            is_blank = not line.strip()
+            is_full = length + len(line) > CHUNK_CHARACTERS_MAX
+            starts_paragraph = follows_blank_line and length >= CHUNK_CHARACTERS_MIN
+            if not is_blank and (not runs or is_full or starts_paragraph):
+                runs.append((line_number, []))
+                length = 0
+            if runs:
+                runs[-1][1].append(line.rstrip())
+            length, follows_blank_line = length + len(line) + 1, is_blank
+        return [Chunk(start_line, "\n".join(lines).rstrip()) for start_line, lines in runs]
+
+
+def find_checkout_root(directory: Path) -> Path:
+    return Path(run_git(directory, "rev-parse", "--show-toplevel").rstrip("\n"))
+
+
+def read_source_files(root: Path) -> Iterator[SourceFile]:
+    """Yields the tracked text files as they are on disk, with uncommitted edits."""
+    for path in run_git(root, "ls-files", "-z", "--deduplicate").split("\0"):
+        file = root / path
+        if file.is_symlink() or not file.is_file() or file.stat().st_size > FILE_BYTES_MAX:
+            continue
+        text = file.read_bytes().decode("utf-8-sig", errors="replace")
+        if text.strip() and "\0" not in text:
+            yield SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
+
+
+def run_git(directory: Path, *arguments: str) -> str:
+    result = subprocess.run(["git", "-C", directory, *arguments], capture_output=True)
+    if result.returncode != 0:
+        cause = os.fsdecode(result.stderr).strip()
+        raise CheckoutError(f"cannot read a git checkout at {directory.resolve()}: {cause}")
+    return os.fsdecode(result.stdout)

@@ -1,0 +1,147 @@
+"""Keeps a namespace equal to a checkout, and searches it. The namespace is the only state."""
+
+import hashlib
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from turbopuffer import NotFoundError
+from turbopuffer.lib.namespace import Namespace
+
+from code_search.checkout import Chunk, SourceFile
+
+EmbedTexts = Callable[[list[str]], list[list[float]]]
+
+PAGE_ROW_COUNT = 10_000
+# A few seconds of embedding for each write, so that progress is visible and kept.
+BATCH_CHARACTERS = 150_000
+# Rank fusion rewards rows that both searches return, so each goes deeper than the answer.
+CANDIDATE_COUNT = 50
+TEXT_OPTIONS = {"tokenizer": "code", "stemming": True, "remove_stopwords": True}
+SCHEMA: Any = {
+    "text": {"type": "string", "full_text_search": TEXT_OPTIONS},
+    "file_hash": {"type": "string", "filterable": False},
+}
+
+
+@dataclass(frozen=True)
+class Changes:
+    changed_files: list[SourceFile]
+    deleted_paths: list[str]
+    unchanged_count: int
+
+
+@dataclass(frozen=True)
+class Answer:
+    matches: list[tuple[str, Chunk]]
+    search_seconds: float
+    cache_temperature: str
+
+
+def find_changes(namespace: Namespace, files: Iterable[SourceFile]) -> Changes:
+    stored_hashes = dict(read_file_hashes(namespace))
+    changed_files, unchanged_count = [], 0
+    for file in files:
+        if stored_hashes.pop(file.path, None) == file.compute_hash():
+            unchanged_count += 1
+        else:
+            changed_files.append(file)
+    return Changes(changed_files, list(stored_hashes), unchanged_count)
+
+
+def read_file_hashes(namespace: Namespace) -> Iterator[tuple[str, str]]:
+    """Yields the path and hash of each stored file, from its first chunk."""
+    last_id = ""
+    while True:
+        filters: Any = ("And", [("chunk_index", "Eq", 0), ("id", "Gt", last_id)])
+        try:
+            rows = namespace.query(
+                rank_by=("id", "asc"),
+                filters=filters,
+                top_k=PAGE_ROW_COUNT,
+                include_attributes=["path", "file_hash"],
+            ).rows
+        except NotFoundError:
+            return
+        if not rows:
+            return
+        yield from ((str(row["path"]), str(row["file_hash"])) for row in rows)
+        last_id = str(rows[-1].id)
+
+
+def apply_changes(
+    namespace: Namespace,
+    changes: Changes,
+    embed_texts: EmbedTexts,
+    report_progress: Callable[[int], object],
+) -> None:
+    """Replaces each file in one atomic write, so an interrupted sync can be resumed.
+
+    `report_progress` receives the number of files in each write.
+    """
+    if changes.deleted_paths:
+        namespace.write(delete_by_filter=("path", "In", changes.deleted_paths))
+    for files in group_files(changes.changed_files):
+        rows = [row for file in files for row in build_rows(file)]
+        vectors = embed_texts([f"{row['path']}\n{row['text']}" for row in rows])
+        namespace.write(
+            # The filter applies first, and removes the chunks of the files' earlier versions.
+            delete_by_filter=("path", "In", [file.path for file in files]),
+            upsert_rows=[
+                row | {"vector": vector} for row, vector in zip(rows, vectors, strict=True)
+            ],
+            distance_metric="cosine_distance",
+            schema=SCHEMA,
+        )
+        report_progress(len(files))
+
+
+def group_files(files: list[SourceFile]) -> Iterator[list[SourceFile]]:
+    batch, character_count = [], 0
+    for file in files:
+        batch.append(file)
+        character_count += len(file.text)
+        if character_count >= BATCH_CHARACTERS:
+            yield batch
+            batch, character_count = [], 0
+    if batch:
+        yield batch
+
+
+def build_rows(file: SourceFile) -> list[Any]:
+    path_hash, file_hash = hashlib.sha256(file.path.encode()).hexdigest(), file.compute_hash()
+    return [
+        {
+            "id": f"{path_hash[:32]}-{chunk_index}",
+            "path": file.path,
+            "file_hash": file_hash,
+            "chunk_index": chunk_index,
+            "start_line": chunk.start_line,
+            "text": chunk.text,
+        }
+        for chunk_index, chunk in enumerate(file.split_into_chunks())
+    ]
+
+
+def search_chunks(
+    namespace: Namespace, question: str, vector: list[float], top_k: int, path: str | None = None
+) -> Answer:
+    """Runs a vector and a keyword search on one snapshot, and fuses their rankings.
+
+    `path` is a glob that must match a file's path or one of its directories.
+    """
+    patterns = [path, f"{path.rstrip('/')}/*"] if path else []
+    options: Any = {
+        "top_k": max(top_k, CANDIDATE_COUNT),
+        "filters": ("Or", [("path", "Glob", pattern) for pattern in patterns]) if path else None,
+        "include_attributes": ["path", "start_line", "text"],
+    }
+    rankings = [("vector", "ANN", vector), ("text", "BM25", question)]
+    queries: Any = [options | {"rank_by": ranking} for ranking in rankings]
+    start_time = time.perf_counter()
+    response = namespace.multi_query(queries=queries, rerank_by=("RRF",), limit=top_k)
+    search_seconds = time.perf_counter() - start_time
+    rows: list[Any] = response.results[0].rows or []
+    matches = [(row["path"], Chunk(row["start_line"], row["text"])) for row in rows]
+    return Answer(matches, search_seconds, response.performance.cache_temperature)

@@ -1,0 +1,83 @@
+"""`examples/code-search`, with hashed words in place of the model."""
+
+import re
+import zlib
+from pathlib import Path
+
+import pytest
+from code_search import checkout, index
+from turbopuffer.lib.namespace import Namespace
+
+
+def embed_texts(texts: list[str]) -> list[list[float]]:
+    vectors = [[0.0] * 64 for _ in texts]
+    for vector, text in zip(vectors, texts, strict=True):
+        for word in re.findall("[a-z]+", text):
+            vector[zlib.crc32(word.encode()) % len(vector)] += 1
+    return vectors
+
+
+def sync_checkout(namespace: Namespace, root: Path) -> tuple[list[str], list[str]]:
+    """Returns the uploaded and the deleted paths."""
+    changes = index.find_changes(namespace, checkout.read_source_files(root))
+    index.apply_changes(namespace, changes, embed_texts, lambda file_count: None)
+    return [file.path for file in changes.changed_files], sorted(changes.deleted_paths)
+
+
+def list_locations(namespace: Namespace, question: str, path: str | None = None) -> list[str]:
+    answer = index.search_chunks(namespace, question, embed_texts([question])[0], 100, path)
+    return [f"{path}:{chunk.start_line}" for path, chunk in answer.matches]
+
+
+def test_sync_uploads_only_changes(
+    namespace: Namespace, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(index, "PAGE_ROW_COUNT", 2)
+    monkeypatch.setattr(index, "BATCH_CHARACTERS", 100)
+    contents = {
+        "emptied.py": "import os\n",
+        "src/größe.py": "def get_size(file)\n",
+        "http.py": "# header\n" * 50 + "\ndef parse_response(body)\n",
+        "image.png": "\0binary",
+        "removed.py": "def close_socket()\n",
+    }
+    (tmp_path / "src").mkdir()
+    for path, text in contents.items():
+        (tmp_path / path).write_text(text)
+    (tmp_path / "link.py").symlink_to("http.py")
+    checkout.run_git(tmp_path, "init")
+    checkout.run_git(tmp_path, "add", ".")
+    (tmp_path / "untracked.py").write_text("import sys\n")
+    uploaded_paths = ["emptied.py", "http.py", "removed.py", "src/größe.py"]
+    assert sync_checkout(namespace, tmp_path) == (uploaded_paths, [])
+    assert sync_checkout(namespace, tmp_path) == ([], [])
+    assert list_locations(namespace, "parse the response")[0] == "http.py:52"
+
+    (tmp_path / "emptied.py").write_text("")
+    (tmp_path / "http.py").write_text("def parse_response(body)\n")
+    (tmp_path / "removed.py").unlink()
+    assert sync_checkout(namespace, tmp_path) == (["http.py"], ["emptied.py", "removed.py"])
+    assert list_locations(namespace, "parse the response") == ["http.py:1", "src/größe.py:1"]
+    for path in ["src", "src/", "src/größe.py", "*e.py"]:
+        assert list_locations(namespace, "parse the response", path) == ["src/größe.py:1"]
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_chunks_keep_every_line_at_its_number(newline: str) -> None:
+    lines = ["x" * (number * 37 % 900) if number % 4 else "\f" for number in range(200)]
+    numbered_lines = [
+        (line_number, line)
+        for chunk in checkout.SourceFile("a.py", newline.join(lines)).split_into_chunks()
+        for line_number, line in enumerate(chunk.text.split("\n"), chunk.start_line)
+        if line
+    ]
+    assert numbered_lines == [item for item in enumerate(lines, 1) if item[1].strip()]
+
+
+def test_excerpt_starts_at_the_best_line() -> None:
+    chunk = checkout.Chunk(
+        10, "import the_socket\ndef parseResponse(body):\n    return body\n# end"
+    )
+    expected = checkout.Chunk(11, "def parseResponse(body):\n    return body")
+    assert chunk.select_excerpt("the responses", 2) == expected
+    assert chunk.select_excerpt("?", 1) == checkout.Chunk(10, "import the_socket")
