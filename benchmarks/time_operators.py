@@ -74,7 +74,12 @@ def list_filters() -> dict[str, list[Any]]:
         "Regex": ["path", "Regex", r"module\d7/.*\.go$"],
         "ContainsAllTokens": ["text", "ContainsAllTokens", "word1 word20 word300"],
         "ContainsAnyToken": ["text", "ContainsAnyToken", "word1 word20 word300"],
-        "ContainsAnyToken, prefix": ["text", "ContainsAnyToken", "word12", {"last_as_prefix": True}],
+        "ContainsAnyToken, prefix": [
+            "text",
+            "ContainsAnyToken",
+            "word12",
+            {"last_as_prefix": True},
+        ],
         "ContainsTokenSequence": ["text", "ContainsTokenSequence", "word20 word300"],
         "ContainsTokenSequence, common": ["text", "ContainsTokenSequence", "word1 word2"],
         "And, Or, Not": ["And", [is_early, ["Or", [is_rust, ["Not", ["groups", "Contains", 7]]]]]],
