@@ -56,11 +56,18 @@ pub(super) struct Commit {
     pub(super) rows_affected: u64,
 }
 
+/// The node that received a request from the client.
+#[derive(Clone, Copy, Debug)]
+struct EntryNode {
+    incarnation: Incarnation,
+    /// The epoch of its map at the arrival, if that map had it as a member.
+    member_epoch: Option<u64>,
+}
+
 #[derive(Debug, Default)]
 struct Attempt {
     sent_at: Time,
-    /// The member that received the request from the client, and the epoch of its map.
-    entry: Option<(Incarnation, u64)>,
+    entry: Option<EntryNode>,
     /// The connections that carry the request and that their receivers see as open.
     open_connection_count: usize,
     last_closed_at: Time,
@@ -123,10 +130,10 @@ impl Checker {
         attempt.last_closed_at = now;
     }
 
-    /// Records that node `entry`, whose map is `map`, has read the request. A node that never saw
-    /// itself as a member rejoins under the same incarnation, so only later evictions count.
+    /// Records that node `entry`, whose map is `map`, has read the request.
     pub(crate) fn record_arrival(&mut self, id: AttemptId, entry: Incarnation, map: &RoutingMap) {
-        self.get_attempt(id).entry = map.has_member(entry).then_some((entry, map.get_epoch()));
+        let member_epoch = map.has_member(entry).then_some(map.get_epoch());
+        self.get_attempt(id).entry = Some(EntryNode { incarnation: entry, member_epoch });
     }
 
     /// Records a random `number` that the entry node generated while it handled the attempt.
@@ -226,6 +233,18 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns the time of the eviction that fences the requests of `entry`. A node that misses both
+    /// its admission and its eviction rejoins under the same incarnation, which lifts the fence.
+    fn find_eviction_time(&self, entry: EntryNode) -> Option<Time> {
+        let EntryNode { incarnation, member_epoch } = entry;
+        let epochs = (incarnation, member_epoch.unwrap_or(0))..(incarnation, u64::MAX);
+        let mut times = self.eviction_times.range(epochs).map(|(_, &time)| time);
+        match member_epoch {
+            Some(_) => times.next(),
+            None => times.next_back().filter(|_| !self.members.contains(&incarnation)),
+        }
+    }
+
     /// Returns the time from which `attempt` must not commit after any write that is sent later.
     ///
     /// For an abandoned request that is as soon as the cluster can know: when the close of its
@@ -238,11 +257,9 @@ impl Checker {
             AttemptState::Abandoned(abandoned_at) => {
                 let closed_at =
                     (attempt.open_connection_count == 0).then_some(attempt.last_closed_at);
-                let evicted_at = attempt.entry.and_then(|(entry, epoch)| {
-                    self.eviction_times.range((entry, epoch)..(entry, u64::MAX)).next()
-                });
+                let evicted_at = attempt.entry.and_then(|entry| self.find_eviction_time(entry));
                 let known_at = (closed_at.into_iter())
-                    .chain(evicted_at.map(|(_, &time)| time + EVICTION_VISIBILITY_DELAY))
+                    .chain(evicted_at.map(|time| time + EVICTION_VISIBILITY_DELAY))
                     .fold(attempt.sent_at + WRITE_LIFETIME, Time::min);
                 Some(abandoned_at.max(known_at))
             }

@@ -55,7 +55,7 @@ async fn run_suite(connect: Connect<'_>) {
     let client = Client::new(backend.clone());
     verify_store(&[backend], &client.runtime).await.unwrap();
     check_conditional_requests(&client, connect).await;
-    check_racing_swaps(connect).await;
+    check_racing_swaps(&client, connect).await;
     check_listing(&client).await;
     for length in [0, 10_000, 17 * MIB + 5] {
         check_immutable_object(&client, length).await;
@@ -97,14 +97,19 @@ async fn swap_once(
     client.storage.swap(key, body, expected, &client.create_context(Priority::Commit)).await
 }
 
-async fn check_racing_swaps(connect: Connect<'_>) {
+async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
     let key = &keys::get_head_key("race");
     let mut expected = None;
     for round in 0..5u8 {
         let swap = |index| swap_once(connect, key, vec![round, index].into(), expected.as_ref());
         let mut outcomes = join_all((0..8).map(swap)).await;
+        let winner =
+            outcomes.iter().take_while(|&outcome| *outcome == SwapOutcome::Rejected).count();
         outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
         let [SwapOutcome::Committed(etag)] = &outcomes[..] else { panic!("winners: {outcomes:?}") };
+        let stored = client.storage.get(key, None, &client.create_context(Priority::Lease)).await;
+        let bytes = vec![round, winner as u8].into();
+        assert_eq!(stored, Ok(GetOutcome::Found { bytes, etag: etag.clone() }));
         expected = Some(etag.clone());
     }
 }
