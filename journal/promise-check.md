@@ -61,8 +61,19 @@ write is refused, and a live forwarder sends it again. The cost is one peer roun
 PUT of 80 ms; it was not measured separately. A paused forwarder can delay one group by 500 ms. A test in virtual time delays a forwarded
 request by 2 s; it fails when the confirmation is ignored.
 
-Two gaps remain. A draining forwarder is not asked, because it closes its port before its last responses. And the link from the client to
-its node can delay a FIN in the same way, which no server can detect.
+A draining forwarder cannot be asked, because it closes its port before its last responses. At first its writes went unconfirmed.
+
+| Fix for a draining forwarder | Verdict |
+|---|---|
+| Keep the port open until the last response | Under steady traffic there is no last response |
+| Refuse new writes before the port closes | Failed requests in every deploy |
+| Periodic notices that the client waits | A delayed notice proves nothing |
+| Numbered announcements, each sent after the reply to the last | Chosen |
+
+Two consecutive numbers that arrive after the base head was read prove that the client waited after that read. The owner holds an
+announcement until it needs one, so the cost is again one peer round trip.
+
+One gap remains: the link from the client to its node can delay a FIN in the same way, which no server can detect.
 
 ## Finding: the slowest queries follow a node's return
 
@@ -85,3 +96,8 @@ row changes three things at once, and does not show the gain of each. An evicted
   winner whose response was lost, and it tolerated dropped connections on every backend. Now each swap has its own connection and is sent once.
 - The query reference accepted a relative error of 1e-10 instead of equality at 11 digits, which is 2 to 20 times wider. Now the
   11 digits must be equal again, after an allowance of 1e-14 for a score on a rounding boundary.
+
+A second, independent review found both at least as strict as the tests that they replaced. The race now fails on any outcome but one
+commit and seven rejections; it also reads the object back, which no earlier version did, so a loser that overwrites the winner fails it.
+The score comparison accepts what the original did, plus scores within 1e-14 of a rounding boundary. Row order is still compared exactly,
+and so are the scores of two layouts.

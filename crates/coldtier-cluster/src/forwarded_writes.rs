@@ -1,30 +1,67 @@
-//! Lets an owner ask a forwarder whether the client of a write still waits for it.
+//! Lets an owner learn from a forwarder whether the client of a write still waits for it.
 //!
 //! The forwarder also closes its connection when the client leaves, but a partition or packet loss
 //! can deliver that notice long after the request. See `journal/promise-check.md`.
+//!
+//! Usually the owner asks. A draining forwarder closes its port before its last responses, so it
+//! sends numbered announcements instead. It sends number n + 1 only if n was answered and the client
+//! still waits after that, so two consecutive numbers prove as much as the reply to a question.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use coldtier_runtime::TaskClass;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
 
 use crate::Cluster;
 use crate::context::Context;
-use crate::map::Incarnation;
+use crate::map::{Incarnation, Member};
 use crate::peer::Message;
-use crate::timing::PROBE_TIMEOUT;
+use crate::state::Phase;
+use crate::timing::{ANNOUNCEMENT_RETRY_DELAY, PROBE_TIMEOUT};
 
 type IsAwaited = Arc<dyn Fn() -> bool + Send + Sync>;
 
-/// The writes that this node has forwarded and that have no response yet, by commit id.
+/// The forwarded writes that have no response yet, by commit id.
 #[derive(Default)]
-pub(crate) struct ForwardedWrites(Mutex<BTreeMap<u128, IsAwaited>>);
+pub(crate) struct ForwardedWrites {
+    /// Those that this node has forwarded.
+    sent: Mutex<BTreeMap<u128, IsAwaited>>,
+    /// Those for which this node, as the owner, waits for announcements.
+    subscriptions: Mutex<BTreeMap<u128, mpsc::UnboundedSender<u64>>>,
+    subscription_added: Notify,
+}
 
 impl ForwardedWrites {
     pub(crate) fn is_awaited(&self, commit_id: u128) -> bool {
-        let is_awaited = self.0.lock().get(&commit_id).cloned();
+        let is_awaited = self.sent.lock().get(&commit_id).cloned();
         is_awaited.is_some_and(|is_awaited| is_awaited())
+    }
+
+    /// Completes when the announcement `number` has been passed to a subscriber.
+    pub(crate) async fn deliver_announcement(&self, commit_id: u128, number: u64) {
+        loop {
+            let added = self.subscription_added.notified();
+            let subscriber = self.subscriptions.lock().get(&commit_id).cloned();
+            if subscriber.is_some_and(|subscriber| subscriber.send(number).is_ok()) {
+                return;
+            }
+            added.await;
+        }
+    }
+
+    /// Completes when two announcements with consecutive numbers have been delivered.
+    async fn wait_for_announcements(&self, commit_id: u128) {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        self.subscriptions.lock().retain(|_, subscriber| !subscriber.is_closed());
+        self.subscriptions.lock().insert(commit_id, sender.clone());
+        self.subscription_added.notify_waiters();
+        let mut expected = None;
+        while let Some(number) = receiver.recv().await.filter(|&number| Some(number) != expected) {
+            expected = Some(number.wrapping_add(1));
+        }
     }
 }
 
@@ -34,9 +71,39 @@ pub struct WriteRegistration {
     commit_id: u128,
 }
 
+impl WriteRegistration {
+    /// Announces the write to `owner` while this node drains and the client waits.
+    pub async fn announce_write(&self, owner: &Member) -> Infallible {
+        let (context, commit_id) = (&self.context, self.commit_id);
+        let runtime = &context.runtime;
+        context
+            .wait_until(|state, _| matches!(state.phase, Phase::Draining | Phase::Leaving))
+            .await;
+        let mut number = runtime.generate_u64();
+        while context.forwarded_writes.is_awaited(commit_id) {
+            if context.exchange_message(owner, &Message::AnnounceWrite { commit_id, number }).await
+            {
+                number = number.wrapping_add(1);
+            } else {
+                runtime.sleep(ANNOUNCEMENT_RETRY_DELAY).await;
+                number = runtime.generate_u64();
+            }
+        }
+        std::future::pending().await
+    }
+}
+
 impl Drop for WriteRegistration {
     fn drop(&mut self) {
-        self.context.forwarded_writes.0.lock().remove(&self.commit_id);
+        self.context.forwarded_writes.sent.lock().remove(&self.commit_id);
+    }
+}
+
+impl Context {
+    /// Sends `message` from the control thread, and returns whether `member` answered it.
+    async fn exchange_message(&self, member: &Member, message: &Message) -> bool {
+        let request = self.peers.send(&self.get_map(), member, message, PROBE_TIMEOUT);
+        self.runtime.spawn_scoped(TaskClass::Control, request).await.is_some()
     }
 }
 
@@ -47,19 +114,20 @@ impl Cluster {
         commit_id: u128,
         is_awaited: impl Fn() -> bool + Send + Sync + 'static,
     ) -> WriteRegistration {
-        self.context.forwarded_writes.0.lock().insert(commit_id, Arc::new(is_awaited));
+        self.context.forwarded_writes.sent.lock().insert(commit_id, Arc::new(is_awaited));
         WriteRegistration { context: self.context.clone(), commit_id }
     }
 
-    /// Returns whether `forwarder` states within half a second that the write is still awaited.
-    /// A draining forwarder is not asked, because it closes its port before its last responses.
+    /// Returns whether `forwarder` shows within half a second that the write was still awaited
+    /// after this call began.
     pub async fn confirm_write(&self, forwarder: Incarnation, commit_id: u128) -> bool {
         let (context, map) = (&self.context, self.get_map());
         let Some(member) = map.find_member(forwarder) else { return false };
-        member.is_draining || {
-            let message = Message::ConfirmWrite { commit_id };
-            let request = context.peers.send(&map, member, &message, PROBE_TIMEOUT);
-            context.runtime.spawn_scoped(TaskClass::Control, request).await.is_some()
+        if !member.is_draining {
+            return context.exchange_message(member, &Message::ConfirmWrite { commit_id }).await;
         }
+        let announcements = context.forwarded_writes.wait_for_announcements(commit_id);
+        let deadline = context.runtime.now() + PROBE_TIMEOUT;
+        context.runtime.run_until(deadline, announcements).await.is_ok()
     }
 }

@@ -49,6 +49,12 @@ pub(crate) enum Message {
     ConfirmWrite {
         commit_id: u128,
     },
+    /// The sender is draining, and the client of this forwarded write still waits for it. The reply
+    /// is delayed until the receiver needs a confirmation.
+    AnnounceWrite {
+        commit_id: u128,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

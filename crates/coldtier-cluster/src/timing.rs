@@ -26,6 +26,12 @@ pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of a single check that a member is reachable.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// An owner that needs no confirmation answers the announcement of a write after this duration.
+pub(crate) const ANNOUNCEMENT_HOLD_DURATION: Duration = Duration::from_millis(250);
+
+/// The delay after the announcement of a write got no reply.
+pub(crate) const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
 /// The result of a probe is reused for this long.
 pub(crate) const PROBE_REUSE_DURATION: Duration = Duration::from_millis(100);
 

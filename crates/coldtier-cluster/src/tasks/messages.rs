@@ -3,12 +3,17 @@
 use super::coordinator::{receive_change, receive_report};
 use crate::context::Context;
 use crate::peer::{Message, Status};
-use crate::timing::LEASE_DURATION;
+use crate::timing::{ANNOUNCEMENT_HOLD_DURATION, LEASE_DURATION};
 
 impl Context {
     pub(crate) async fn process_message(&self, message: Message) {
         match message {
             Message::Heartbeat | Message::ConfirmWrite { .. } => {}
+            Message::AnnounceWrite { commit_id, number } => {
+                let delivery = self.forwarded_writes.deliver_announcement(commit_id, number);
+                let deadline = self.runtime.now() + ANNOUNCEMENT_HOLD_DURATION;
+                let _ = self.runtime.run_until(deadline, delivery).await;
+            }
             Message::Refresh { epoch } => self.request_epoch(epoch),
             Message::Release { epoch, tenures } => {
                 self.refresh_map(epoch, self.runtime.now() + LEASE_DURATION).await;

@@ -87,11 +87,12 @@ impl Routing {
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, is_relayed: false, write: Some(write) };
         let guard = options.guard.clone();
-        let _registration =
+        let registration =
             self.cluster.register_write(options.commit_id, move || guard.check_write().is_ok());
         let outcome = tokio::select! {
             biased;
             outcome = self.forward_request(request, owner, header) => outcome,
+            never = registration.announce_write(owner) => match never {},
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }

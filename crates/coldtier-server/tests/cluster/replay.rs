@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use crate::environment::ProcessState;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, format_address};
 
 /// Pauses node `paused_index` just before value 1 reaches it through node `entry_index`, writes
 /// value 2 through node 2, resumes the node, and expects value 2 to last.
@@ -76,6 +76,33 @@ async fn write_that_reaches_the_owner_after_its_client_has_left_the_forwarder() 
 
     entry.write_value(3).await.unwrap();
     assert_eq!(owner.read_value().await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_reaches_the_owner_after_its_client_has_left_a_draining_forwarder() {
+    let cluster = TestCluster::start(3).await;
+    cluster.get_node(0).drain().await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, owner] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(2);
+    assert!(timeout(Duration::from_millis(100), entry.write_value(1)).await.is_err());
+    owner.write_value(2).await.unwrap();
+    cluster.run_for(Duration::from_secs(5)).await;
+    assert_eq!(owner.read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_write_commits_after_its_draining_forwarder_has_closed_its_port() {
+    let cluster = TestCluster::start(3).await;
+    cluster.get_node(0).drain().await;
+    let namespace = cluster.find_namespace(1);
+    let [entry, owner] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+    *cluster.environment.forwarding_delay.lock() = Duration::from_millis(400);
+    let write = tokio::spawn(async move { entry.write_value(1).await });
+    sleep(Duration::from_millis(20)).await;
+    cluster.environment.listeners.lock().remove(&format_address(0));
+    write.await.unwrap().unwrap();
+    assert_eq!(owner.read_value().await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]
