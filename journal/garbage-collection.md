@@ -52,10 +52,18 @@ all nodes, and waits for a sweep. Segments were always collected. Listing marker
 stores its marker before its swap, so a crash in between left the name listed forever. The sweep now
 checks the markers of every name that has an object in its slot.
 
-A name whose very first write died has no such object. Finding it would take a scan of all markers with
-a head read for each, by nodes that do not own those namespaces and so may not fence the writer. It
-costs an empty object, so it stays until the name is written or deleted; the deletion answers 404 and
-removes it.
+A name whose very first write died has no such object, and at first stayed listed for ever.
+
+| Option | Verdict |
+|---|---|
+| Store an object in the slot before the marker | A fourth round trip and a PUT for every first write |
+| Store the marker after the swap | An existing namespace could be missing from the listing, which is worse |
+| Every node scans all markers for the names that it owns | 12 million LISTs a day at 300 nodes and 40 million names (calculated) |
+| **One node scans each of the 16 shards** | Chosen: a one-byte GET for each name and pass |
+
+The scanning node does not own the names, but it needs no lease for the one swap that it makes, from
+no head to a tombstone. Both mean "not found", and a first write that loses the race stores the marker of
+the next incarnation. The simulation's recovery check no longer exempts these names.
 
 Parts of an incomplete multipart upload are invisible to a listing, and are left to a lifecycle rule
 of the bucket.

@@ -45,16 +45,15 @@ interleaving is searched.
 Each has a unit test, because a seed is a different run after any code change. No run found a lost or
 duplicated write, a stale read, a wrong result or a missing object in unweakened code.
 
-One leak remains: a name whose very first write fails after its marker is stored has no object in its
-slot, so no sweep visits it. It stays listed. The recovery check exempts exactly this case.
-
 ## Wrong guesses
 
 - **An incarnation is one period of membership.** A node that is admitted and evicted without seeing
   either rejoins under the same incarnation. The checker took the earlier eviction as a fence and
   reported a replay in about 1 of 3,000 seeds. The first correction, which ignored nodes that did not
   know of their membership, was incomplete. Now an eviction counts if its epoch is above that of the
-  entry node's map when the request arrived.
+  entry node's map when the request arrived. An independent review found that sound, but weaker than
+  the original for a request that arrives before its node has seen its admission: no eviction fenced
+  it. For such a request the node's last eviction now counts, unless the node has rejoined.
 - **Independent random faults are enough.** They needed 147 seeds to notice a missing activation
   delay, and missed the release of a wrong tenure and an age counted from the reply in 600. The windows
   are short and need two or three faults in order. `faults/handover.rs` times faults to map swaps and

@@ -17,6 +17,7 @@ mod head;
 mod lifecycle;
 mod listing;
 mod maintenance;
+mod marker_sweep;
 mod metadata;
 mod name;
 mod namespace;

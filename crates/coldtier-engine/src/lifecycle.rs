@@ -43,7 +43,7 @@ impl Engine {
         Ok(outcome)
     }
 
-    /// Removes the marker of a first write that failed. Without a head, no sweep finds it.
+    /// Removes the marker of a first write that failed, ahead of the sweep.
     async fn unlist_absent_namespace(
         self: &Arc<Self>,
         namespace: &Namespace,

@@ -1,8 +1,8 @@
 //! Lists namespaces from their markers.
 //!
 //! A marker is written before the swap that creates its incarnation, and deleted after the
-//! tombstone. So every namespace is listed, and so is a name whose only write failed in between.
-//! The sweep removes such a marker if the name has any object in its slot, and so does a deletion.
+//! tombstone. So every namespace is listed, and so is a name whose only write failed in between,
+//! until the sweep or a deletion removes its marker.
 
 use std::collections::BTreeSet;
 

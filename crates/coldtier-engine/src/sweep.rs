@@ -20,7 +20,7 @@ use crate::head::{Head, ObjectName};
 use crate::namespace::CachedHead;
 use crate::{Engine, NamespaceName, Result, WriteOutcome};
 
-const LIST_PAGE_SIZE: usize = 1000;
+pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A pass sleeps this many times, and sweeps an equal share of the slots in between.
@@ -61,6 +61,11 @@ pub(crate) fn start_sweep(engine: &Arc<Engine>) {
             for slot in (step..keys::SLOT_COUNT).step_by(STEPS_PER_PASS).map(|slot| slot as u16) {
                 if let Err(error) = engine.sweep_slot(slot).await {
                     tracing::warn!(slot, %error, "cannot list the slot for the sweep");
+                }
+                if slot < keys::MARKER_SHARD_COUNT
+                    && let Err(error) = engine.sweep_marker_shard(slot).await
+                {
+                    tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
                 }
             }
         }
@@ -136,7 +141,7 @@ impl Engine {
         Ok(entries.iter().filter_map(parse_entry).map(ObjectName::Marker).collect())
     }
 
-    fn create_sweep_context(&self) -> RequestContext {
+    pub(crate) fn create_sweep_context(&self) -> RequestContext {
         RequestContext::new(Priority::Compaction, 0, self.runtime.now() + REQUEST_TIMEOUT)
     }
 }
@@ -159,15 +164,19 @@ fn is_fenced(head: &Head, object: ObjectName) -> bool {
     }
 }
 
-/// Raises the upload generation, and the incarnation of a tombstone. Where there is no head, this
-/// creates a tombstone.
+/// Raises the upload generation, and the incarnation of a tombstone.
+pub(crate) fn fence_orphans(head: &mut Head) {
+    head.log.upload_generation += 1;
+    head.log.incarnation += u64::from(head.contents.is_none());
+}
+
+/// Commits [`fence_orphans`]. Where there is no head, this creates a tombstone.
 struct OrphanFence;
 
 #[async_trait]
 impl Mutation for OrphanFence {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.log.upload_generation += 1;
-        head.log.incarnation += u64::from(head.contents.is_none());
+        fence_orphans(head);
         Ok(WriteOutcome::default())
     }
 }

@@ -71,7 +71,7 @@ pub struct ServeArgs {
     #[arg(long, env = "COLDTIER_GARBAGE_GRACE_PERIOD", value_name = "DURATION")]
     pub garbage_grace_period: Option<humantime::Duration>,
     /// Time in which the cluster visits every namespace to delete what failed nodes left behind
-    /// [default: 24h]. A pass costs 16,384 LIST requests and a GET for each namespace.
+    /// [default: 24h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
     #[arg(long, env = "COLDTIER_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_sweep_interval)]
     pub sweep_interval: Option<Duration>,
     /// The API keys.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::keys::{MAP_KEY, get_head_key, parse_marker_key};
+use coldtier_storage::keys::{MAP_KEY, get_head_key};
 use futures::future::{join_all, try_join_all};
 
 use crate::clients::{Target, send_read, send_write};
@@ -102,12 +102,6 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
-        if head.sequence == 0 {
-            // As documented, a name whose first write failed stays listed until it has a head.
-            keys.retain(|key| {
-                parse_marker_key(key).is_none_or(|(owner, _)| owner != name.as_str())
-            });
-        }
     }
     keys
 }

@@ -19,8 +19,9 @@ pub const SLOT_COUNT: usize = 16_384;
 pub const MAP_KEY: &str = "map/current";
 /// The object name of a namespace's head.
 pub const HEAD_NAME: &str = "head";
+/// The number of prefixes over which the listing markers are spread.
+pub const MARKER_SHARD_COUNT: u16 = 16;
 
-const MARKER_SHARD_COUNT: u16 = 16;
 /// Sorts before every character of a namespace name, so markers list in namespace order.
 const SEPARATOR: char = '!';
 
@@ -76,6 +77,7 @@ pub fn parse_marker_key(key: &str) -> Option<(&str, &str)> {
     (get_marker_key(namespace, suffix) == key).then_some((namespace, suffix))
 }
 
-fn get_marker_prefix(shard: u16) -> String {
+/// Returns the prefix of all markers in `shard`, with its trailing slash.
+pub fn get_marker_prefix(shard: u16) -> String {
     format!("x{shard:x}/")
 }

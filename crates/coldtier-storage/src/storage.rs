@@ -72,6 +72,18 @@ impl Storage {
         }
     }
 
+    /// Returns whether `key` exists, by reading one byte. The object must not be empty.
+    pub async fn contains_object(
+        &self,
+        key: &str,
+        context: &RequestContext,
+    ) -> Result<bool, StorageError> {
+        match self.get_range(key, 0..1, context, &Promotion::new()).await {
+            Err(StorageError::NotFound { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
     /// Writes `body` if the object's version is `expected`, or if `expected` is `None` and the
     /// object is absent. At most one attempt can apply.
     pub async fn swap(

@@ -107,6 +107,34 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sweep_unlists_a_name_whose_only_write_failed() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.store.objects.put_object(&keys::get_marker_key("failed", "0"), Default::default());
+    sleep_seconds(25 * 60 * 60).await;
+    assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
+    node.assert_ids(0..1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_write_whose_marker_is_swept_lists_its_namespace_again() {
+    let writer = TestNode::start_owner().await;
+    let sweeper = writer.start_peer(create_config()).activate().await;
+    writer.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
+    let list_names = async || writer.engine.list_namespaces("", None, 10).await.unwrap().names;
+    let sweep_during_swap = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let shard = writer.name.compute_slot() % keys::MARKER_SHARD_COUNT;
+        sweeper.engine.sweep_marker_shard(shard).await.unwrap();
+        assert!(list_names().await.is_empty());
+    };
+    let (result, ()) = join(writer.write_rows(create_upsert(0..1)), sweep_during_swap).await;
+    result.unwrap();
+    assert_eq!(list_names().await, ["repository"]);
+    writer.fail_over().await.assert_ids(0..1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn sweeps_of_one_slot_do_not_overlap() {
     let node = TestNode::start_owner().await;
     join(sweep_namespace(&node), sweep_namespace(&node)).await;

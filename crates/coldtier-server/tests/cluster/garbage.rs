@@ -54,19 +54,10 @@ async fn only_live_objects_and_tombstones_remain() {
     })
     .await;
 
-    let names = (0..NAMESPACE_COUNT).map(|index| format!("namespace-{index}"));
-    let (created, never_created): (Vec<_>, Vec<_>) =
-        names.partition(|name| cluster.environment.store.get_object(&get_head_key(name)).is_some());
-    // No sweep finds a name that has only its empty marker, but a deletion unlists it.
-    for name in &never_created {
-        let result = cluster.create_client(0, name).delete_namespace().await;
-        assert_eq!(result, Err("not_found".into()));
-    }
-
     let keys = cluster.list_data_keys();
     let listing = get_json(&cluster, "/v1/namespaces").await;
     let mut live_count = 0;
-    for name in created.iter().chain(&never_created) {
+    for name in &Vec::from_iter((0..NAMESPACE_COUNT).map(|index| format!("namespace-{index}"))) {
         let is_own = |key: &&String| {
             key.contains(&format!("/{name}/")) || key.contains(&format!("/{name}!"))
         };

@@ -170,6 +170,9 @@ pub(crate) fn start_sweep(
     let slot = world.scenario.namespaces[namespace_index].compute_slot();
     join_all(world.hosts.iter().filter_map(|host| host.get_node()).map(|node| {
         let engine = node.node.get_engine().clone();
-        node.run_task(async move { drop(engine.sweep_slot(slot).await) })
+        node.run_task(async move {
+            let shard = slot % coldtier_storage::keys::MARKER_SHARD_COUNT;
+            drop(futures::join!(engine.sweep_slot(slot), engine.sweep_marker_shard(shard)));
+        })
     }))
 }

@@ -1,0 +1,60 @@
+//! Unlists the names whose first write failed between its listing marker and its swap.
+//!
+//! Such a name has no object in its slot, so only a scan of the markers finds it. The scanning node
+//! need not own the name: it replaces an absent head by a tombstone, which no query can tell apart,
+//! and a concurrent first write loses its swap and stores the marker of the next incarnation.
+
+use coldtier_storage::{SwapOutcome, keys};
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::head::{Head, ObjectName};
+use crate::sweep::{LIST_PAGE_SIZE, fence_orphans};
+use crate::{Engine, NamespaceName, Result};
+
+const HEAD_CHECK_CONCURRENCY: usize = 32;
+
+/// The marker of any later incarnation implies a head.
+const FIRST_MARKER: ObjectName = ObjectName::Marker(0);
+
+impl Engine {
+    /// Sweeps the markers of `shard`, if this node owns the slot with that number.
+    pub async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
+        let (prefix, mut start_after) = (keys::get_marker_prefix(shard), None);
+        while self.ownership.get_activation_time(shard).is_some() {
+            let context = self.create_sweep_context();
+            let mut entries = self
+                .storage
+                .list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
+                .await?;
+            let names: Vec<_> = entries.iter().filter_map(|e| parse_first_marker(&e.key)).collect();
+            let checks = stream::iter(names).map(|name| self.unlist_if_headless(name));
+            checks.buffer_unordered(HEAD_CHECK_CONCURRENCY).try_collect::<()>().await?;
+            if entries.len() < LIST_PAGE_SIZE {
+                break;
+            }
+            start_after = entries.pop().map(|entry| entry.key);
+        }
+        Ok(())
+    }
+
+    async fn unlist_if_headless(&self, name: NamespaceName) -> Result<()> {
+        let (key, context) = (keys::get_head_key(name.as_str()), self.create_sweep_context());
+        if self.storage.contains_object(&key, &context).await? {
+            return Ok(());
+        }
+        let mut tombstone = Head::default();
+        fence_orphans(&mut tombstone);
+        tombstone.log.record_swap(self.runtime.generate_u64());
+        // After any other outcome, the next pass finds either the same marker or a head.
+        let outcome = self.storage.swap(&key, tombstone.encode(), None, &context).await;
+        if matches!(outcome, SwapOutcome::Committed(_)) {
+            self.storage.delete(&FIRST_MARKER.get_key(&name), &context).await?;
+        }
+        Ok(())
+    }
+}
+
+fn parse_first_marker(key: &str) -> Option<NamespaceName> {
+    let name = NamespaceName::parse(keys::parse_marker_key(key)?.0).ok()?;
+    (FIRST_MARKER.get_key(&name) == key).then_some(name)
+}
