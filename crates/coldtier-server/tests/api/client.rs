@@ -28,9 +28,8 @@ impl PeerTransport for NoPeers {
     }
 }
 
-#[derive(Default)]
 struct SwitchableBackend {
-    objects: MemoryBackend,
+    objects: Arc<MemoryBackend>,
     is_unreachable: AtomicBool,
 }
 
@@ -79,9 +78,21 @@ impl TestNode {
     }
 
     pub(super) async fn start_with_keys(load_keys: impl FnOnce(&Runtime) -> ApiKeys) -> Self {
-        let runtime = Runtime::new(VirtualPlatform::new(1));
-        let config = NodeConfig { api_keys: load_keys(&runtime), ..NodeConfig::new("node:1") };
-        let backend = Arc::<SwitchableBackend>::default();
+        let configure_node = |config: &mut NodeConfig, runtime: &Runtime| {
+            config.api_keys = load_keys(runtime);
+        };
+        Self::start_on_store(Arc::default(), configure_node).await
+    }
+
+    pub(super) async fn start_on_store(
+        objects: Arc<MemoryBackend>,
+        configure_node: impl FnOnce(&mut NodeConfig, &Runtime),
+    ) -> Self {
+        // A node that continues a store must not repeat the random names of its predecessor.
+        let runtime = Runtime::new(VirtualPlatform::new(1 + objects.list_keys().len() as u64));
+        let mut config = NodeConfig::new("node:1");
+        configure_node(&mut config, &runtime);
+        let backend = Arc::new(SwitchableBackend { objects, is_unreachable: false.into() });
         let node = Node::start(config, runtime, backend.clone(), Arc::new(NoPeers));
         let node = Self { node, backend };
         for _ in 0..100 {

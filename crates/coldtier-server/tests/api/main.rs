@@ -5,5 +5,6 @@ mod client;
 mod invalid_input;
 mod namespaces;
 mod queries;
+mod stored_format;
 mod transport;
 mod writes;
