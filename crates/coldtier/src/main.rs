@@ -61,7 +61,10 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => process::run_async(None, dev::run_cluster(args)),
-        Command::Serve(args) => process::run_async(args.threads, coldtier_server::serve(args)),
+        Command::Serve(args) => {
+            process::start_memory_monitor(args.memory_cache_size.as_u64());
+            process::run_async(args.threads, coldtier_server::serve(args))
+        }
         Command::Simstore(args) => {
             process::run_async(args.threads, coldtier_simstore::run(args.store))
         }

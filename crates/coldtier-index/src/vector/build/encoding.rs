@@ -35,20 +35,20 @@ pub(super) fn encode_vectors(
     let step = quantize_to_bytes(&mean, &mut elements);
     let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
 
-    let shape_code = |residual: &[f32]| shaper?.shape_code(residual);
+    vectors.chunks_exact_mut(bit_count).for_each(|vector| add_scaled(vector, -1.0, &centroid));
+    let mut codes = shaper.into_iter().flat_map(|shaper| shaper.shape_codes(vectors));
     let mut blocks = BlockWriter::default();
     let (mut variance, mut error) = (0.0, None);
-    for vector in vectors.chunks_exact_mut(bit_count) {
-        add_scaled(vector, -1.0, &centroid);
+    for vector in vectors.chunks_exact(bit_count) {
         variance += weight * Simd::detect().compute_dot_product(vector, vector);
-        let shaped = shape_code(vector);
+        let shaped = codes.next().flatten();
         error = error.or_else(|| Some(ErrorSample::encode_error(vector, shaped.as_ref()?)));
         blocks.add_residual(vector, shaped.as_ref(), &centroid, 0.0);
     }
     EncodedCluster {
         bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
         row_count: row_count as u32,
-        centroid_code: shape_code(&centroid),
+        centroid_code: shaper.and_then(|shaper| shaper.shape_codes(&centroid).pop()?),
         centroid,
         penalty: RANKING_VARIANCE_WEIGHT * variance,
         error,

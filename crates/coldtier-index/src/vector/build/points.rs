@@ -67,17 +67,20 @@ impl Points {
         self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
     }
 
-    /// Returns the dot product of each point with `other`.
-    pub(super) fn multiply_point(&self, other: Point<'_>) -> Vec<f32> {
-        let mut products = vec![0.0; self.steps_and_squared_norms.len()];
-        let store_product = |index, product| products[index as usize] = product;
-        self.visit_products(other, &self.list_indexes(), store_product);
+    /// Returns, for each of `others` in turn, its dot product with each point.
+    pub(super) fn multiply_points(&self, others: &Self) -> Vec<f32> {
+        let (point_count, other_indexes) =
+            (self.steps_and_squared_norms.len(), others.list_indexes());
+        let mut products = vec![0.0; point_count * other_indexes.len()];
+        // A batch stays in the first-level cache while the points are read once.
+        for batch in other_indexes.chunks(PRODUCT_BATCH_LENGTH) {
+            for (index, point) in self.iterate_points().enumerate() {
+                others.visit_products(point, batch, |other_index, product| {
+                    products[other_index as usize * point_count + index] = product;
+                });
+            }
+        }
         products
-    }
-
-    /// Returns the dot product of each point with the quantized `vector`.
-    pub(super) fn multiply_vector(&self, vector: &[f32]) -> Vec<f32> {
-        self.multiply_point(Self::from_vectors(vector, vector.len()).get_point(0))
     }
 
     pub(super) fn get_dimension_count(&self) -> usize {
@@ -97,12 +100,7 @@ impl Points {
 
     /// Calls `visit` with each of `indexes` and the dot product of that point with `other`.
     #[inline]
-    pub(super) fn visit_products(
-        &self,
-        other: Point<'_>,
-        indexes: &[u32],
-        mut visit: impl FnMut(u32, f32),
-    ) {
+    fn visit_products(&self, other: Point<'_>, indexes: &[u32], mut visit: impl FnMut(u32, f32)) {
         let simd = Simd::detect();
         for batch in indexes.chunks(PRODUCT_BATCH_LENGTH) {
             let get_elements =

@@ -57,26 +57,43 @@ impl NoiseShaper {
         Ok(Some(Self { diagonal, off_diagonal: Points::from_vectors(&matrix, size) }))
     }
 
-    /// Finds a code for `residual` by coordinate descent, unless that diverges.
-    pub(super) fn shape_code(&self, residual: &[f32]) -> Option<ShapedCode> {
+    /// Finds a code for each of the consecutive `residuals`, unless its descent diverges.
+    pub(super) fn shape_codes(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
+        let size = self.diagonal.len();
+        let multiply =
+            |vectors| self.off_diagonal.multiply_points(&Points::from_vectors(vectors, size));
+        let signs: Vec<f32> = residuals.iter().map(|value| value.signum()).collect();
+        let (mut feedbacks, mut targets) = (multiply(&signs), multiply(residuals));
+        let products = feedbacks.chunks_exact_mut(size).zip(targets.chunks_exact_mut(size));
+        (residuals.chunks_exact(size).zip(products))
+            .map(|(residual, (feedback, target))| self.shape_code(residual, feedback, target))
+            .collect()
+    }
+
+    /// Runs the coordinate descent. `feedback` and `target` are the products of the off-diagonal
+    /// weights with the signs of `residual`, and with `residual`.
+    fn shape_code(
+        &self,
+        residual: &[f32],
+        feedback: &mut [f32],
+        target: &mut [f32],
+    ) -> Option<ShapedCode> {
         let simd = Simd::detect();
         let mut signs: Vec<f32> = residual.iter().map(|value| value.signum()).collect();
-        let mut feedback = self.off_diagonal.multiply_vector(&signs);
-        let mut target = self.off_diagonal.multiply_vector(residual);
         for ((target, weight), value) in target.iter_mut().zip(&self.diagonal).zip(residual) {
             *target += weight * value;
         }
         // This magnitude makes the error orthogonal to `W residual`, so estimates are unbiased.
-        let weighted_norm = simd.compute_dot_product(residual, &target);
+        let weighted_norm = simd.compute_dot_product(residual, target);
         let compute_magnitude =
-            |signs: &[f32]| weighted_norm / simd.compute_dot_product(signs, &target);
+            |signs: &[f32]| weighted_norm / simd.compute_dot_product(signs, target);
         for _ in 0..PASS_COUNT {
             let magnitude = compute_magnitude(&signs);
-            for (index, (sign, target)) in signs.iter_mut().zip(&target).enumerate() {
+            for (index, (sign, target)) in signs.iter_mut().zip(&*target).enumerate() {
                 if *sign * (target - magnitude * feedback[index]) < 0.0 {
                     *sign = -*sign;
                     let row = self.off_diagonal.get_point(index as u32);
-                    row.add_to_vector(&mut feedback, 2.0 * *sign);
+                    row.add_to_vector(feedback, 2.0 * *sign);
                 }
             }
         }
@@ -98,7 +115,7 @@ fn compute_covariance(mut vectors: Vec<f32>, size: usize) -> Vec<f32> {
     for index in 0..size {
         columns.add_vector(&Vec::from_iter(vectors[index..].iter().step_by(size).copied()));
     }
-    columns.iterate_points().flat_map(|column| columns.multiply_point(column)).collect()
+    columns.multiply_points(&columns)
 }
 
 /// Inverts a positive definite `matrix` in place, by Gauss-Jordan elimination.
