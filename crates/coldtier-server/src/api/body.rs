@@ -26,7 +26,7 @@ const SMALL_BODY_BYTES: usize = 512 << 10;
 /// The budgets of each stage for requests other than writes, and for small writes. One
 /// namespace may hold half.
 const READ_BUDGET_BYTES: usize = 16 << 20;
-const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
+const SMALL_WRITE_BUDGET_BYTES: usize = 40 << 20;
 /// The part of the budget for clients' large bodies that one namespace cannot hold.
 const SPARE_UPLOAD_BYTES: usize = 32 << 20;
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
