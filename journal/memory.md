@@ -39,10 +39,27 @@ time in the upload and the swap, so a budget that it held throughout would have 
   A client's large body now waits for 45 s. It does so in the socket, where it takes no memory and its deadline has not begun.
 - **Returning freed memory sooner.** `MIMALLOC_PURGE_DELAY=0` lowered the peak from 1,372 to 1,116 MiB and the rate from 3,748 to 2,745
   rows per CPU second, in page faults. A delay of 1 s instead of 4, without huge pages, gave 832 against 966 MiB and 2,814 against 3,435.
-  The allocator keeps its defaults.
+  So the allocator keeps its defaults until memory is short; see below.
+- **16 MiB for small writes.** Creating a namespace takes three round trips, so that budget limited a node to about 11,000 rows/s in
+  namespaces of 75 rows, against up to 16,000 before. It is now 40 MiB.
 - **Estimating a head from its encoded length.** A `BTreeMap` node has room for 11 values, and a root's attribute layout has about 470 bytes, so
   each segment took 5 KB for five attributes. With a 512 MiB cache the allowance hid the error, but it grows with the cache. It showed as
   the slope between 10,000 and 40,000 namespaces under a cache that evicts nothing.
+
+## Purging only near the bound
+
+With all budgets in place, 32 writers of 10,000 rows still took a node with 4 threads past the bound, because the allocator keeps freed memory for
+4 s. A thread now reads the resident size every 25 ms, and acts above the cache plus 320 MiB. Single runs of 250,000 rows:
+
+| Above the threshold | Peak MiB | Rows per CPU second |
+|---|--:|--:|
+| Nothing | 1,127 | 2,350 |
+| Always purge at once, whatever the size | 780 | 1,868 |
+| Force a purge | 1,057 | 2,706 |
+| Purge at once, above the cache plus 256 MiB | 903 | 2,163 |
+| **Force a purge, in units of 64 KiB** | 899 | 2,284 |
+
+The forced purge did little at first, because it returns only whole huge pages by default.
 
 ## What is still unbounded
 
