@@ -122,6 +122,5 @@ pages are read.
 
 ## What is left
 
-- The scoring passes use only SSE2 and gather packed lengths one at a time; they are still the largest cost.
+- Later work on the scoring passes and on deletions is in [warm-queries.md](warm-queries.md).
 - A query reads the whole length column, which is 12 MB at 10 million rows and 10 bits a row.
-- Cached document frequencies are dropped by every write to the segment, although a write deletes few rows.

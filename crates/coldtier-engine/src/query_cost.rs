@@ -1,6 +1,6 @@
 //! Estimates the CPU time of a query on cached data, to choose the thread that runs it.
 //!
-//! The constants are nanoseconds, rounded up from the measurements in `journal/warm-queries.md`.
+//! The constants are nanoseconds, from the measurements in `docs/performance.md`.
 
 use coldtier_index::model::{
     Aggregate, ComputedAttribute, Filter, Predicate, Query, QueryRequest, Ranking, RowQuery, Score,
@@ -8,7 +8,7 @@ use coldtier_index::model::{
 };
 
 /// A longer query would delay the other tasks of an async thread noticeably. A handoff to the pool
-/// and back adds about 3% to a query of this length.
+/// and back takes 100 to 200 microseconds of CPU time on a busy virtual machine.
 const INLINE_COST_MAX: f64 = 2e6;
 
 const RESULT_ROW_COST: f64 = 3000.0;
@@ -45,7 +45,7 @@ impl Estimate {
             }
             Query::Aggregate(query) => {
                 for (_, aggregate) in &query.aggregates {
-                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 30.0 });
+                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 40.0 });
                 }
                 for key in &query.group_by {
                     self.fixed += RESULT_ROW_COST * query.limit as f64;
@@ -90,7 +90,7 @@ impl Estimate {
                 self.add_operator(30.0);
                 self.add_filter(filter);
             }
-            Score::Attribute(_) => self.add_operator(30.0),
+            Score::Attribute(_) => self.add_operator(40.0),
             Score::Sum(scores) | Score::Max(scores) => {
                 scores.iter().for_each(|score| self.add_score(score));
             }
