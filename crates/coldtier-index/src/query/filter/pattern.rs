@@ -52,7 +52,11 @@ impl Pattern {
             .case_insensitive(case_insensitive)
             .build()
             .map_err(|error| create_pattern_error(attribute, glob, error.kind()))?;
-        let regex = RegexBuilder::new(parsed.regex())
+        // A pattern of bytes compiles faster, and differs only for these globs.
+        let needs_unicode = !glob.is_ascii() || glob.contains(['?', '[']);
+        let source = parsed.regex();
+        let source = if needs_unicode { &convert_to_unicode(source) } else { source };
+        let regex = RegexBuilder::new(source)
             .dot_matches_new_line(true)
             .build()
             .map_err(|error| create_pattern_error(attribute, glob, error))?;
@@ -64,6 +68,23 @@ impl Pattern {
             Regex::new(pattern).map_err(|error| create_pattern_error(attribute, pattern, error))?;
         Ok(Self { range: KeyRange::default(), matcher: Some(Matcher::Regex(regex)) })
     }
+}
+
+/// Converts a regular expression of `globset`, which matches bytes and has `\xNN` for each byte of a
+/// non-ASCII character, to one that matches characters.
+fn convert_to_unicode(source: &str) -> String {
+    let mut characters = source.trim_start_matches("(?-u)").bytes();
+    let mut bytes = Vec::with_capacity(source.len());
+    while let Some(character) = characters.next() {
+        match (character == b'\\').then(|| characters.next()).flatten() {
+            Some(b'x') => {
+                let digits = characters.by_ref().take(2).filter_map(|d| char::from(d).to_digit(16));
+                bytes.push(digits.fold(0, |byte, digit| byte * 16 + digit as u8));
+            }
+            escaped => bytes.extend([character].into_iter().chain(escaped)),
+        }
+    }
+    String::from_utf8_lossy(&bytes).into_owned()
 }
 
 /// Removes from `remainder` a leading wildcard that matches every string. `*` also matches `/`.

@@ -1,7 +1,7 @@
 //! Conditions on the tokens of a full-text attribute.
 
 use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
-use crate::model::{FullTextOptions, Result, TextQuery, Value};
+use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyRange};
@@ -20,12 +20,15 @@ pub(in crate::query) struct TokenCondition {
     tokenizer: Tokenizer,
     query: QueryTokens,
     mode: TokenMode,
+    /// Each array element is one token, so a sequence spans elements.
+    is_pre_tokenized: bool,
 }
 
 impl TokenCondition {
     pub(super) fn new(options: &FullTextOptions, query: &TextQuery, mode: TokenMode) -> Self {
         let tokenizer = Tokenizer::new(options);
-        Self { query: QueryTokens::new(&tokenizer, query), tokenizer, mode }
+        let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
+        Self { query: QueryTokens::new(&tokenizer, query), tokenizer, mode, is_pre_tokenized }
     }
 
     pub(super) fn needs_positions(&self) -> bool {
@@ -49,7 +52,9 @@ impl TokenCondition {
     }
 
     fn matches_sequence(&self, value: &Value) -> bool {
-        if let Value::Array(elements) = value {
+        if let Value::Array(elements) = value
+            && !self.is_pre_tokenized
+        {
             return elements.iter().any(|element| self.matches_sequence(element));
         }
         // The lengths of the query's prefixes that end at the current token.

@@ -183,3 +183,36 @@ fn index_that_a_segment_lacks_is_not_ready() {
     let result = namespace.query_rows(create_query(Ranking::Score(create_bm25("run")), None));
     assert_eq!(result, Err(IndexError::IndexNotReady { attribute: "text".into() }));
 }
+
+#[test]
+fn globs_match_characters_instead_of_bytes() {
+    let paths = ["é.md", "É.md", "ab.md", "a.md", "\\x41?"].map(|path| Value::String(path.into()));
+    let namespace = create_namespace(&create_documents("path", paths), &[]);
+    for (pattern, case_insensitive, expected) in [
+        ("?.md", false, &[0, 1, 3][..]),
+        ("??.md", false, &[2]),
+        ("[éa].md", false, &[0, 3]),
+        ("[!é].md", false, &[1, 3]),
+        ("é*", true, &[0, 1]),
+        ("\\\\x41?", false, &[4]),
+    ] {
+        let predicate = Predicate::Glob { pattern: pattern.into(), case_insensitive };
+        let filter = create_filter("path", predicate);
+        assert_ids(&namespace, create_query(create_ordering("id"), Some(filter)), expected);
+    }
+}
+
+#[test]
+fn token_sequence_spans_the_elements_of_a_pre_tokenized_array() {
+    let mut schema = create_schema(ScalarType::Uint);
+    let options = FullTextOptions::new(TokenizerKind::PreTokenizedArray);
+    schema.attributes.get_mut("titles").unwrap().full_text = Some(options);
+    let arrays = [["a", "b", "c"], ["b", "a", "c"], ["c", "a", "b"]]
+        .map(|tokens| Value::Array(tokens.map(|token| Value::String(token.into())).into()));
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&create_documents("titles", arrays), &[], false);
+    let input = TextInput::Tokens(vec!["a".into(), "b".into()]);
+    let predicate = Predicate::ContainsTokenSequence(TextQuery { input, last_as_prefix: false });
+    let filter = create_filter("titles", predicate);
+    assert_ids(&namespace, create_query(create_ordering("id"), Some(filter)), &[0, 2]);
+}
