@@ -86,7 +86,7 @@ impl LocalCluster {
         };
         fs::create_dir_all(&data_directory)
             .with_context(|| format!("creating {}", data_directory.display()))?;
-        let names = (0..config.node_count).map(|index| format!("node{index}"));
+        let names = (0..config.node_count).map(|index| format!("node-{index}"));
         let mut cluster = Self {
             nodes: names.map(|name| Process::new(&data_directory, &name)).collect::<Result<_>>()?,
             store: Process::new(&data_directory, "store")?,
@@ -115,7 +115,7 @@ impl LocalCluster {
         Ok(AdminClient::new(&self.get_store_url())?)
     }
 
-    /// Returns the directory that holds `store`, `store.log`, `node0`, `node0.log` and so on.
+    /// Returns the directory that holds `store`, `store.log`, `node-0`, `node-0.log` and so on.
     pub fn get_data_directory(&self) -> &Path {
         &self.data_directory
     }
@@ -196,7 +196,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The node's name and access key id are `node<index>`; a store fault can select the latter.
+    /// The node's name and access key id are `node-<index>`; a store fault can select the latter.
     fn build_node_command(&self, node_index: usize) -> Command {
         let mut command = Command::new(&self.config.executable);
         if let Some(core_count) = self.config.cores_per_node {
@@ -205,7 +205,7 @@ impl LocalCluster {
             command = Command::new("taskset");
             command.args(["--cpu-list", &cores]).arg(&self.config.executable);
         }
-        let name = format!("node{node_index}");
+        let name = format!("node-{node_index}");
         let stores = self.config.stores.join(",");
         command.args(["serve", "--store", &stores, "--node-name", &name, "--cache-dir"]);
         command.arg(&self.nodes[node_index].directory).envs([

@@ -20,11 +20,11 @@ use crate::world::World;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(25);
 
 pub(crate) fn format_address(node_index: usize) -> String {
-    format!("node{node_index}")
+    format!("member-{node_index}")
 }
 
 pub(crate) fn parse_address(address: &str) -> usize {
-    let index = address.strip_prefix("node").and_then(|index| index.parse().ok());
+    let index = address.strip_prefix("member-").and_then(|index| index.parse().ok());
     index.expect("every address comes from `format_address`")
 }
 

@@ -93,7 +93,7 @@ impl Injector<'_> {
             FaultKind::StoreOutage => self.set_store_faults(&[outage]).await?,
             FaultKind::StoreErrors => self.set_store_faults(&list_store_errors()).await?,
             FaultKind::StoreIsolation(index) => {
-                let access_key_id = Some(format!("node{index}"));
+                let access_key_id = Some(format!("node-{index}"));
                 self.set_store_faults(&[Fault { access_key_id, ..outage }]).await?;
             }
         }

@@ -25,7 +25,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) fn format_address(index: usize) -> String {
-    format!("node{index}:80")
+    format!("member-{index}.test:80")
 }
 
 /// A cluster whose nodes are identified by an index, which determines their name and address.

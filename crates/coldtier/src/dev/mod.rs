@@ -71,7 +71,7 @@ impl DevCluster {
         let line = store.read_first_line().await?;
         let store_url = line.trim_start_matches("listening on ");
         for (index, &address) in addresses.iter().enumerate() {
-            self.nodes.push(spawn_node(args, &format!("node{index}"), address, store_url)?);
+            self.nodes.push(spawn_node(args, &format!("node-{index}"), address, store_url)?);
         }
         for (node, &address) in self.nodes.iter_mut().zip(&addresses) {
             tokio::select! {

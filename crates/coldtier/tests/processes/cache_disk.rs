@@ -18,7 +18,7 @@ async fn start_node() -> (LocalCluster, Namespace) {
 }
 
 fn get_cache_path(cluster: &LocalCluster, name: &str) -> PathBuf {
-    cluster.get_data_directory().join("node0").join(name)
+    cluster.get_data_directory().join("node-0").join(name)
 }
 
 async fn wait_until_on_disk(namespace: &Namespace) {
@@ -65,7 +65,7 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
 async fn node_serves_although_it_can_create_nothing_in_its_cache_directory() {
     let (mut cluster, mut namespace) = start_node().await;
     cluster.kill_node(0);
-    let directory = cluster.get_data_directory().join("node0");
+    let directory = cluster.get_data_directory().join("node-0");
     fs::remove_dir_all(&directory).unwrap();
     File::create(&directory).unwrap();
     cluster.restart_node(0, Disk::Kept).await.unwrap();

@@ -30,7 +30,7 @@ async fn verify_convergence(
     tokio::time::sleep(OBSERVATION_DURATION).await;
 
     let count_evictions = |index| {
-        let path = cluster.get_data_directory().join(format!("node{index}.log"));
+        let path = cluster.get_data_directory().join(format!("node-{index}.log"));
         std::fs::read_to_string(path).unwrap().matches("this node was evicted").count()
     };
     let eviction_count: usize = (0..NODE_COUNT).map(count_evictions).sum();
