@@ -21,7 +21,7 @@ use crate::queries::QueryClass;
 use crate::random::Random;
 
 /// A larger edit is reported as a branch switch.
-pub const FILE_SAVE_ROWS_MAX: usize = 20;
+pub(crate) const FILE_SAVE_ROWS_MAX: usize = 20;
 const BRANCH_SWITCH_ROWS: usize = 2000;
 const BRANCH_SWITCH_PROBABILITY: f64 = 0.01;
 /// Attempts to find files that no write in flight has.

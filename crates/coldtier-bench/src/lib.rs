@@ -3,29 +3,29 @@
 //! This crate is a client of the HTTP API and of the simulated store's admin API. It shares no
 //! code with the index, so that its oracle is an independent check.
 //!
-//! A workload loads a [`corpus`] into the [`target`] cluster and sends [`queries`] or mixed
-//! [`traffic`] through a [`driver`], which records a [`history`]. After the timed phase, the
+//! A workload loads a [`corpus`] into the `target` cluster and sends [`queries`] or mixed
+//! [`traffic`] through a `driver`, which records a [`history`]. After the timed phase, the
 //! [`checker`] compares that history with the [`oracle`].
 
 pub mod checker;
 mod cli;
 pub mod client;
 pub mod corpus;
-pub mod driver;
+mod driver;
 pub mod history;
-pub mod loader;
+mod loader;
 mod local_cluster;
 pub mod model;
 pub mod oracle;
-pub mod progress;
+mod progress;
 pub mod promises;
 pub mod queries;
 pub mod random;
 mod read_back;
-pub mod stores;
+mod stores;
 pub mod summary;
-pub mod table;
-pub mod target;
+mod table;
+mod target;
 pub mod traffic;
 mod workloads;
 

@@ -26,7 +26,7 @@ const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Options of bulk loading.
 #[derive(Clone, Debug, Serialize, clap::Args)]
 #[command(next_help_heading = "Loading")]
-pub struct LoaderArgs {
+pub(crate) struct LoaderArgs {
     /// Rows in each write.
     #[arg(long, env = "COLDTIER_BATCH_ROWS", default_value_t = 5000)]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
@@ -38,20 +38,28 @@ pub struct LoaderArgs {
 }
 
 /// Replaces the shard's namespaces with the corpus, and waits until they have settled.
-pub async fn load_corpus(client: &Client, corpus: &Corpus, arguments: &LoaderArgs) -> Result<()> {
+pub(crate) async fn load_corpus(
+    client: &Client,
+    corpus: &Corpus,
+    arguments: &LoaderArgs,
+) -> Result<()> {
     delete_corpus(client, corpus).await?;
     write_corpus(client, corpus, arguments).await?;
     wait_until_settled(client, corpus).await
 }
 
 /// Deletes the shard's namespaces.
-pub async fn delete_corpus(client: &Client, corpus: &Corpus) -> Result<()> {
+pub(crate) async fn delete_corpus(client: &Client, corpus: &Corpus) -> Result<()> {
     let delete = async |index| Ok(client.delete_namespace(&corpus.get_name(index)).await?);
     for_each_namespace("deleting namespaces", corpus.get_shard_namespaces().collect(), delete).await
 }
 
 /// Upserts every row of the shard.
-pub async fn write_corpus(client: &Client, corpus: &Corpus, arguments: &LoaderArgs) -> Result<()> {
+pub(crate) async fn write_corpus(
+    client: &Client,
+    corpus: &Corpus,
+    arguments: &LoaderArgs,
+) -> Result<()> {
     let progress = create_progress_bar("writing rows", corpus.count_shard_rows());
     let LoaderArgs { batch_rows, concurrency } = *arguments;
     let row_permits = Arc::new(Semaphore::new((batch_rows * concurrency) as usize));
@@ -101,7 +109,7 @@ fn interleave_batches(
 }
 
 /// Waits until no namespace of the shard has compaction pending.
-pub async fn wait_until_settled(client: &Client, corpus: &Corpus) -> Result<()> {
+pub(crate) async fn wait_until_settled(client: &Client, corpus: &Corpus) -> Result<()> {
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     let wait = async |index| {
         let name = corpus.get_name(index);
@@ -115,7 +123,7 @@ pub async fn wait_until_settled(client: &Client, corpus: &Corpus) -> Result<()> 
 }
 
 /// Runs `action` on many namespaces concurrently, under a progress bar.
-pub async fn for_each_namespace(
+pub(crate) async fn for_each_namespace(
     label: &'static str,
     namespace_indexes: Vec<usize>,
     action: impl AsyncFn(usize) -> Result<()>,

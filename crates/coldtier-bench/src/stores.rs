@@ -15,7 +15,7 @@ const UNOBSERVED_IDLE_DELAY: Duration = Duration::from_secs(2);
 
 /// Request totals over all shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct StoreUsage {
+pub(crate) struct StoreUsage {
     /// GET, HEAD and LIST requests.
     pub read_count: u64,
     /// All other requests.
@@ -34,7 +34,7 @@ pub struct StoreUsage {
 
 impl StoreUsage {
     /// Returns the usage between an `earlier` reading and this one.
-    pub fn subtract_usage(self, earlier: Self) -> Self {
+    pub(crate) fn subtract_usage(self, earlier: Self) -> Self {
         Self {
             read_count: self.read_count.saturating_sub(earlier.read_count),
             write_count: self.write_count.saturating_sub(earlier.write_count),
@@ -63,26 +63,26 @@ impl StoreUsage {
 
 /// Admin clients of the shards. With none, every reading is `None` or empty.
 #[derive(Clone, Debug)]
-pub struct Stores {
+pub(crate) struct Stores {
     /// One client per shard.
     pub shards: Vec<AdminClient>,
 }
 
 impl Stores {
     /// Creates clients of the shards at `endpoints`.
-    pub fn new(endpoints: &[String]) -> Result<Self> {
+    pub(crate) fn new(endpoints: &[String]) -> Result<Self> {
         let shards = endpoints.iter().map(|endpoint| AdminClient::new(endpoint));
         Ok(Self { shards: shards.collect::<Result<_, _>>()? })
     }
 
     /// Returns the profile of the first shard.
-    pub async fn get_profile(&self) -> Result<Option<Profile>> {
+    pub(crate) async fn get_profile(&self) -> Result<Option<Profile>> {
         let Some(shard) = self.shards.first() else { return Ok(None) };
         Ok(Some(shard.get_settings().await?.profile))
     }
 
     /// Sets the profile, and divides its limits for `node_count` nodes among the shards.
-    pub async fn set_profile(&self, profile: Profile, node_count: NonZeroU32) -> Result<()> {
+    pub(crate) async fn set_profile(&self, profile: Profile, node_count: NonZeroU32) -> Result<()> {
         for shard in &self.shards {
             let shard_count = u32::try_from(self.shards.len())?.try_into()?;
             let settings = shard.get_settings().await?;
@@ -92,19 +92,22 @@ impl Stores {
     }
 
     /// Returns the totals since the shards started.
-    pub async fn get_usage(&self) -> Result<Option<StoreUsage>> {
+    pub(crate) async fn get_usage(&self) -> Result<Option<StoreUsage>> {
         let counters = self.get_counters().await?;
         let usage = counters.iter().fold(StoreUsage::default(), StoreUsage::add_counters);
         Ok((!counters.is_empty()).then_some(usage))
     }
 
     /// Returns the totals since an `earlier` reading.
-    pub async fn get_usage_since(&self, earlier: Option<StoreUsage>) -> Result<Option<StoreUsage>> {
+    pub(crate) async fn get_usage_since(
+        &self,
+        earlier: Option<StoreUsage>,
+    ) -> Result<Option<StoreUsage>> {
         Ok(self.get_usage().await?.zip(earlier).map(|(now, earlier)| now.subtract_usage(earlier)))
     }
 
     /// Returns a cursor at the end of the logs, for the keys that contain `key_part`.
-    pub async fn open_log(&self, key_part: &str) -> Result<LogCursor> {
+    pub(crate) async fn open_log(&self, key_part: &str) -> Result<LogCursor> {
         let build_query = |counters: Counters| LogQuery {
             from_sequence: counters.next_log_sequence,
             key_contains: Some(key_part.to_owned()),
@@ -120,13 +123,13 @@ impl Stores {
 }
 
 /// A position in each shard's request log.
-pub struct LogCursor {
+pub(crate) struct LogCursor {
     shards: Vec<(AdminClient, LogQuery)>,
 }
 
 impl LogCursor {
     /// Returns the new entries, once no more arrive or `timeout` has passed.
-    pub async fn read_until_idle(&mut self, timeout: Duration) -> Result<Vec<LogEntry>> {
+    pub(crate) async fn read_until_idle(&mut self, timeout: Duration) -> Result<Vec<LogEntry>> {
         if self.shards.is_empty() {
             tokio::time::sleep(UNOBSERVED_IDLE_DELAY).await;
         }
@@ -144,7 +147,7 @@ impl LogCursor {
     }
 
     /// Returns the entries since the last call.
-    pub async fn read_entries(&mut self) -> Result<Vec<LogEntry>> {
+    pub(crate) async fn read_entries(&mut self) -> Result<Vec<LogEntry>> {
         let mut entries = Vec::new();
         for (shard, query) in &mut self.shards {
             let page = shard.get_log(query).await?;

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
 
 /// Prints the column titles.
-pub fn print_header() {
+pub(crate) fn print_header() {
     println!(
         "{:26} {:>7} {:>6} {:>8} {:>8} {:>8} {:>6} {:>9} {:>6} {:>7}",
         "", "count", "failed", "p50 ms", "p99 ms", "max ms", "recall", "max trips", "GETs", "MB"
@@ -13,12 +13,16 @@ pub fn print_header() {
 }
 
 /// Prints a row of queries with the storage work that their responses state.
-pub fn print_queries(label: impl Display, summary: &QuerySummary) {
+pub(crate) fn print_queries(label: impl Display, summary: &QuerySummary) {
     print_queries_with_cost(label, summary, &summary.reported_cost);
 }
 
 /// Prints a row of queries, unless there are none.
-pub fn print_queries_with_cost(label: impl Display, summary: &QuerySummary, cost: &ReadCost) {
+pub(crate) fn print_queries_with_cost(
+    label: impl Display,
+    summary: &QuerySummary,
+    cost: &ReadCost,
+) {
     if summary.latency.count > 0 {
         let ReadCost { max_round_trips, mean_requests, mean_megabytes, .. } = cost;
         println!(
@@ -30,7 +34,7 @@ pub fn print_queries_with_cost(label: impl Display, summary: &QuerySummary, cost
 }
 
 /// Prints a row for each kind of write that occurred.
-pub fn print_writes(prefix: &str, summary: &WriteSummary) {
+pub(crate) fn print_writes(prefix: &str, summary: &WriteSummary) {
     let rows = [("file saves", &summary.file_saves), ("branch switches", &summary.branch_switches)];
     for (label, latency) in rows.iter().filter(|(_, latency)| latency.count > 0) {
         println!("{}", format_latency(format_args!("{prefix}{label}"), latency));

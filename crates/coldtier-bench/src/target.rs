@@ -21,7 +21,7 @@ const OPERATOR_TIMEOUT: Duration = Duration::from_secs(600);
 /// Selects the cluster under test.
 #[derive(Clone, Debug, Serialize, clap::Args)]
 #[command(next_help_heading = "Cluster")]
-pub struct TargetArgs {
+pub(crate) struct TargetArgs {
     /// Base URLs of the nodes, comma-separated. Without them, a local cluster is started.
     #[arg(long, env = "COLDTIER_URL", value_delimiter = ',')]
     pub url: Vec<String>,
@@ -56,7 +56,7 @@ pub struct TargetArgs {
 
 /// What the cluster has used.
 #[derive(Clone, Copy, Debug)]
-pub struct Resources {
+pub(crate) struct Resources {
     /// User and system time, summed over the nodes.
     pub node_cpu_seconds: f64,
     /// Absent if the store's endpoints are not known.
@@ -64,7 +64,7 @@ pub struct Resources {
 }
 
 /// Clients of the cluster under test, and its processes if they are local.
-pub struct Target {
+pub(crate) struct Target {
     /// The nodes.
     pub client: Client,
     /// The store's shards; empty if their endpoints are not known.
@@ -76,7 +76,7 @@ pub struct Target {
 
 impl Target {
     /// Starts a local cluster if there are no URLs, and waits until the nodes are balanced.
-    pub async fn open(arguments: &TargetArgs) -> Result<Self> {
+    pub(crate) async fn open(arguments: &TargetArgs) -> Result<Self> {
         let (mut node_urls, mut store_urls) = (arguments.url.clone(), arguments.store_url.clone());
         let mut local_cluster = None;
         if node_urls.is_empty() {
@@ -108,19 +108,19 @@ impl Target {
     }
 
     /// Reports whether the cluster's data is deleted when this process ends.
-    pub fn is_temporary(&self) -> bool {
+    pub(crate) fn is_temporary(&self) -> bool {
         self.local_cluster.is_some() && self.arguments.data_dir.is_none()
     }
 
     /// Sets `--profile` on the store, scaled to the cluster's node count.
-    pub async fn apply_profile(&self) -> Result<()> {
+    pub(crate) async fn apply_profile(&self) -> Result<()> {
         let Some(profile) = self.arguments.profile else { return Ok(()) };
         let node_count = NonZeroU32::try_from(u32::try_from(self.client.get_node_count())?)?;
         self.stores.set_profile(profile, node_count).await
     }
 
     /// Returns the CPU time and storage requests since the processes started.
-    pub async fn measure_resources(&self) -> Result<Resources> {
+    pub(crate) async fn measure_resources(&self) -> Result<Resources> {
         Ok(Resources {
             node_cpu_seconds: self
                 .client
@@ -132,7 +132,7 @@ impl Target {
     }
 
     /// Returns the CPU time and storage requests since an `earlier` reading.
-    pub async fn measure_resources_since(&self, earlier: Resources) -> Result<Resources> {
+    pub(crate) async fn measure_resources_since(&self, earlier: Resources) -> Result<Resources> {
         let Resources { node_cpu_seconds, store_usage } = self.measure_resources().await?;
         Ok(Resources {
             node_cpu_seconds: node_cpu_seconds - earlier.node_cpu_seconds,
@@ -142,7 +142,7 @@ impl Target {
 
     /// Kills all nodes and restarts them with empty disks. For remote nodes, waits until the
     /// operator has done so.
-    pub async fn restart_with_empty_disks(&mut self) -> Result<()> {
+    pub(crate) async fn restart_with_empty_disks(&mut self) -> Result<()> {
         if let Some(cluster) = &mut self.local_cluster {
             return cluster.restart_all_nodes(Disk::Empty).await;
         }
