@@ -76,8 +76,11 @@ impl Estimate {
             self.add_operator(200.0);
         }
         for (_, attribute) in &query.computed_attributes {
-            if let ComputedAttribute::Score(score) = attribute {
-                self.add_score(score);
+            match attribute {
+                ComputedAttribute::Score(score) => self.add_score(score),
+                // It tokenizes stored text, whose length is not known yet.
+                ComputedAttribute::Highlight(_) => self.fixed += INLINE_COST_MAX,
+                ComputedAttribute::VectorDistance(_) => {}
             }
         }
     }

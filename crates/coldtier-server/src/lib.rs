@@ -5,8 +5,10 @@ mod listener;
 mod node;
 mod routing;
 mod serve;
+mod tls;
 mod transport;
 
 pub use node::{Node, NodeConfig};
 pub use routing::{ClientConnection, FairnessConfig};
 pub use serve::{ServeArgs, ServeError, serve};
+pub use tls::{TlsArgs, TlsError};

@@ -2,7 +2,8 @@
 //!
 //! The control thread accepts every connection and looks at its first bytes. It keeps those that
 //! carry membership messages, so that request load cannot delay a heartbeat, and passes the others
-//! to the request threads.
+//! to the request threads. With TLS it reads only the client's hello, so the handshakes of clients
+//! run on the request threads too.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpStream as StdTcpStream;
@@ -21,16 +22,25 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::server::{Accepted, Acceptor};
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tower::ServiceExt;
 
 use crate::ClientConnection;
+use crate::tls::CONTROL_PROTOCOL;
 
 /// Closes a connection without a request. It exceeds the idle timeouts of common clients and load
 /// balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
+
+/// The longest wait for each half of a TLS handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The delay after a failed accept, which usually means that descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -44,10 +54,38 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
 const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 
+/// A connection on its way from the control thread to the request threads.
+struct ClientStream {
+    socket: StdTcpStream,
+    handshake: Option<PendingHandshake>,
+}
+
+/// A TLS handshake of which only the client's hello has been read.
+struct PendingHandshake {
+    hello: Accepted,
+    config: Arc<ServerConfig>,
+}
+
+impl PendingHandshake {
+    async fn read_hello(stream: &mut TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
+        let acceptor = LazyConfigAcceptor::new(Acceptor::default(), stream);
+        Ok(Self { hello: timeout(HANDSHAKE_TIMEOUT, acceptor).await??.accepted, config })
+    }
+
+    fn offers_control_protocol(&self) -> bool {
+        self.hello.client_hello().alpn().into_iter().flatten().eq([CONTROL_PROTOCOL])
+    }
+
+    async fn finish_handshake(self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        let handshake = StartHandshake::from_parts(self.hello, stream).into_stream(self.config);
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+}
+
 /// A listening socket and its connections.
 pub(crate) struct Listener {
     accept_task: RemoteHandle<io::Result<()>>,
-    client_streams: mpsc::UnboundedReceiver<StdTcpStream>,
+    client_streams: mpsc::UnboundedReceiver<ClientStream>,
     router: Router,
     connections: GracefulShutdown,
     is_closing: Arc<AtomicBool>,
@@ -60,9 +98,10 @@ impl Listener {
         runtime: &Runtime,
         router: Router,
         control_router: Router,
+        tls: Option<Arc<ServerConfig>>,
     ) -> Self {
         let (sender, client_streams) = mpsc::unbounded_channel();
-        let accept = accept_connections(socket, control_router, sender);
+        let accept = accept_connections(socket, control_router, tls, sender);
         Self {
             accept_task: runtime.spawn_scoped(TaskClass::Control, accept),
             client_streams,
@@ -115,14 +154,15 @@ impl Listener {
 async fn accept_connections(
     socket: std::net::TcpListener,
     control_router: Router,
-    client_streams: mpsc::UnboundedSender<StdTcpStream>,
+    tls: Option<Arc<ServerConfig>>,
+    client_streams: mpsc::UnboundedSender<ClientStream>,
 ) -> io::Result<()> {
     let socket = TcpListener::from_std(socket)?;
     loop {
         match socket.accept().await {
             Ok((stream, _)) => {
                 let (router, client_streams) = (control_router.clone(), client_streams.clone());
-                tokio::spawn(dispatch_connection(stream, router, client_streams));
+                tokio::spawn(dispatch_connection(stream, router, tls.clone(), client_streams));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -132,36 +172,74 @@ async fn accept_connections(
     }
 }
 
-/// Serves `stream` on this thread if its first request is a membership message. The other router
-/// serves those too, so a request line that arrives in pieces is only slower.
+/// Serves `stream` on this thread if it carries membership messages. The other router serves those
+/// too, so a request line that arrives in pieces is only slower.
 async fn dispatch_connection(
-    stream: TcpStream,
+    mut stream: TcpStream,
     control_router: Router,
-    client_streams: mpsc::UnboundedSender<StdTcpStream>,
+    tls: Option<Arc<ServerConfig>>,
+    client_streams: mpsc::UnboundedSender<ClientStream>,
 ) -> io::Result<()> {
-    const METHOD: &[u8] = b"POST ";
     stream.set_nodelay(true)?;
-    let mut prefix = [0; METHOD.len() + CONTROL_PATH.len()];
-    timeout(IDLE_TIMEOUT, stream.peek(&mut prefix)).await??;
-    if prefix.strip_prefix(METHOD) != Some(CONTROL_PATH.as_bytes()) {
-        return client_streams.send(stream.into_std()?).map_err(io::Error::other);
+    let (is_control, handshake) = match tls {
+        Some(config) => {
+            let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
+            (handshake.offers_control_protocol(), Some(handshake))
+        }
+        None => (starts_with_control_request(&stream).await?, None),
+    };
+    if !is_control {
+        let stream = ClientStream { socket: stream.into_std()?, handshake };
+        return client_streams.send(stream).map_err(|_| ErrorKind::ConnectionAborted.into());
     }
     drop(client_streams);
-    let service = TowerToHyperService::new(control_router);
-    create_server().serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    let (server, service) = (create_server(), TowerToHyperService::new(control_router));
+    let result = match handshake {
+        Some(handshake) => {
+            let stream = handshake.finish_handshake(stream).await?;
+            server.serve_connection(TokioIo::new(stream), service).await
+        }
+        None => server.serve_connection(TokioIo::new(stream), service).await,
+    };
+    result.map_err(io::Error::other)
+}
+
+async fn starts_with_control_request(stream: &TcpStream) -> io::Result<bool> {
+    const METHOD: &[u8] = b"POST ";
+    let mut prefix = [0; METHOD.len() + CONTROL_PATH.len()];
+    timeout(IDLE_TIMEOUT, stream.peek(&mut prefix)).await??;
+    Ok(prefix.strip_prefix(METHOD) == Some(CONTROL_PATH.as_bytes()))
 }
 
 async fn serve_client(
-    stream: StdTcpStream,
+    ClientStream { socket, handshake }: ClientStream,
     router: Router,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
+    let stream = TcpStream::from_std(socket.try_clone()?)?;
     // Requests hold only weak references, so the socket closes when this function returns.
-    let socket = Arc::new(stream.try_clone()?);
-    let weak_socket = Arc::downgrade(&socket);
-    let connection =
-        ClientConnection::new(move || weak_socket.upgrade().is_some_and(|socket| is_open(&socket)));
+    let socket = Arc::new(socket);
+    let (weak_socket, is_tls) = (Arc::downgrade(&socket), handshake.is_some());
+    let connection = ClientConnection::new(move || {
+        weak_socket.upgrade().is_some_and(|socket| is_open(&socket, is_tls))
+    });
+    match handshake {
+        Some(handshake) => {
+            let stream = handshake.finish_handshake(stream).await?;
+            serve_requests(stream, connection, router, is_closing, watcher).await
+        }
+        None => serve_requests(stream, connection, router, is_closing, watcher).await,
+    }
+}
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    connection: ClientConnection,
+    router: Router,
+    is_closing: Arc<AtomicBool>,
+    watcher: Watcher,
+) -> io::Result<()> {
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
         let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
@@ -175,7 +253,7 @@ async fn serve_client(
             })
         }
     });
-    let stream = TokioIo::new(TcpStream::from_std(stream)?);
+    let stream = TokioIo::new(stream);
     watcher.watch(create_server().serve_connection(stream, service)).await.map_err(io::Error::other)
 }
 
@@ -186,10 +264,11 @@ fn create_server() -> http1::Builder {
     builder
 }
 
-/// Asks the kernel whether the peer has closed the nonblocking `socket`.
-fn is_open(socket: &StdTcpStream) -> bool {
+/// Asks the kernel whether the peer has closed the nonblocking `socket`. An unread TLS record
+/// may be the closure alert, so it counts as a close.
+fn is_open(socket: &StdTcpStream, is_tls: bool) -> bool {
     match socket.peek(&mut [0]) {
-        Ok(byte_count) => byte_count > 0,
+        Ok(byte_count) => byte_count > 0 && !is_tls,
         Err(error) => matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted),
     }
 }
@@ -210,7 +289,7 @@ mod tests {
         socket.set_nonblocking(true).unwrap();
         let address = socket.local_addr().unwrap();
         let control_router = Router::new().route(CONTROL_PATH, post(async || "healthy"));
-        (Listener::start(socket, runtime, router, control_router), address)
+        (Listener::start(socket, runtime, router, control_router, None), address)
     }
 
     fn send_request(address: SocketAddr, path: &str) -> StdTcpStream {

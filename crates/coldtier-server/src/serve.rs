@@ -18,7 +18,7 @@ use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
 use crate::routing::build_control_router;
 use crate::transport::HttpTransport;
-use crate::{FairnessConfig, Node, NodeConfig};
+use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Catches a value without a unit.
@@ -77,6 +77,9 @@ pub struct ServeArgs {
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
+    /// The certificates.
+    #[command(flatten)]
+    pub tls: TlsArgs,
 }
 
 /// The reason why a node cannot start or go on.
@@ -96,6 +99,9 @@ pub enum ServeError {
     /// The API keys are missing or invalid.
     #[error(transparent)]
     ApiKeys(#[from] ApiKeyError),
+    /// A certificate or its key is unusable.
+    #[error(transparent)]
+    Tls(#[from] TlsError),
     /// The store is unusable.
     #[error(transparent)]
     Store(#[from] SetupError),
@@ -109,11 +115,13 @@ pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
     let socket = bind_socket(&args.listen).await.map_err(convert_error)?;
     let address = socket.local_addr().map_err(convert_error)?;
     let config = args.create_node_config(address, &runtime)?;
+    let tls = args.tls.load_config()?;
     let backend = args.store.connect(&runtime).await?;
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 
     // Until here, connections are refused, which tells peers at once that the node is down.
-    let node = Node::start(config, runtime.clone(), backend, Arc::new(HttpTransport::new()));
+    let transport = Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client)));
+    let node = Node::start(config, runtime.clone(), backend, transport);
     let socket = socket.listen(LISTEN_BACKLOG).and_then(|socket| socket.into_std());
     let control_router = build_control_router(node.get_cluster().clone());
     let mut listener = Listener::start(
@@ -121,8 +129,9 @@ pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
         &runtime,
         node.get_router(),
         control_router,
+        tls.as_ref().map(|tls| tls.server.clone()),
     );
-    println!("listening on http://{address}");
+    println!("listening on {}://{address}", if tls.is_some() { "https" } else { "http" });
     listener.serve_until(stop_signal).await.map_err(convert_error)?;
 
     tracing::info!("draining");

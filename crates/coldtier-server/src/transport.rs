@@ -9,9 +9,13 @@ use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
 use http::uri::{PathAndQuery, Scheme};
 use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::tls::{CONTROL_PROTOCOL, create_client_config};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -21,30 +25,45 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the descriptors that a burst leaves behind.
 const POOL_IDLE_CONNECTIONS_PER_PEER: usize = 256;
 
+type PeerClient = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
 /// The production [`PeerTransport`].
 pub(crate) struct HttpTransport {
+    scheme: Scheme,
     /// A connection is driven by the executor that opened it. Only the control thread uses this
     /// pool, so request load cannot delay heartbeats.
-    control_client: Client<HttpConnector, Full<Bytes>>,
-    forwarding_client: Client<HttpConnector, Full<Bytes>>,
+    control_client: PeerClient,
+    forwarding_client: PeerClient,
 }
 
 impl HttpTransport {
-    pub(crate) fn new() -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        // The client retries only requests of which it has written no byte.
-        let mut builder = Client::builder(TokioExecutor::new());
-        builder
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .pool_max_idle_per_host(POOL_IDLE_CONNECTIONS_PER_PEER);
+    /// Sends plain HTTP if `tls` is `None`.
+    pub(crate) fn new(tls: Option<&ClientConfig>) -> Self {
+        let scheme = if tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
+        let forwarding_tls =
+            tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
+        let mut control_tls = forwarding_tls.clone();
+        control_tls.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
         Self {
-            control_client: builder.build(connector.clone()),
-            forwarding_client: builder.build(connector),
+            scheme,
+            control_client: create_client(control_tls),
+            forwarding_client: create_client(forwarding_tls),
         }
     }
+}
+
+/// The client uses `tls` only for `https` URIs, and retries only requests of which it has written
+/// no byte.
+fn create_client(tls: ClientConfig) -> PeerClient {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .pool_max_idle_per_host(POOL_IDLE_CONNECTIONS_PER_PEER)
+        .build(HttpsConnector::from((connector, tls)))
 }
 
 #[async_trait]
@@ -58,7 +77,7 @@ impl PeerTransport for HttpTransport {
             request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
         let client =
             if path == CONTROL_PATH { &self.control_client } else { &self.forwarding_client };
-        *request.uri_mut() = (Uri::builder().scheme(Scheme::HTTP).authority(address))
+        *request.uri_mut() = (Uri::builder().scheme(self.scheme.clone()).authority(address))
             .path_and_query(path)
             .build()
             .map_err(|error| TransportError::NotSent(describe_error(&error)))?;

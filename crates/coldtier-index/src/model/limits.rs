@@ -37,6 +37,12 @@ pub const MAX_COMPUTED_ATTRIBUTE_COUNT: usize = 32;
 pub const MAX_TEXT_QUERY_LENGTH: usize = 8192;
 /// Bytes in a glob pattern or a regular expression.
 pub const MAX_PATTERN_BYTES: usize = 4 << 10;
+/// Bytes of the compiled glob patterns and regular expressions of a subquery or a write filter.
+pub const MAX_COMPILED_PATTERN_BYTES: usize = 2 << 20;
+/// Fragments of one highlight of a row.
+pub const MAX_FRAGMENT_COUNT: usize = 1024;
+/// Full-text operands of one highlight.
+pub const MAX_HIGHLIGHT_QUERY_COUNT: usize = 64;
 /// Levels of nested filters and scores.
 pub const MAX_EXPRESSION_DEPTH: usize = 32;
 /// Filter and score operators in a subquery, or in a filter of a write.

@@ -5,6 +5,7 @@
 pub mod bind;
 mod error;
 mod filter;
+mod highlight;
 pub mod limits;
 mod query;
 mod schema;
@@ -14,6 +15,7 @@ mod write;
 
 pub use error::*;
 pub use filter::*;
+pub use highlight::*;
 pub use query::*;
 pub use schema::*;
 pub use text_form::*;

@@ -75,6 +75,8 @@ pub enum ComputedAttribute {
     VectorDistance(VectorQuery),
     /// A score.
     Score(Score),
+    /// The matching fragments of a text.
+    Highlight(super::Highlight),
 }
 
 /// A query vector for a vector column.
@@ -203,4 +205,6 @@ pub struct ResultRow {
     pub score: Option<f64>,
     /// The projected attributes that the row has, then the computed ones.
     pub attributes: NamedValues,
+    /// The result of each [`ComputedAttribute::Highlight`], with its label.
+    pub highlights: Vec<(String, Vec<super::Fragment>)>,
 }

@@ -39,7 +39,10 @@ impl<'a> Context<'a> {
 
     /// Counts `value` as part of the response, and fails if that exceeds its limit.
     pub(super) fn count_result_value(self, value: &Value) -> Result<()> {
-        let size = value.get_logical_size();
+        self.count_result_bytes(value.get_logical_size())
+    }
+
+    pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
         if self.result_bytes.fetch_add(size, Ordering::Relaxed) + size > MAX_RESULT_BYTES {
             return Err(IndexError::InvalidRequest(format!(
                 "the returned attributes exceed {MAX_RESULT_BYTES} bytes; lower top_k or limit, \

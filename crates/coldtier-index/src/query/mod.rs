@@ -15,6 +15,7 @@ mod context;
 mod filter;
 mod fusion;
 mod grouping;
+mod highlight;
 mod hits;
 mod projection;
 mod query_tokens;

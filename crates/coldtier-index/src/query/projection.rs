@@ -1,12 +1,13 @@
 //! Converts hits to result rows.
 
 use super::context::Context;
+use super::highlight::Highlighter;
 use super::hits::{Hit, IdSource, read_ids, read_rows};
 use super::ranking::is_vector_ranking;
 use super::score::Scorer;
 use crate::model::{
-    AttributeId, ComputedAttribute, NamedValues, Projection, Result, ResultRow, RowQuery, Schema,
-    Value, VectorType,
+    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Result, ResultRow, RowQuery,
+    Schema, Value, VectorType,
 };
 use crate::plan::try_join_all;
 use crate::segment::Row;
@@ -17,7 +18,7 @@ pub(super) fn select_id_source(schema: &Schema, query: &RowQuery) -> IdSource {
     let mut computed_attributes = query.computed_attributes.iter();
     let needs_rows = is_vector_ranking(&query.ranking)
         || !select_attributes(schema, &query.projection).is_empty()
-        || computed_attributes.any(|(_, c)| matches!(c, ComputedAttribute::VectorDistance(_)));
+        || computed_attributes.any(|(_, c)| !matches!(c, ComputedAttribute::Score(_)));
     if needs_rows { IdSource::Rows } else { IdSource::Index }
 }
 
@@ -45,6 +46,7 @@ pub(super) struct Projector<'a> {
 enum Computation<'a> {
     Distance(AttributeId, VectorType, &'a [f32]),
     Score(Scorer),
+    Highlight(AttributeId, Highlighter<'a>),
 }
 
 impl<'a> Projector<'a> {
@@ -69,7 +71,7 @@ impl<'a> Projector<'a> {
     ) -> Result<()> {
         let computed = self.computed.iter().map(|(_, c)| c.compute_values(hits, rows));
         let computed = computed.collect::<Result<Vec<_>>>()?;
-        for (index, ResultRow { attributes, .. }) in results.iter_mut().enumerate() {
+        for (index, ResultRow { attributes, highlights, .. }) in results.iter_mut().enumerate() {
             let existing_count = attributes.len();
             let is_new = |attributes: &NamedValues, name: &String| {
                 attributes[..existing_count].iter().all(|(existing, _)| existing != name)
@@ -82,8 +84,18 @@ impl<'a> Projector<'a> {
                     attributes.push((name.clone(), value));
                 }
             }
-            for (&(label, _), values) in self.computed.iter().zip(&computed) {
-                if is_new(attributes, label) {
+            for (&(label, ref computation), values) in self.computed.iter().zip(&computed) {
+                if !is_new(attributes, label) || highlights.iter().any(|(name, _)| name == label) {
+                    continue;
+                }
+                if let Computation::Highlight(attribute_id, highlighter) = computation {
+                    let text = rows[index].get_value(*attribute_id)?.unwrap_or(Value::Null);
+                    let fragments = highlighter.find_fragments(&text);
+                    context.count_result_bytes(
+                        fragments.iter().map(Fragment::get_logical_size).sum(),
+                    )?;
+                    highlights.push((label.clone(), fragments));
+                } else {
                     attributes.push((label.clone(), Value::Float(values[index])));
                 }
             }
@@ -96,6 +108,11 @@ impl<'a> Computation<'a> {
     async fn read(context: Context<'_>, computed: &'a ComputedAttribute) -> Result<Self> {
         match computed {
             ComputedAttribute::Score(score) => Ok(Self::Score(Scorer::read(context, score).await?)),
+            ComputedAttribute::Highlight(highlight) => {
+                let attribute = context.find_attribute(&highlight.attribute)?;
+                let highlighter = Highlighter::new(highlight, attribute.get_text_options()?);
+                Ok(Self::Highlight(attribute.get_definition()?.id, highlighter))
+            }
             ComputedAttribute::VectorDistance(query) => {
                 let attribute = context.find_attribute(&query.attribute)?;
                 let attribute_id = attribute.get_definition()?.id;
@@ -104,8 +121,10 @@ impl<'a> Computation<'a> {
         }
     }
 
+    /// Returns the number of each hit; none for a highlight.
     fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<f64>> {
         match *self {
+            Self::Highlight(..) => Ok(Vec::new()),
             Self::Score(ref scorer) => scorer.score_hits(hits),
             Self::Distance(attribute_id, vector_type, query) => {
                 let mut scorer = ExactScorer::new(vector_type, query);
@@ -136,6 +155,7 @@ pub(super) async fn read_result_rows(
         id,
         score: has_scores.then_some(hit.score),
         attributes: Vec::new(),
+        highlights: Vec::new(),
     };
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
     for projector in projectors {

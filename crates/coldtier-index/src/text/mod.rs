@@ -41,8 +41,14 @@ impl Tokenizer {
     ///
     /// Without stemming, ASCII tokens share one buffer and are not allocated individually.
     pub fn for_each_token(&self, text: &str, mut emit: impl FnMut(&str)) {
+        self.for_each_token_with_source(text, |token, _| emit(token));
+    }
+
+    /// Like [`Self::for_each_token`], and also passes the slice of `text` that gave the token.
+    pub fn for_each_token_with_source(&self, text: &str, mut emit: impl FnMut(&str, &str)) {
         let mut buffer = String::new();
-        let mut normalize = |raw: &str| self.normalize_token(raw, &mut buffer, &mut emit);
+        let mut normalize =
+            |raw: &str| self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw));
         match self.kind {
             TokenizerKind::Code => split::split_code(text, normalize),
             TokenizerKind::WordV3 | TokenizerKind::WordV4 => {

@@ -9,7 +9,7 @@ use coldtier_engine::NamespaceName;
 use coldtier_runtime::{BlockingClass, Runtime};
 use http::{HeaderMap, header};
 use parking_lot::RwLock;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
@@ -111,7 +111,7 @@ fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 /// A class of operations. None implies another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Permission {
     Read,

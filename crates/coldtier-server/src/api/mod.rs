@@ -10,6 +10,7 @@ mod budget;
 mod error;
 mod handlers;
 mod metrics;
+mod openapi;
 mod request_layer;
 mod route;
 mod wire;
@@ -26,6 +27,7 @@ pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::MAX_BODY_BYTES;
 pub use error::{ApiError, ErrorKind};
 pub use metrics::Metric;
+pub use openapi::build_openapi_document;
 pub use request_layer::{Forwarded, add_request_layer};
 pub use route::{NamespaceOperation, Route};
 

@@ -14,6 +14,8 @@ pub enum Route {
     GetHealth,
     /// `GET /readyz`.
     GetReadiness,
+    /// `GET /openapi.json`.
+    GetOpenApi,
     /// `GET /metrics`.
     GetMetrics,
     /// `GET /admin/status`.
@@ -28,7 +30,7 @@ pub enum Route {
 
 /// An operation on one namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "`Route::parse` gives the method and path of each")]
+#[expect(missing_docs, reason = "`NAMESPACE_ENDPOINTS` gives the method and path of each")]
 pub enum NamespaceOperation {
     Write,
     Delete,
@@ -43,6 +45,33 @@ pub enum NamespaceOperation {
     Inspect,
 }
 
+/// The method and path segments of each route that names no namespace.
+pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 7] = [
+    ("GET", &["healthz"], Route::GetHealth),
+    ("GET", &["readyz"], Route::GetReadiness),
+    ("GET", &["openapi.json"], Route::GetOpenApi),
+    ("GET", &["metrics"], Route::GetMetrics),
+    ("GET", &["admin", "status"], Route::GetStatus),
+    ("POST", &["admin", "drop-caches"], Route::DropCaches),
+    ("GET", &["v1", "namespaces"], Route::ListNamespaces),
+];
+
+/// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 12] = [
+    ("POST", "v2", &["query"], NamespaceOperation::Query),
+    ("POST", "v2", &[], NamespaceOperation::Write),
+    ("DELETE", "v2", &[], NamespaceOperation::Delete),
+    ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
+    ("POST", "v1", &["_debug", "recall"], NamespaceOperation::MeasureRecall),
+    ("GET", "v1", &["metadata"], NamespaceOperation::GetMetadata),
+    ("GET", "v2", &["metadata"], NamespaceOperation::GetMetadata),
+    ("PATCH", "v1", &["metadata"], NamespaceOperation::UpdateMetadata),
+    ("GET", "v1", &["schema"], NamespaceOperation::GetSchema),
+    ("POST", "v1", &["schema"], NamespaceOperation::UpdateSchema),
+    ("GET", "v1", &["hint_cache_warm"], NamespaceOperation::WarmCache),
+    ("GET", "admin", &["inspect"], NamespaceOperation::Inspect),
+];
+
 impl Route {
     /// Finds the route. One segment before `/v1` or `/v2`, an SDK's region, is ignored.
     pub(super) fn parse(method: &Method, path: &str) -> Result<Self> {
@@ -53,12 +82,6 @@ impl Route {
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
         match (method.as_str(), segments) {
-            ("GET", ["healthz"]) => Ok(Self::GetHealth),
-            ("GET", ["readyz"]) => Ok(Self::GetReadiness),
-            ("GET", ["metrics"]) => Ok(Self::GetMetrics),
-            ("GET", ["admin", "status"]) => Ok(Self::GetStatus),
-            ("POST", ["admin", "drop-caches"]) => Ok(Self::DropCaches),
-            ("GET", ["v1", "namespaces"]) => Ok(Self::ListNamespaces),
             (_, ["v1" | "v2", "namespaces", _, feature @ ("async" | "operations"), ..]) => {
                 Err(ApiError::reject_unsupported(format_args!("the {feature} route")))
             }
@@ -66,7 +89,7 @@ impl Route {
                 let operation = find_operation(method, version, suffix).ok_or_else(not_found)?;
                 Ok(Self::Namespace(NamespaceName::parse(name)?, operation))
             }
-            _ => Err(not_found()),
+            (method, segments) => find_node_route(method, segments).ok_or_else(not_found),
         }
     }
 
@@ -95,7 +118,7 @@ impl Route {
     pub(super) fn get_required_permission(&self) -> Option<Permission> {
         use NamespaceOperation::*;
         match self {
-            Self::GetHealth | Self::GetReadiness => None,
+            Self::GetHealth | Self::GetReadiness | Self::GetOpenApi => None,
             Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
                 Some(Permission::Admin)
             }
@@ -116,6 +139,7 @@ impl Route {
         match self {
             Self::GetHealth => "get_health",
             Self::GetReadiness => "get_readiness",
+            Self::GetOpenApi => "get_openapi",
             Self::GetMetrics => "get_metrics",
             Self::GetStatus => "get_status",
             Self::DropCaches => "drop_caches",
@@ -136,18 +160,12 @@ impl Route {
 }
 
 fn find_operation(method: &str, version: &str, suffix: &[&str]) -> Option<NamespaceOperation> {
-    Some(match (method, version, suffix) {
-        ("POST", "v2", []) => NamespaceOperation::Write,
-        ("DELETE", "v2", []) => NamespaceOperation::Delete,
-        ("POST", "v2", ["query"]) => NamespaceOperation::Query,
-        ("POST", "v2", ["explain_query"]) => NamespaceOperation::ExplainQuery,
-        ("POST", "v1", ["_debug", "recall"]) => NamespaceOperation::MeasureRecall,
-        ("GET", "v1" | "v2", ["metadata"]) => NamespaceOperation::GetMetadata,
-        ("PATCH", "v1", ["metadata"]) => NamespaceOperation::UpdateMetadata,
-        ("GET", "v1", ["schema"]) => NamespaceOperation::GetSchema,
-        ("POST", "v1", ["schema"]) => NamespaceOperation::UpdateSchema,
-        ("GET", "v1", ["hint_cache_warm"]) => NamespaceOperation::WarmCache,
-        ("GET", "admin", ["inspect"]) => NamespaceOperation::Inspect,
-        _ => return None,
-    })
+    let mut endpoints = NAMESPACE_ENDPOINTS.into_iter();
+    let endpoint = endpoints.find(|&(m, v, s, _)| (m, v, s) == (method, version, suffix));
+    endpoint.map(|(.., operation)| operation)
+}
+
+fn find_node_route(method: &str, segments: &[&str]) -> Option<Route> {
+    let endpoint = NODE_ENDPOINTS.into_iter().find(|&(m, s, _)| (m, s) == (method, segments));
+    endpoint.map(|(.., route)| route)
 }

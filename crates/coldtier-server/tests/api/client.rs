@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use bytes::Bytes;
 use coldtier_cluster::{PeerTransport, TransportError};
 use coldtier_runtime::{Runtime, VirtualPlatform};
@@ -15,6 +15,8 @@ use coldtier_storage::{Backend, BackendError, MemoryBackend, backend};
 use http::{HeaderMap, Request, Response};
 use serde_json::{Value, json};
 use tower::ServiceExt;
+
+use super::openapi::assert_exchange_fits;
 
 pub(super) const NAMESPACE_PATH: &str = "/v2/namespaces/documents";
 pub(super) const QUERY_PATH: &str = "/v2/namespaces/documents/query";
@@ -31,6 +33,7 @@ impl PeerTransport for NoPeers {
 struct SwitchableBackend {
     objects: Arc<MemoryBackend>,
     is_unreachable: AtomicBool,
+    is_slow: AtomicBool,
 }
 
 #[async_trait]
@@ -38,6 +41,9 @@ impl Backend for SwitchableBackend {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
         if self.is_unreachable.load(Ordering::Relaxed) {
             return Err(BackendError::NotSent("injected outage".into()));
+        }
+        if self.is_slow.load(Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
         self.objects.apply_request(request)
     }
@@ -132,7 +138,34 @@ impl TestNode {
         self.backend.is_unreachable.store(true, Ordering::Relaxed);
     }
 
+    /// Makes each later storage request take 100 ms.
+    pub(super) fn delay_storage(&self) {
+        self.backend.is_slow.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_objects(&self) -> &MemoryBackend {
+        &self.backend.objects
+    }
+
+    /// Sends a request, and checks it and its response against the OpenAPI document.
     pub(super) async fn send_request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl Into<Body>,
+    ) -> Reply {
+        let (mut body, mut request_bytes) = (body.into(), Bytes::new());
+        if body.size_hint().exact().is_some() {
+            request_bytes = to_bytes(body, usize::MAX).await.unwrap();
+            body = request_bytes.clone().into();
+        }
+        let reply = self.send_unchecked_request(method, path, headers, body).await;
+        assert_exchange_fits(method, path, &request_bytes, &reply);
+        reply
+    }
+
+    pub(super) async fn send_unchecked_request(
         &self,
         method: &str,
         path: &str,

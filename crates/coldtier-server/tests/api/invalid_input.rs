@@ -164,7 +164,7 @@ async fn names_unsupported_features() {
         [{"rank_by": ["vector", "SparseKNN", {"1": 1}]}, 400, "SparseKNN"],
         [{"rank_by": ["text", "BM25", "a", {"boost": 2}]}, 400, "boost"],
         [{"filters": ["path", "Fuzzy", "a", {}]}, 400, "Fuzzy"],
-        [{"compute_attributes": {"a": ["Highlight", "text"]}}, 400, "Highlight"],
+        [{"rank_by": ["Highlight", "text"]}, 400, "Highlight"],
         [{"rerank_by": {"model": "m"}}, 400, "rerank_by"],
         [{"rank_by": null, "aggregate_by": {"a": ["Avg", "size"]}}, 400, "Avg"],
         [{"topk": 1}, 400, "topk"],

@@ -2,8 +2,12 @@
 
 mod authentication;
 mod client;
+mod fuzz;
+mod highlights;
 mod invalid_input;
+mod limits;
 mod namespaces;
+mod openapi;
 mod queries;
 mod stored_format;
 mod transport;

@@ -133,3 +133,29 @@ async fn reports_a_cold_query_after_the_caches_are_dropped() {
     assert!(!metrics.contains("documents"));
     assert_eq!(node.get("/admin/status").await.expect_json()["engine"]["cached_head_count"], 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn inspection_shows_the_distance_metric_and_the_cold_cost() {
+    let node = TestNode::start_with_documents().await;
+    let report = node.get("/admin/namespaces/documents/inspect").await.expect_json();
+    assert_eq!(report["schema"]["vector"]["distance_metric"], "euclidean_squared");
+    node.post("/admin/drop-caches", json!({})).await.expect_json();
+    let cold = node.query(json!({"rank_by": ["id", "asc"], "top_k": 1})).await;
+    let (cost, measured) = (&report["cold_cost"], &cold["performance"]);
+    assert_eq!(cost["planned_round_trips"], measured["storage_round_trips"]);
+    assert_eq!(cost["bytes_until_warm"], measured["storage_bytes"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_gets_409_until_its_new_index_is_built() {
+    let node = TestNode::start_with_documents().await;
+    node.delay_storage();
+    node.write(json!({"schema": {"path": {"full_text_search": {"tokenizer": "code"}}}})).await;
+    let query = json!({"rank_by": ["path", "BM25", "docs"], "top_k": 10});
+    let reply = node.post("/v2/namespaces/documents/query", query.clone()).await;
+    reply.assert_error(409, "path");
+    assert!(reply.headers.contains_key("retry-after"));
+    assert_eq!(node.export_rows().await.as_array().unwrap().len(), 4);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([3, 4]));
+}

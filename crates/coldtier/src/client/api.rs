@@ -1,11 +1,12 @@
 //! HTTP requests to one node, with retries.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -24,6 +25,9 @@ pub(super) struct ConnectionArgs {
     /// API key, if the cluster requires one.
     #[arg(long, hide_env_values = true)]
     api_key: Option<String>,
+    /// PEM certificates to trust for an https URL [default: those of the system].
+    #[arg(long, value_name = "FILE")]
+    tls_ca_file: Option<PathBuf>,
 }
 
 fn parse_base_url(text: &str) -> Result<Url, &'static str> {
@@ -46,7 +50,12 @@ pub(super) struct ApiClient {
 
 impl ApiClient {
     pub(super) fn new(connection: ConnectionArgs) -> Result<Self> {
-        let builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        if let Some(path) = &connection.tls_ca_file {
+            let certificates = read_certificates(path)
+                .with_context(|| format!("cannot load --tls-ca-file {}", path.display()))?;
+            builder = builder.tls_certs_only(certificates);
+        }
         Ok(Self { http: builder.timeout(REQUEST_TIMEOUT).build()?, connection })
     }
 
@@ -114,6 +123,12 @@ impl ApiClient {
         let message = message.unwrap_or_else(|| String::from_utf8_lossy(&body).into_owned());
         Err(ApiError { status, message }.into())
     }
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
+    let certificates = Certificate::from_pem_bundle(&std::fs::read(path)?)?;
+    anyhow::ensure!(!certificates.is_empty(), "expected PEM certificates");
+    Ok(certificates)
 }
 
 fn get_retry_delay(result: &reqwest::Result<Response>, retry_count: u32) -> Option<Duration> {

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use coldtier_bench::{Disk, LocalCluster};
+use coldtier_simstore::LogQuery;
 
 use crate::namespace::Namespace;
 use crate::support::{create_client, create_config, read_metric, wait_until};
@@ -39,9 +40,18 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
     let (mut cluster, mut namespace) = start_node().await;
     wait_until_on_disk(&namespace).await;
     cluster.restart_node(0, Disk::Kept).await.unwrap();
+    let recovered_bytes = read_metric(&cluster, "disk_cache_bytes").await;
     let scan = namespace.build_scan();
+    let store = cluster.create_store_client().unwrap();
+    let from_sequence = store.get_counters().await.unwrap().next_log_sequence;
+    namespace.verify_query(&scan).await;
+    // Hedging may repeat the read of the head, but no segment may be read.
+    let log_query = LogQuery { from_sequence, key_contains: Some("/cached/".into()), limit: None };
+    let reads = store.get_log(&log_query).await.unwrap().entries;
+    let mut query_reads = reads.iter().filter(|read| read.priority.as_deref() == Some("query"));
+    assert!(query_reads.all(|read| read.key.ends_with("/head")), "{reads:#?}");
     let vector_bytes = 4000 * 768 * 2;
-    assert!(read_metric(&cluster, "disk_cache_bytes").await > vector_bytes);
+    assert!(recovered_bytes > vector_bytes, "recovered {recovered_bytes} bytes");
     wait_until_on_disk(&namespace).await;
 
     // While the node runs, and then with an index that it must recover.

@@ -1,13 +1,13 @@
 //! The storage requests of first queries after every node was killed and every cache deleted.
 
-use coldtier_bench::Disk;
 use coldtier_bench::client::{Client, decode_rows, encode_write};
 use coldtier_bench::corpus::{QueryKind, Source, SyntheticSource};
 use coldtier_bench::model::{Filter, Query, Ranking, Write};
 use coldtier_bench::oracle::Oracle;
+use coldtier_bench::{Disk, LocalCluster};
 use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count_round_trips};
 
-use crate::support::{start_cluster, wait_until};
+use crate::support::{read_node_metric, start_cluster, wait_until};
 
 const RECALL_QUERY_COUNT: u64 = 30;
 
@@ -67,7 +67,7 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
         cluster.restart_all_nodes(Disk::Empty).await.unwrap();
         for (node_index, namespace) in namespaces.iter().enumerate() {
             let first_recall =
-                namespace.check_cold_query(&client, node_index, &store, search).await;
+                namespace.check_cold_query(&cluster, &client, node_index, &store, search).await;
             let recalls = namespace.measure_recalls(&client, search).await;
             let mean = (first_recall + recalls.iter().sum::<f64>()) / RECALL_QUERY_COUNT as f64;
             let context = format!("{search:?} queries on {}", namespace.name);
@@ -87,10 +87,20 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
     }
 }
 
+fn is_query_read(entry: &&LogEntry) -> bool {
+    entry.priority.as_deref() == Some("query")
+}
+
+async fn count_hedges(cluster: &LocalCluster) -> u64 {
+    let indexes = 0..cluster.get_node_urls().len();
+    let counts = indexes.map(|index| read_node_metric(cluster, index, "storage_hedges_total"));
+    futures::future::join_all(counts).await.into_iter().sum()
+}
+
 /// Leaves out prefetch, and the hedges that the injected delay provokes: a hedge repeats a read
 /// that is still in flight, and is cancelled, without a status or range, when that one ends.
 fn select_planned_reads(log: &[LogEntry]) -> Vec<LogEntry> {
-    let reads = log.iter().filter(|entry| entry.priority.as_deref() == Some("query"));
+    let reads = log.iter().filter(is_query_read);
     let is_hedge = |read: &LogEntry| {
         reads.clone().any(|original| {
             let is_same_read = read.key == original.key && read.range == original.range;
@@ -140,17 +150,24 @@ impl Namespace {
     /// Returns the recall.
     async fn check_cold_query(
         &self,
+        cluster: &LocalCluster,
         client: &Client,
         node_index: usize,
         store: &AdminClient,
         search: Search,
     ) -> f64 {
         let query = self.build_query(search, 0);
+        let previous_hedge_count = count_hedges(cluster).await;
         let log_query = self.start_log_query(store).await;
         let response = client.send_query(node_index, &self.name, &query).await.unwrap();
-        let requests = select_planned_reads(&store.get_log(&log_query).await.unwrap().entries);
+        let log = store.get_log(&log_query).await.unwrap().entries;
+        let requests = select_planned_reads(&log);
 
         let context = format!("{search:?} query on {}: {requests:#?}", self.name);
+        // A duplicate or abandoned read looks like a hedge, so the node must have counted each one.
+        let omitted_count = log.iter().filter(is_query_read).count() - requests.len();
+        let hedge_count = count_hedges(cluster).await - previous_hedge_count;
+        assert!(omitted_count as u64 <= hedge_count, "{hedge_count} hedges in {log:#?}");
         let round_trip_count = count_round_trips(&requests);
         assert!((1..=self.budget.round_trip_count).contains(&round_trip_count), "{context}");
         let Budget { request_count, hybrid_request_count, megabytes, .. } = *self.budget;

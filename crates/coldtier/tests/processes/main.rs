@@ -11,6 +11,8 @@ mod many_namespaces;
 mod membership;
 mod namespace;
 mod paused_writes;
+mod secure_cluster;
+mod security;
 mod storage_faults;
 mod store_crash;
 mod stores;

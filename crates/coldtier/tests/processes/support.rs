@@ -92,7 +92,11 @@ pub(crate) fn parse_field(text: &str, prefix: &str) -> u64 {
 
 /// Returns the metric `name` of the first node.
 pub(crate) async fn read_metric(cluster: &LocalCluster, name: &str) -> u64 {
-    let url = format!("{}/metrics", cluster.get_node_urls()[0]);
+    read_node_metric(cluster, 0, name).await
+}
+
+pub(crate) async fn read_node_metric(cluster: &LocalCluster, node_index: usize, name: &str) -> u64 {
+    let url = format!("{}/metrics", cluster.get_node_urls()[node_index]);
     let metrics = create_http_client().get(url).send().await.unwrap().text().await.unwrap();
     parse_field(&metrics, &format!("coldtier_{name} "))
 }

@@ -1,14 +1,15 @@
 //! Binds filters and score expressions.
 
+use super::pattern_budget::PatternBudget;
 use super::value::coerce_scalar;
 use super::{add_context, check_limit, check_positive, check_range};
 use crate::model::limits::{
-    MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, MAX_OPERATOR_COUNT, MAX_PATTERN_BYTES,
-    MAX_SCORE_PARAMETER, MAX_TEXT_QUERY_LENGTH,
+    MAX_EXPRESSION_DEPTH, MAX_FRAGMENT_COUNT, MAX_HIGHLIGHT_QUERY_COUNT, MAX_LIST_LENGTH,
+    MAX_OPERATOR_COUNT, MAX_SCORE_PARAMETER, MAX_TEXT_QUERY_LENGTH,
 };
 use crate::model::{
-    Attribute, Comparison, Curve, Filter, ID_ATTRIBUTE, Predicate, Result, ScalarType, Schema,
-    Score, TextInput, TextQuery, TokenizerKind, Value, ValueType, quote_text,
+    Attribute, Comparison, Curve, Filter, Highlight, ID_ATTRIBUTE, Predicate, Result, ScalarType,
+    Schema, Score, TextInput, TextQuery, TokenizerKind, Value, ValueType, quote_text,
 };
 
 pub(super) fn find_attribute<'a>(schema: &'a Schema, name: &str) -> Result<&'a Attribute> {
@@ -54,11 +55,18 @@ pub(super) struct ExpressionBinder<'a> {
     is_write_condition: bool,
     depth: usize,
     operator_count: usize,
+    patterns: PatternBudget,
 }
 
 impl<'a> ExpressionBinder<'a> {
     pub(super) fn new(schema: &'a Schema) -> Self {
-        Self { schema, is_write_condition: false, depth: 0, operator_count: 0 }
+        Self {
+            schema,
+            is_write_condition: false,
+            depth: 0,
+            operator_count: 0,
+            patterns: PatternBudget::default(),
+        }
     }
 
     pub(super) fn for_write_condition(schema: &'a Schema) -> Self {
@@ -113,6 +121,13 @@ impl<'a> ExpressionBinder<'a> {
         })
     }
 
+    pub(super) fn check_highlight(&self, highlight: &Highlight) -> Result<()> {
+        let Highlight { attribute, queries, fragment_limit, .. } = highlight;
+        check_limit("fragment_limit", *fragment_limit, MAX_FRAGMENT_COUNT)?;
+        check_limit("the BM25 count of Highlight", queries.len(), MAX_HIGHLIGHT_QUERY_COUNT)?;
+        queries.iter().try_for_each(|query| self.check_text_query("Highlight", attribute, query))
+    }
+
     /// Counts one operator and runs `bind_operands` one level deeper.
     fn bind_operator<T>(
         &mut self,
@@ -161,7 +176,7 @@ impl<'a> ExpressionBinder<'a> {
             Predicate::CompareWithNew(_, new_name) => self.check_reference(name, new_name)?,
             Predicate::Glob { pattern, .. } => self.check_glob(name, pattern)?,
             Predicate::Regex(pattern) => {
-                check_limit("the pattern's size in bytes", pattern.len(), MAX_PATTERN_BYTES)?;
+                self.patterns.charge_regex(pattern)?;
                 if !find_attribute(self.schema, name)?.regex {
                     reject!("Regex requires \"regex\": true in the attribute's schema");
                 }
@@ -188,7 +203,7 @@ impl<'a> ExpressionBinder<'a> {
     }
 
     fn check_glob(&self, name: &str, pattern: &str) -> Result<()> {
-        check_limit("the pattern's size in bytes", pattern.len(), MAX_PATTERN_BYTES)?;
+        self.patterns.charge_glob(pattern)?;
         if self.schema.attributes.get(name).is_some_and(|attribute| attribute.glob) {
             return Ok(());
         }

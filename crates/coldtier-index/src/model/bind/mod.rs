@@ -11,6 +11,7 @@ macro_rules! reject {
 
 mod expression;
 mod inference;
+mod pattern_budget;
 mod query;
 mod schema;
 #[cfg(test)]

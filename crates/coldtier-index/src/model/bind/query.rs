@@ -158,6 +158,10 @@ fn bind_computed_attributes(
                 check_vector_query(schema, query)?;
                 computed.clone()
             }
+            ComputedAttribute::Highlight(highlight) => {
+                binder.check_highlight(highlight)?;
+                computed.clone()
+            }
             ComputedAttribute::Score(score) => ComputedAttribute::Score(binder.bind_score(score)?),
         };
         Ok((label.clone(), computed))

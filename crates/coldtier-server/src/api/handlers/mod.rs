@@ -53,6 +53,7 @@ pub(super) async fn handle_request(
         Route::GetMetrics => return node::get_metrics(&api),
         Route::GetHealth => node::get_health(),
         Route::GetReadiness => node::get_readiness(&api),
+        Route::GetOpenApi => encode_json(&super::build_openapi_document()),
         Route::GetStatus => node::get_status(&api),
         Route::DropCaches => node::drop_caches(&api).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,

@@ -1,6 +1,6 @@
 //! The routes that list and describe namespaces.
 
-use coldtier_engine::NamespaceName;
+use coldtier_engine::{NamespaceMetadata, NamespaceName};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -67,8 +67,25 @@ pub(super) async fn inspect_namespace(api: &Api, name: &NamespaceName) -> Result
     let metadata = api.engine.get_metadata(name).await?;
     let mut body = json!(metadata);
     body["schema"] = json!(describe_schema(&metadata.schema));
+    for (name, _, vector_type) in metadata.schema.iter_vector_columns() {
+        body["schema"][name]["distance_metric"] = json!(vector_type.metric);
+    }
     body["slot"] = name.compute_slot().into();
+    body["cold_cost"] = describe_cold_cost(&metadata);
     encode_json(&body)
+}
+
+/// A first query reads the head, and then plans one round for the indexes and one for the rows of
+/// the segment objects. Prefetch reads the rest of them.
+fn describe_cold_cost(metadata: &NamespaceMetadata) -> serde_json::Value {
+    let objects = || metadata.segments.iter().filter(|segment| segment.name.is_some());
+    let object_bytes: u64 = objects().map(|segment| segment.data_bytes).sum();
+    json!({
+        "planned_round_trips": if object_bytes == 0 { 1 } else { 3 },
+        "first_round_bytes": metadata.head_bytes,
+        "object_count": 1 + objects().count(),
+        "bytes_until_warm": metadata.head_bytes + object_bytes,
+    })
 }
 
 pub(super) async fn warm_cache(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {

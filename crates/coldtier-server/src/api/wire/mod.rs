@@ -4,6 +4,7 @@
 //! are a 400; JSON of the wrong shape is a 422.
 
 mod filter;
+mod highlight;
 mod json;
 mod number;
 mod query;

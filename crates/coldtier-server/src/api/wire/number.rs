@@ -9,10 +9,21 @@ const DISCARDED_BIT_COUNT: u32 = f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS;
 /// Exceeds the error of the `f64` approximation, in units of its last place.
 const MAX_ERROR: u64 = 16;
 
-/// Returns the number at the start of `text` and its length.
+/// Returns the JSON number at the start of `text` and its length.
 #[inline]
 pub(super) fn parse_number(text: &[u8]) -> Option<(f32, usize)> {
-    parse_short_decimal(text).or_else(|| fast_float2::parse_partial(text).ok())
+    parse_short_decimal(text).or_else(|| parse_any_number(text))
+}
+
+/// The library also accepts `+1`, `01`, `.5`, `1.`, `inf` and `nan`, which are not JSON.
+fn parse_any_number(text: &[u8]) -> Option<(f32, usize)> {
+    let unsigned = text.strip_prefix(b"-").unwrap_or(text);
+    let digit_count = unsigned.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    match unsigned.split_at(digit_count) {
+        ([] | [b'0', _, ..], _) => None,
+        (_, [b'.', fraction @ ..]) if !fraction.first()?.is_ascii_digit() => None,
+        _ => fast_float2::parse_partial(text).ok(),
+    }
 }
 
 /// Parses the usual element of an embedding: one integer digit, up to 23 fraction digits and no
@@ -73,8 +84,15 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(4096))]
 
         #[test]
-        fn parses_any_decimal(number in "-?[0-9]{1,2}\\.0{0,12}[0-9]{1,18}([eE]-?[0-9])?") {
+        fn parses_any_decimal(number in "-?[1-9]?[0-9]\\.0{0,12}[0-9]{1,18}([eE]-?[0-9])?") {
             assert_parses_like_the_standard_library(&number);
+        }
+
+        #[test]
+        fn accepts_exactly_the_json_numbers(text in "[-+.e019]{1,6}") {
+            let parsed = parse_number(format!("{text},0.123456789").as_bytes());
+            let is_json = serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok();
+            prop_assert_eq!(parsed.is_some_and(|(_, length)| length == text.len()), is_json);
         }
 
         #[test]

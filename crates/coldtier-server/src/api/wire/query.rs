@@ -195,9 +195,10 @@ impl QueryBody {
         let Limit { total, per } = self.take_limit()?.ok_or_else(|| require("top_k or limit"))?;
         let computed = self.compute_attributes.take().into_iter().flat_map(|members| members.0);
         let computed = computed.map(|(label, expression)| {
-            let computed = parse_computed_attribute(&expression);
+            let computed = parse_computed_attribute(&expression, &ranking);
             Ok((label, computed.map_err(|error| error.add_context("compute_attributes"))?))
         });
+        let computed_attributes = computed.collect::<Result<_>>()?;
         Ok(RowQuery {
             ranking,
             filter,
@@ -206,7 +207,7 @@ impl QueryBody {
             limit_per_key: per
                 .map(|per| LimitPerKey { attributes: per.attributes.0, limit: per.limit }),
             projection: self.take_projection()?,
-            computed_attributes: computed.collect::<Result<_>>()?,
+            computed_attributes,
         })
     }
 

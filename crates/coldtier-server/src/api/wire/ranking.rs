@@ -7,6 +7,7 @@ use coldtier_index::model::{ComputedAttribute, Curve, Ranking, Score, SortKey, V
 use serde::de::{Deserialize, Deserializer, SeqAccess, Visitor};
 
 use super::filter::{parse_filter, parse_text_query};
+use super::highlight::parse_highlight;
 use super::json::{Json, push_counted};
 use super::vector::VectorField;
 use crate::api::error::{ApiError, Result};
@@ -70,8 +71,16 @@ pub(super) fn parse_ranking(Expression(items): &Expression) -> Result<Ranking> {
 
 pub(super) fn parse_computed_attribute(
     Expression(items): &Expression,
+    ranking: &Ranking,
 ) -> Result<ComputedAttribute> {
     match items.as_slice() {
+        [operator, attribute, options @ ..]
+            if operator.as_str() == Some("Highlight")
+                && matches!(options, [] | [Json::Object(_)]) =>
+        {
+            let highlight = parse_highlight(&attribute.read_string()?, options.first(), ranking);
+            highlight.map(ComputedAttribute::Highlight)
+        }
         [attribute, operator, vector] if operator.as_str() == Some("VectorDist") => {
             parse_vector_query(attribute, vector).map(ComputedAttribute::VectorDistance)
         }
@@ -108,7 +117,7 @@ fn parse_sort_key(items: &[Json]) -> Result<SortKey> {
     Ok(SortKey { attribute: attribute.read_string()?, descending })
 }
 
-fn parse_score(items: &[Json]) -> Result<Score> {
+pub(super) fn parse_score(items: &[Json]) -> Result<Score> {
     let parse_operand = |operand: &Json| parse_score(operand.read_array()?);
     let parse_boxed = |operand: &Json| parse_operand(operand).map(Box::new);
     let parse_operands = |operands: &Json| -> Result<Vec<Score>> {
@@ -134,8 +143,10 @@ fn parse_score(items: &[Json]) -> Result<Score> {
         (Some("Decay"), None, [_, score, curve]) => {
             Score::Decay(parse_boxed(score)?, parse_curve(curve)?)
         }
-        (Some(feature @ "Highlight"), Some(_), [_, _] | [_, _, Json::Object(_)])
-        | (_, Some(feature @ "SparseKNN"), _) => return Err(ApiError::reject_unsupported(feature)),
+        (Some("Highlight"), Some(_), [_, _] | [_, _, Json::Object(_)]) => {
+            return Err(ApiError::reject_unsupported("Highlight outside compute_attributes"));
+        }
+        (_, Some(feature @ "SparseKNN"), _) => return Err(ApiError::reject_unsupported(feature)),
         (_, Some(operator), _) if VECTOR_OPERATORS.contains(&operator) => {
             return Err(ApiError::reject_unsupported(format_args!("{operator} in this position")));
         }

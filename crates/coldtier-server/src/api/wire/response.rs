@@ -6,7 +6,7 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use coldtier_engine::{QueryOutcome, ReadStatistics, WriteOutcome};
 use coldtier_index::model::{
-    Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
+    Fragment, Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
 };
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
@@ -91,6 +91,9 @@ impl Serialize for WireRow<'_> {
         for (name, value) in &row.attributes {
             map.serialize_entry(name, &WireValue(value, encoding))?;
         }
+        for (label, fragments) in &row.highlights {
+            map.serialize_entry(label, fragments)?;
+        }
         map.end()
     }
 }
@@ -162,8 +165,12 @@ pub(in crate::api) fn get_result_size(outcome: &QueryOutcome) -> usize {
     let get_size = |values: &NamedValues| -> usize {
         values.iter().map(|(_, value)| value.get_logical_size()).sum()
     };
+    let get_row_size = |row: &ResultRow| {
+        let fragments = row.highlights.iter().flat_map(|(_, fragments)| fragments);
+        8 + get_size(&row.attributes) + fragments.map(Fragment::get_logical_size).sum::<usize>()
+    };
     let sizes = outcome.response.results.iter().map(|result| match result {
-        QueryResult::Rows(rows) => rows.iter().map(|row| 8 + get_size(&row.attributes)).sum(),
+        QueryResult::Rows(rows) => rows.iter().map(get_row_size).sum(),
         QueryResult::Aggregates(values) => get_size(values),
         QueryResult::Groups(groups) => groups.iter().map(get_size).sum(),
     });

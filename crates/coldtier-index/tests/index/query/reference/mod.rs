@@ -138,6 +138,7 @@ impl Reference<'_> {
             }
             for (label, computed) in &query.computed_attributes {
                 let values = match computed {
+                    ComputedAttribute::Highlight(_) => unreachable!("no highlight is generated"),
                     ComputedAttribute::Score(score) => self.compute_scores(score),
                     ComputedAttribute::VectorDistance(vector) => self.compute_distances(vector),
                 };
@@ -147,7 +148,12 @@ impl Reference<'_> {
         let rows = page.iter().map(|&(row, score)| {
             let values = columns.iter().map(|(name, values)| (name.clone(), values[row].clone()));
             let attributes = values.filter(|(_, value)| *value != Value::Null).collect();
-            ResultRow { id: self.documents[row].id.clone(), score, attributes }
+            ResultRow {
+                id: self.documents[row].id.clone(),
+                score,
+                attributes,
+                highlights: Vec::new(),
+            }
         });
         QueryResult::Rows(rows.collect())
     }

@@ -1,0 +1,72 @@
+//! The `Highlight` expression and its result.
+
+use serde::{Deserialize, Serialize};
+
+use super::TextQuery;
+
+/// Selects the fragments of a full-text attribute that contain tokens of `queries`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Highlight {
+    /// The attribute's name.
+    pub attribute: String,
+    /// The text to find.
+    pub queries: Vec<TextQuery>,
+    /// Where a fragment ends.
+    pub boundary: FragmentBoundary,
+    /// The most fragments for each row.
+    pub fragment_limit: usize,
+    /// The unit of the returned ranges; `None` omits them.
+    pub offset_unit: Option<OffsetUnit>,
+}
+
+/// A way of splitting text into fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FragmentBoundary {
+    /// The whole string is one fragment.
+    None,
+    /// Unicode word boundaries.
+    Word,
+    /// Unicode sentence boundaries, which include line ends.
+    Sentence,
+    /// Empty lines.
+    Paragraph,
+}
+
+/// The unit of an offset in a string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum OffsetUnit {
+    /// Bytes.
+    #[serde(rename = "utf-8")]
+    Utf8,
+    /// UTF-16 code units.
+    #[serde(rename = "utf-16")]
+    Utf16,
+    /// Unicode scalar values.
+    #[serde(rename = "codepoints")]
+    Codepoints,
+}
+
+/// A part of an attribute's text. Ranges are half-open, and count from the start of the string.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Fragment {
+    /// The text.
+    pub text: String,
+    /// The position of `text`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fragment_range: Option<[usize; 2]>,
+    /// The positions of the matching tokens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub match_ranges: Option<Vec<[usize; 2]>>,
+    /// The string's index, in an array attribute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub array_index: Option<usize>,
+}
+
+impl Fragment {
+    /// Returns the bytes that count against the size limit of a response.
+    pub fn get_logical_size(&self) -> usize {
+        let range_count = self.match_ranges.as_ref().map_or(0, Vec::len);
+        size_of::<Self>() + self.text.len() + range_count * size_of::<[usize; 2]>()
+    }
+}

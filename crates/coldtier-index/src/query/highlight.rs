@@ -1,0 +1,133 @@
+//! Finds the fragments of a text attribute that match a query.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use unicode_segmentation::UnicodeSegmentation;
+
+use super::query_tokens::QueryTokens;
+use crate::model::{
+    Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, TextQuery, Value,
+};
+use crate::text::Tokenizer;
+
+/// A [`Highlight`] with tokenized queries.
+pub(super) struct Highlighter<'a> {
+    highlight: &'a Highlight,
+    tokenizer: Tokenizer,
+    tokens: BTreeSet<String>,
+    prefixes: Vec<String>,
+}
+
+/// A fragment that has a match. Its ranges are byte offsets in `text`.
+struct Candidate<'a> {
+    text: &'a str,
+    array_index: Option<usize>,
+    range: Range<usize>,
+    match_ranges: Vec<Range<usize>>,
+    distinct_token_count: usize,
+}
+
+impl<'a> Highlighter<'a> {
+    pub(super) fn new(highlight: &'a Highlight, options: &FullTextOptions) -> Self {
+        let tokenizer = Tokenizer::new(options);
+        let (mut tokens, mut prefixes) = (BTreeSet::new(), Vec::new());
+        let tokenize = |query: &TextQuery| QueryTokens::new(&tokenizer, query);
+        for QueryTokens { exact, prefix } in highlight.queries.iter().map(tokenize) {
+            tokens.extend(exact);
+            prefixes.extend(prefix);
+        }
+        Self { highlight, tokenizer, tokens, prefixes }
+    }
+
+    /// Returns the best fragments of a string or an array of strings: those with the most distinct
+    /// matching tokens, then the most matches, then the earliest.
+    pub(super) fn find_fragments(&self, value: &Value) -> Vec<Fragment> {
+        let (elements, is_array) = match value {
+            Value::Array(elements) => (elements.as_slice(), true),
+            scalar => (std::slice::from_ref(scalar), false),
+        };
+        let get_rank = |c: &Candidate| Reverse((c.distinct_token_count, c.match_ranges.len()));
+        let mut best: Vec<Candidate> = Vec::new();
+        for (index, element) in elements.iter().enumerate() {
+            let Value::String(text) = element else { continue };
+            for fragment in split_fragments(text, self.highlight.boundary) {
+                let candidate = self.match_fragment(text, is_array.then_some(index), fragment);
+                if !candidate.match_ranges.is_empty() {
+                    let position = best.partition_point(|c| get_rank(c) <= get_rank(&candidate));
+                    best.insert(position, candidate);
+                    best.truncate(self.highlight.fragment_limit);
+                }
+            }
+        }
+        best.into_iter().map(|c| c.into_fragment(self.highlight.offset_unit)).collect()
+    }
+
+    /// `fragment` is a slice of `text`.
+    fn match_fragment<'t>(
+        &self,
+        text: &'t str,
+        array_index: Option<usize>,
+        fragment: &str,
+    ) -> Candidate<'t> {
+        let (mut match_ranges, mut matched_tokens) = (Vec::<Range<usize>>::new(), BTreeSet::new());
+        self.tokenizer.for_each_token_with_source(fragment, |token, source| {
+            let find_prefix = || self.prefixes.iter().find(|prefix| token.starts_with(*prefix));
+            let Some(matched) = self.tokens.get(token).or_else(find_prefix) else { return };
+            matched_tokens.insert(matched);
+            let range = locate_slice(text, source);
+            // The code tokenizer emits an identifier before its parts.
+            if match_ranges.last().is_none_or(|previous| previous.end <= range.start) {
+                match_ranges.push(range);
+            }
+        });
+        let (range, distinct_token_count) = (locate_slice(text, fragment), matched_tokens.len());
+        Candidate { text, array_index, range, match_ranges, distinct_token_count }
+    }
+}
+
+impl Candidate<'_> {
+    fn into_fragment(self, unit: Option<OffsetUnit>) -> Fragment {
+        let Self { text, array_index, range, match_ranges, .. } = self;
+        let offsets = unit.map(|unit| {
+            // The offsets ascend, so each conversion continues from the previous one.
+            let (mut byte_offset, mut unit_offset) = (0, 0);
+            let mut convert = |offset: usize| {
+                unit_offset += count_units(&text[byte_offset..offset], unit);
+                byte_offset = offset;
+                unit_offset
+            };
+            let start = convert(range.start);
+            let matches = match_ranges.iter().map(|m| [convert(m.start), convert(m.end)]).collect();
+            ([start, convert(range.end)], matches)
+        });
+        let (fragment_range, match_ranges) = offsets.unzip();
+        Fragment { text: text[range].to_owned(), fragment_range, match_ranges, array_index }
+    }
+}
+
+fn count_units(text: &str, unit: OffsetUnit) -> usize {
+    match unit {
+        OffsetUnit::Utf8 => text.len(),
+        OffsetUnit::Utf16 => text.encode_utf16().count(),
+        OffsetUnit::Codepoints => text.chars().count(),
+    }
+}
+
+fn split_fragments(text: &str, boundary: FragmentBoundary) -> Box<dyn Iterator<Item = &str> + '_> {
+    match boundary {
+        FragmentBoundary::None => Box::new(std::iter::once(text)),
+        FragmentBoundary::Word => Box::new(text.split_word_bounds()),
+        FragmentBoundary::Sentence => Box::new(text.split_sentence_bounds().map(str::trim)),
+        FragmentBoundary::Paragraph => {
+            Box::new(text.split("\n\n").flat_map(|part| part.split("\r\n\r\n")).map(str::trim))
+        }
+    }
+}
+
+/// Returns the position of `slice`, which must borrow from `text`.
+fn locate_slice(text: &str, slice: &str) -> Range<usize> {
+    let start = slice.as_ptr().addr() - text.as_ptr().addr();
+    start..start + slice.len()
+}

@@ -1,0 +1,114 @@
+//! The OpenAPI document. Its paths, permissions and body limits come from the table of routes.
+
+mod requests;
+mod responses;
+mod schema;
+
+use serde_json::{Map, Value, json};
+
+use super::route::{NAMESPACE_ENDPOINTS, NODE_ENDPOINTS};
+use super::{NamespaceOperation, Route};
+use schema::{describe_integer, describe_type, refer_to};
+
+/// Returns the body of `GET /openapi.json`.
+pub fn build_openapi_document() -> Value {
+    let mut paths = json!({});
+    for (method, segments, route) in &NODE_ENDPOINTS {
+        paths[format!("/{}", segments.join("/"))][method.to_lowercase()] = describe_route(route);
+    }
+    let name = coldtier_engine::NamespaceName::parse("namespace").expect("the name is valid");
+    for (method, version, suffix, operation) in NAMESPACE_ENDPOINTS {
+        let path = [&["", version, "namespaces", "{namespace}"], suffix].concat().join("/");
+        let mut description = describe_route(&Route::Namespace(name.clone(), operation));
+        // Two versions of a route need distinct ids.
+        if (version, operation) == ("v1", NamespaceOperation::GetMetadata) {
+            description["operationId"] = "get_metadata_v1".into();
+        }
+        paths[path][method.to_lowercase()] = description;
+    }
+    let schemas: Map<_, _> = (requests::list_schemas().into_iter())
+        .chain(responses::list_schemas())
+        .map(|(name, schema)| (name.to_owned(), schema))
+        .collect();
+    json!({
+        "openapi": "3.1.0",
+        "info": {"title": "coldtier", "version": env!("CARGO_PKG_VERSION")},
+        "paths": paths,
+        "components": {
+            "schemas": schemas,
+            "securitySchemes": {"api_key": {"type": "http", "scheme": "bearer"}},
+        },
+    })
+}
+
+fn describe_route(route: &Route) -> Value {
+    let describe_content = |name| json!({"application/json": {"schema": refer_to(name)}});
+    let (summary, request_name, response_name) = get_signature(route);
+    let content =
+        response_name.map_or(json!({"application/openmetrics-text": {}}), describe_content);
+    let mut operation = json!({
+        "operationId": route.get_label(),
+        "summary": summary,
+        "parameters": list_parameters(route),
+        "responses": {
+            "200": {"description": "Success", "content": content},
+            "default": {"description": "Failure", "content": describe_content("Error")},
+        },
+    });
+    if let Some(name) = request_name {
+        operation["requestBody"] = json!({
+            "description": format!("At most {} bytes", route.get_body_limit()),
+            "required": name != "RecallRequest",
+            "content": describe_content(name),
+        });
+    }
+    if let Some(permission) = route.get_required_permission() {
+        operation["security"] = json!([{"api_key": [permission]}]);
+    }
+    operation
+}
+
+fn list_parameters(route: &Route) -> Vec<Value> {
+    let describe = |location: &str, name: &str, schema: Value| json!({"in": location, "name": name, "required": location == "path", "schema": schema});
+    let mut parameters = Vec::new();
+    if route.get_namespace().is_some() {
+        parameters.push(describe("path", "namespace", describe_type("string")));
+    }
+    if route.is_write() {
+        parameters.push(describe("header", "Idempotency-Key", describe_type("string")));
+    }
+    if *route == Route::ListNamespaces {
+        let texts = ["prefix", "cursor"];
+        parameters.extend(texts.map(|name| describe("query", name, describe_type("string"))));
+        parameters.push(describe("query", "page_size", describe_integer()));
+    }
+    parameters
+}
+
+/// Returns the summary, and the schema names of the JSON request and response.
+fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&'static str>) {
+    use NamespaceOperation::*;
+    let (summary, request_name, response_name) = match route {
+        Route::GetMetrics => return ("Read the node's metrics", None, None),
+        Route::GetHealth => ("Check that the process runs", None, "Status"),
+        Route::GetReadiness => ("Check that the node takes reads and writes", None, "Status"),
+        Route::GetOpenApi => ("Read this document", None, "Report"),
+        Route::GetStatus => ("Describe the node's members, leases and caches", None, "Report"),
+        Route::DropCaches => ("Empty the node's caches", None, "Status"),
+        Route::ListNamespaces => ("List namespaces", None, "NamespacePage"),
+        Route::Namespace(_, operation) => match operation {
+            Write => ("Write, copy or branch", Some("WriteRequest"), "WriteResponse"),
+            Delete => ("Delete the namespace", None, "Status"),
+            Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),
+            ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
+            MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),
+            GetMetadata => ("Read the metadata", None, "Metadata"),
+            UpdateMetadata => ("Change the metadata", Some("MetadataUpdate"), "Metadata"),
+            GetSchema => ("Read the schema", None, "Schema"),
+            UpdateSchema => ("Change the schema", Some("Schema"), "Schema"),
+            WarmCache => ("Start loading the namespace into the cache", None, "Status"),
+            Inspect => ("Describe the head, the segments and the cold cost", None, "Report"),
+        },
+    };
+    (summary, request_name, Some(response_name))
+}

@@ -1,0 +1,112 @@
+//! The schemas of response bodies. The API tests validate every response against them.
+
+use serde_json::{Value, json};
+
+use super::schema::{describe_array, describe_integer, describe_object, describe_type, refer_to};
+
+pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
+    let string = describe_type("string");
+    let error = json!({"status": {"enum": ["error"]}, "code": string, "error": string});
+    let status_details = json!({"message": string, "snapshot_version": describe_integer()});
+    let names = describe_array(describe_object(json!({"id": string}), json!({})));
+    vec![
+        ("Error", describe_object(error, json!({}))),
+        ("Status", describe_object(json!({"status": string}), status_details)),
+        ("Report", json!({"type": "object", "description": "Its fields may change"})),
+        (
+            "NamespacePage",
+            describe_object(json!({"namespaces": names}), json!({"next_cursor": string})),
+        ),
+        ("QueryPlan", describe_object(json!({"plan_text": string}), json!({}))),
+        ("Metadata", describe_metadata()),
+        ("WriteResponse", describe_write()),
+        ("QueryResponse", describe_query()),
+        ("RecallResponse", describe_recall()),
+    ]
+}
+
+fn describe_metadata() -> Value {
+    let (integer, time) = (describe_integer(), json!({"type": "string", "format": "date-time"}));
+    let index = describe_object(
+        json!({"status": {"enum": ["up-to-date", "updating"]}}),
+        json!({"unindexed_rows": integer, "unindexed_bytes": integer}),
+    );
+    let required = json!({
+        "schema": refer_to("Schema"),
+        "approx_row_count": integer,
+        "approx_logical_bytes": integer,
+        "created_at": time,
+        "updated_at": time,
+        "last_write_at": time,
+        "encryption": describe_type("object"),
+        "index": index,
+        "snapshot_version": integer,
+    });
+    describe_object(required, json!({"read_only": describe_type("boolean")}))
+}
+
+fn describe_write() -> Value {
+    let (integer, ids) = (describe_integer(), describe_array(refer_to("Id")));
+    let required = json!({
+        "status": {"enum": ["OK"]},
+        "message": describe_type("string"),
+        "snapshot_version": integer,
+        "rows_affected": integer,
+        "billing": describe_object(json!({"billable_logical_bytes_written": integer}), json!({})),
+        "performance": describe_object(json!({"server_total_ms": integer}), json!({})),
+    });
+    let optional = json!({
+        "rows_upserted": integer,
+        "rows_patched": integer,
+        "rows_deleted": integer,
+        "rows_remaining": describe_type("boolean"),
+        "upserted_ids": ids,
+        "patched_ids": ids,
+        "deleted_ids": ids,
+    });
+    describe_object(required, optional)
+}
+
+fn describe_query() -> Value {
+    let integer = describe_integer();
+    let billing = json!({
+        "billable_logical_bytes_queried": integer,
+        "billable_logical_bytes_returned": integer,
+    });
+    let performance = json!({
+        "approx_namespace_size": integer,
+        "cache_hit_ratio": describe_type("number"),
+        "cache_temperature": {"enum": ["hot", "warm", "cold"]},
+        "exhaustive_search_count": integer,
+        "query_execution_ms": integer,
+        "server_total_ms": integer,
+        "last_included_write_at": {"type": "string", "format": "date-time"},
+        "storage_round_trips": integer,
+        "storage_requests": integer,
+        "storage_bytes": integer,
+    });
+    let required = json!({
+        "snapshot_version": integer,
+        "billing": describe_object(billing, json!({})),
+        "performance": describe_object(performance, json!({})),
+    });
+    let mut result = json!({
+        "rows": describe_array(refer_to("Row")),
+        "aggregations": describe_type("object"),
+        "aggregation_groups": describe_array(describe_type("object")),
+    });
+    result["results"] = describe_array(describe_object(json!({}), result.clone()));
+    describe_object(required, result)
+}
+
+fn describe_recall() -> Value {
+    let number = describe_type("number");
+    let sample = json!({
+        "query_vector": describe_array(number.clone()),
+        "nearest_neighbors": describe_array(refer_to("Row")),
+    });
+    describe_object(
+        json!({"avg_recall": number, "avg_ann_count": number, "avg_exhaustive_count": number}),
+        json!({"ground_truth": describe_array(describe_object(sample, json!({})))}),
+    )
+}
