@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::Schema;
+use coldtier_index::model::limits::MAX_SCORE_PARAMETER;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{LiveSegment, Segment};
 use roaring::RoaringBitmap;
@@ -92,6 +93,7 @@ fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
 }
 
 fn decode_contents(record: ContentsRecord, known: &[HeadSegment]) -> DecodeResult<Contents> {
+    check_schema(&record.schema)?;
     let segments = record.segments.into_iter().map(|segment| decode_segment(segment, known));
     Ok(Contents {
         schema: record.schema,
@@ -100,6 +102,17 @@ fn decode_contents(record: ContentsRecord, known: &[HeadSegment]) -> DecodeResul
         updated_at_ms: record.updated_at_ms,
         read_only: record.read_only,
     })
+}
+
+/// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.
+fn check_schema(schema: &Schema) -> DecodeResult<()> {
+    for (name, attribute) in &schema.attributes {
+        let mut parameters = attribute.full_text.iter().flat_map(|text| [text.k1, text.b, text.k3]);
+        if let Some(value) = parameters.find(|value| !(0.0..=MAX_SCORE_PARAMETER).contains(value)) {
+            return Err(format!("attribute {name:?} has the BM25 parameter {value}").into());
+        }
+    }
+    Ok(())
 }
 
 fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<HeadSegment> {

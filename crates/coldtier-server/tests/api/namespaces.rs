@@ -149,13 +149,16 @@ async fn inspection_shows_the_distance_metric_and_the_cold_cost() {
 #[tokio::test(start_paused = true)]
 async fn a_query_gets_409_until_its_new_index_is_built() {
     let node = TestNode::start_with_documents().await;
+    // The tail is rebuilt by the schema change itself, so the namespace needs a segment object.
+    let create_row = |id: u64| json!({"id": id, "vector": [id, 0], "size": id});
+    node.write(json!({"upsert_rows": Vec::from_iter((5..40_000).map(create_row))})).await;
     node.delay_storage();
     node.write(json!({"schema": {"path": {"full_text_search": {"tokenizer": "code"}}}})).await;
     let query = json!({"rank_by": ["path", "BM25", "docs"], "top_k": 10});
     let reply = node.post("/v2/namespaces/documents/query", query.clone()).await;
     reply.assert_error(409, "path");
     assert!(reply.headers.contains_key("retry-after"));
-    assert_eq!(node.export_rows().await.as_array().unwrap().len(), 4);
+    assert_eq!(node.export_rows().await.as_array().unwrap().len(), 1000);
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([3, 4]));
 }

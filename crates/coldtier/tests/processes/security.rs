@@ -19,7 +19,7 @@ use crate::support::{
 
 const OWN_QUERY_ROUTE: &str = "POST /v2/namespaces/acme-code/query";
 const FORWARD_HEADER: (&str, &str) =
-    ("x-coldtier-forward", r#"{"tenure_epoch":1,"is_relayed":true}"#);
+    ("x-coldtier-forward", r#"{"tenure_epoch":1,"is_relayed":false}"#);
 
 fn build_scan() -> Value {
     json!({"rank_by": ["id", "asc"], "top_k": 10, "include_attributes": true})
@@ -47,6 +47,8 @@ async fn peers_and_commands_use_tls_and_verify_the_certificate() {
         let (status, body) =
             cluster.send_as(node_index, TENANT_KEY, OWN_QUERY_ROUTE, build_scan()).await;
         assert!(status == 200 && body.contains("own text"), "{body}");
+    }
+    for node_index in 0..NODE_COUNT {
         let (_, metrics) = cluster.send_as(node_index, ADMIN_KEY, "GET /metrics", json!({})).await;
         forward_count +=
             metrics.matches(r#"_count{route="query",source="peer",status="200"}"#).count();
