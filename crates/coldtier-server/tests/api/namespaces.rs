@@ -150,7 +150,7 @@ async fn inspection_shows_the_distance_metric_and_the_cold_cost() {
 async fn a_query_gets_409_until_its_new_index_is_built() {
     let node = TestNode::start_with_documents().await;
     // The tail is rebuilt by the schema change itself, so the namespace needs a segment object.
-    let create_row = |id: u64| json!({"id": id, "vector": [id, 0], "size": id});
+    let create_row = |id: u64| json!({"id": id, "vector": [id, 0], "path": format!("src/{id}")});
     node.write(json!({"upsert_rows": Vec::from_iter((5..40_000).map(create_row))})).await;
     node.delay_storage();
     node.write(json!({"schema": {"path": {"full_text_search": {"tokenizer": "code"}}}})).await;
