@@ -27,7 +27,7 @@ enum Command {
     /// Run a local cluster: a simulated store and several nodes.
     Dev(dev::DevArgs),
     /// Run one node. Nodes on the same store form a cluster.
-    Serve(coldtier_server::ServeArgs),
+    Serve(Box<coldtier_server::ServeArgs>),
     /// Run the simulated object store.
     Simstore(SimstoreCommand),
     /// Generate corpora, run workloads and check histories.
@@ -63,7 +63,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Dev(args) => process::run_async(None, dev::run_cluster(args)),
         Command::Serve(args) => {
             process::start_memory_monitor(args.memory_cache_size.as_u64());
-            process::run_async(args.threads, coldtier_server::serve(args))
+            process::run_async(args.threads, coldtier_server::serve(*args))
         }
         Command::Simstore(args) => {
             process::run_async(args.threads, coldtier_simstore::run(args.store))

@@ -98,7 +98,11 @@ impl TestNode {
         let runtime = Runtime::new(VirtualPlatform::new(1 + objects.list_keys().len() as u64));
         let mut config = NodeConfig::new("node:1");
         configure_node(&mut config, &runtime);
-        let backend = Arc::new(SwitchableBackend { objects, ..Default::default() });
+        let backend = Arc::new(SwitchableBackend {
+            objects,
+            is_unreachable: false.into(),
+            is_slow: false.into(),
+        });
         let node = Node::start(config, runtime, backend.clone(), Arc::new(NoPeers));
         let node = Self { node, backend };
         for _ in 0..100 {
