@@ -68,6 +68,8 @@ struct Usage {
     /// The polls that wait for a permit: since when, and a unique number.
     waiters: BTreeSet<(Instant, u64)>,
     waiter_count: u64,
+    /// When `waiters` was last empty.
+    queue_started_at: Instant,
 }
 
 impl Usage {
@@ -96,6 +98,12 @@ impl CpuAccount {
     /// Returns for how long the oldest poll has been waiting for a throttled thread.
     pub fn get_queue_delay(&self, now: Instant) -> Duration {
         self.lock_usage().waiters.first().map_or(Duration::ZERO, |&(since, _)| now - since)
+    }
+
+    /// Returns for how long some poll has been waiting without interruption.
+    pub fn get_queue_age(&self, now: Instant) -> Duration {
+        let usage = self.lock_usage();
+        usage.waiters.first().map_or(Duration::ZERO, |_| now - usage.queue_started_at)
     }
 
     /// Records a computation of `duration` that ended at `now`.
@@ -151,6 +159,9 @@ struct Waiter<'a>(&'a CpuAccount, (Instant, u64));
 impl<'a> Waiter<'a> {
     fn new(account: &'a CpuAccount, now: Instant) -> Self {
         let mut usage = account.lock_usage();
+        if usage.waiters.is_empty() {
+            usage.queue_started_at = now;
+        }
         usage.waiter_count += 1;
         let key = (now, usage.waiter_count);
         usage.waiters.insert(key);
@@ -254,6 +265,20 @@ mod tests {
         assert_eq!(function_thread, "foreground");
         account.charge_time(Duration::from_secs(1 << 40), runtime.now());
         assert_eq!(find_threads(&runtime, &account).await, ["throttled"; 2]);
+    }
+
+    #[test]
+    fn queue_age_restarts_only_when_the_queue_empties() {
+        let account = CpuAccount::new(1);
+        let get_time = |seconds| Instant::from_origin(Duration::from_secs(seconds));
+        let (first, second) =
+            (Waiter::new(&account, get_time(1)), Waiter::new(&account, get_time(3)));
+        drop(first);
+        assert_eq!(account.get_queue_delay(get_time(4)).as_secs(), 1);
+        assert_eq!(account.get_queue_age(get_time(4)).as_secs(), 3);
+        drop(second);
+        let _third = Waiter::new(&account, get_time(5));
+        assert_eq!(account.get_queue_age(get_time(6)).as_secs(), 1);
     }
 
     #[tokio::test]

@@ -14,6 +14,10 @@ use crate::api::{ApiError, ErrorKind};
 /// A read is refused if its namespace's reads have been waiting this long for a core.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(500);
 
+/// A younger queue is a burst, as when the reads that waited for one storage request resume
+/// together. It drains by itself, so nothing is refused.
+const BURST_DURATION_MAX: Duration = Duration::from_secs(5);
+
 /// The approximate cost of a request outside its handler, mostly for HTTP.
 const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
 
@@ -105,7 +109,9 @@ impl Fairness {
     ) -> Result<T, ApiError> {
         let now = self.runtime.now();
         let (account, load_max) = self.open_account(name, now);
-        if account.get_queue_delay(now) > QUEUE_DELAY_MAX {
+        if account.get_queue_delay(now) > QUEUE_DELAY_MAX
+            && account.get_queue_age(now) > BURST_DURATION_MAX
+        {
             return Err(ApiError::new(
                 ErrorKind::Overloaded,
                 format!("queries to namespace '{name}' have waited for over {QUEUE_DELAY_MAX:?}"),
