@@ -5,7 +5,7 @@
 The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. One namespace
 took about 13,000 rows/s until the last acknowledgement and 5,400 until it had settled. Loaders also saw missed deadlines.
 
-**Neither target is met for namespaces of 50,000 rows and more.** Every figure here is from a 32-core machine at a load average of 70 to 170, so processor
+**Neither target is met for namespaces of 50,000 rows and more.** Every figure here is from a 32-core machine at a load average of 50 to 170, so processor
 times are inflated and wall times say little.
 
 ## Roofline
@@ -62,5 +62,5 @@ namespaces of 50,000 rows. Leaving it out of intermediate merges would save half
 ## What failed
 
 - **Bulk builds at nice 10.** On a busy machine they got so little time that writes missed their deadline of 12 s. At nice 3, with
-  the longer deadline, one write of about 1,200 failed in a sweep of batch sizes at a load average of 160.
+  the longer deadline, one write of 1,142 failed in a sweep of batch sizes at a load average of 160.
 - **`disable_backpressure`.** Honoring it means committing states that exceed the cold budget. `true` is now a 400.
