@@ -214,6 +214,6 @@ async fn dot_names_stay_inside_their_prefix_and_the_cache_directory() {
     for entry in fs::read_dir(cluster.get_data_directory()).unwrap() {
         let path = entry.unwrap().path();
         let stem = path.file_stem().unwrap().to_str().unwrap();
-        assert!(["node0", "node1", "store"].contains(&stem), "{path:?}");
+        assert!(["node-0", "node-1", "store"].contains(&stem), "{path:?}");
     }
 }
