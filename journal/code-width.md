@@ -67,5 +67,6 @@ saved only 0.08 MB more.
   queries that resemble rows. The same factor reveals such a query, and deepens its probe about five times: 0.96. Columns
   without shaping (under 8,192 rows or over 1,536 dimensions) have no such signal.
 - **A filter that leaves the 300 farthest rows** fell from 0.958 to 0.946. A lower trigger for the second pass changed
-  nothing, because the threshold was not refuted. Bounds now widen to 1.6 at 10 to 30 candidates per
-  neighbor. Without the upper limit, queries on uniformly random vectors reranked most of the segment, in five rounds.
+  nothing, because the threshold was not refuted. Bounds now widen to 1.6 from 10 candidates per neighbor.
+- **Fewer reads on uniformly random vectors.** With those bounds and the second pass, a query on 50,000 such vectors reads
+  93 MB in 5 rounds, for recall 0.98. Dropping both gave 70 MB in 4 rounds, but recall 0.89, so both stay.

@@ -18,7 +18,9 @@ cheapest extents that drop at most a given weight. The weight is relative to wha
 | 2 | 0.962 / 0.982 | 44 / 35 | 37 / 34 | 70 / 64 |
 | 4 | 0.932 / 0.962 | 42 / 33 | 30 / 26 | 55 / 48 |
 
-These runs had a second segment of about 90,000 rows, and 15 to 40 queries a cell. A weight of 2 is nearer to the
+These runs had a second segment of about 90,000 rows, and 15 to 40 queries a cell. On one segment and 80 queries a cell,
+dropping nothing gave recall 0.984 / 0.985 for 57 / 43 GETs and 68 / 63 MB, and 0.75 gave 0.975 / 0.967 for 45 / 30 GETs
+and 37 / 32 MB. A weight of 2 is nearer to the
 budget, but 1.5 already gave 0.94 on 12-dimensional test data, whose neighbors thin out faster than the model assumes,
 and no real corpus of this size was available. The selection ignores the cache, so that a result does not change when
 the namespace becomes warm.

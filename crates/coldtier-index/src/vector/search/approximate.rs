@@ -1,7 +1,5 @@
 //! Selects candidates from the codes of all segments together, and reranks them.
 
-use std::ops::Range;
-
 use super::candidates::CandidateCollector;
 use super::column::MatchingRows;
 use super::probe::probe_clusters;
@@ -19,8 +17,8 @@ const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 
 /// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
-/// hold neighbors, so the bounds are widened. With more, that would read most of the rows.
-const DENSE_CANDIDATE_RATIOS: Range<usize> = 10..30;
+/// hold neighbors, so the bounds are widened.
+const DENSE_CANDIDATE_RATIO: usize = 10;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
@@ -72,7 +70,7 @@ pub(super) async fn search_approximately(
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
     let mut candidates = select_candidates(rows, query, &pass).await?;
-    if DENSE_CANDIDATE_RATIOS.contains(&(candidates.candidate_count / neighbor_count)) {
+    if candidates.candidate_count / DENSE_CANDIDATE_RATIO >= neighbor_count {
         let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
         candidates = select_candidates(rows, query, &pass).await?;
     }
@@ -81,11 +79,9 @@ pub(super) async fn search_approximately(
     let get_squared_distance = |rank: usize| {
         neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
     };
-    let has_excluded_rows = rows.iter().any(|rows| rows.mask.is_some());
     // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
     let last_rank = neighbors.len().saturating_sub(1);
-    if !has_excluded_rows
-        || get_squared_distance(if is_opposed { last_rank } else { last_rank / 2 }) <= threshold
+    if get_squared_distance(if is_opposed { last_rank } else { last_rank / 2 }) <= threshold
         || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
     {
         return Ok(neighbors);
