@@ -32,7 +32,7 @@ impl Engine {
         ownership: Arc<dyn Ownership>,
     ) -> Arc<Self> {
         let engine = Arc::new(Self {
-            registry: Registry::new(runtime.clone(), config.head_cache_bytes),
+            registry: Registry::new(config.head_cache_bytes),
             compactor: Compactor::new(config.compaction_concurrency),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),

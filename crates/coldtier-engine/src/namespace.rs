@@ -28,8 +28,6 @@ const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
 pub(crate) struct Namespace {
     pub(crate) name: NamespaceName,
     pub(crate) slot: u16,
-    /// Every head that this node has committed since this instant was installed here.
-    pub(crate) opened_at: Instant,
     cached: Mutex<CachedHead>,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
@@ -55,16 +53,11 @@ pub(crate) struct CachedHead {
 }
 
 impl Namespace {
-    pub(crate) fn new(
-        name: NamespaceName,
-        opened_at: Instant,
-        total_bytes: Arc<AtomicU64>,
-    ) -> Self {
+    pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>) -> Self {
         total_bytes.fetch_add(estimate_memory(&StoredHead::default()), Ordering::Relaxed);
         Self {
             slot: name.compute_slot(),
             name,
-            opened_at,
             cached: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),

@@ -4,7 +4,6 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::NamespaceName;
@@ -15,7 +14,6 @@ const EVICTION_STEPS_MAX: usize = 256;
 
 /// A CLOCK cache of namespaces that never evicts one with an outside reference.
 pub(crate) struct Registry {
-    runtime: Runtime,
     capacity_bytes: u64,
     total_bytes: Arc<AtomicU64>,
     entries: Mutex<Entries>,
@@ -28,8 +26,8 @@ struct Entries {
 }
 
 impl Registry {
-    pub(crate) fn new(runtime: Runtime, capacity_bytes: u64) -> Self {
-        Self { runtime, capacity_bytes, total_bytes: Arc::default(), entries: Mutex::default() }
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        Self { capacity_bytes, total_bytes: Arc::default(), entries: Mutex::default() }
     }
 
     /// Returns the one in-memory instance of namespace `name`.
@@ -39,11 +37,7 @@ impl Registry {
             namespace.was_accessed.store(true, Ordering::Relaxed);
             namespace.clone()
         } else {
-            let namespace = Arc::new(Namespace::new(
-                name.clone(),
-                self.runtime.now(),
-                self.total_bytes.clone(),
-            ));
+            let namespace = Arc::new(Namespace::new(name.clone(), self.total_bytes.clone()));
             entries.by_name.insert(name.clone(), namespace.clone());
             entries.eviction_order.push_back(name.clone());
             namespace

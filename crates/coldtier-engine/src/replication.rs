@@ -124,12 +124,11 @@ impl HeadRequest<'_> {
     /// Returns whether [`Engine::export_tenure_head`] on the previous owner is necessary and
     /// sufficient for a strong read under the tenure that this node activates at `activates_at`.
     ///
-    /// The previous owner does not know this node's writes. They are in this node's head unless it
-    /// has been evicted since the activation.
+    /// The previous owner does not know this node's writes. There are none while the cached head
+    /// dates from before the activation, since each commit confirms it.
     pub fn can_inherit(&self, activates_at: Instant) -> bool {
         let confirmed_at = self.namespace.get_cached_head().confirmed_at;
-        confirmed_at.is_some_and(|instant| instant <= activates_at)
-            && self.namespace.opened_at < activates_at
+        confirmed_at.is_some_and(|instant| instant < activates_at)
             && !self.engine.config.validate_reads
     }
 

@@ -7,4 +7,5 @@ mod garbage;
 mod harness;
 mod lifecycle;
 mod oracle;
+mod replication;
 mod writes;

@@ -1,7 +1,7 @@
 //! Answers strong reads without storage while a slot changes its owner. See `journal/handover.md`.
 //!
 //! The previous owner's head includes every write of its own tenure and of earlier ones, and the
-//! new owner's head includes its own writes. While the new owner holds a lease, there are no others.
+//! new owner knows its own writes. While the new owner holds a lease, there are no others.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

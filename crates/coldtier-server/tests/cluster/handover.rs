@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use coldtier_cluster::LEASE_DURATION;
+use coldtier_storage::keys::compute_slot;
 use tokio::time::Instant;
 
 use crate::environment::ProcessState;
@@ -78,4 +80,20 @@ async fn successor_inherits_a_write_that_followed_the_preload() {
     let inherited_count = cluster.get_counter(0, "inherited_reads").await
         + cluster.get_counter(1, "inherited_reads").await;
     assert!(inherited_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_without_a_lease_does_not_inherit() {
+    let cluster = TestCluster::start(2).await;
+    let slot = compute_slot(&cluster.find_namespace(1));
+    // The permit withholds the release, so the successor stays inactive for longer than a lease.
+    let _permit = cluster.get_cluster(1).acquire_permit(slot, Default::default()).await.unwrap();
+    let has_predecessor = || cluster.get_cluster(0).find_predecessor(slot).is_some();
+    let lose_storage = async {
+        cluster.wait_until(has_predecessor).await;
+        cluster.set_storage_unreachable(0..1, true);
+        cluster.run_for(LEASE_DURATION).await;
+        assert!(!has_predecessor());
+    };
+    tokio::join!(cluster.get_node(1).drain(), lose_storage);
 }

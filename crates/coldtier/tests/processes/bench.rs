@@ -60,3 +60,21 @@ async fn node_loss_workload_writes_a_record_that_check_accepts() {
     std::fs::write(&record, lines.replacen(r#""links":[[0,"#, r#""links":[[99999,"#, 1)).unwrap();
     assert!(!check().await.unwrap().status.success());
 }
+
+#[tokio::test]
+async fn deploy_workload_fails_no_request() {
+    let options = "--nodes 2 --rows 50 --namespaces 8 --warmup 0s --disks empty";
+    let report = run_workload(&format!("deploy {options}")).await;
+    assert!(report["results"]["deploys"][0]["queries"]["count"].as_u64() > Some(0));
+    assert_eq!(report["errors"], serde_json::json!([]));
+}
+
+#[tokio::test]
+async fn hot_tenant_workload_checks_the_answers_of_a_saturated_namespace() {
+    let options = "--nodes 2 --node-arg=--threads=1 --rows 50 --namespaces 2 --connections 2";
+    let phases = "--phases saturate,expensive --warmup 0s --duration 2s --check-count 100";
+    let report = run_workload(&format!("hot-tenant {options} {phases}")).await;
+    let phases = &report["results"]["phases"];
+    assert!(phases[0]["tenant_queries"]["sample_count"].as_u64() > Some(0));
+    assert!(phases[1]["record"]["expensive_queries"]["answered_count"].as_u64() > Some(0));
+}

@@ -26,7 +26,7 @@ pub(crate) struct TestNode {
     pub(crate) engine: Arc<Engine>,
     pub(crate) store: Arc<TestStore>,
     pub(crate) name: NamespaceName,
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     ownership: TestOwnership,
 }
 

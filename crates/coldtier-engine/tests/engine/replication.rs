@@ -1,0 +1,65 @@
+//! Heads that pass between nodes.
+
+use coldtier_engine::{Consistency, HeadVersion};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn replica_gets_heads_and_flushed_segments_without_storage() {
+    let owner = TestNode::start_owner().await;
+    let replica = owner.start_peer(create_config());
+    for end in [10, 500, 510] {
+        owner.write_rows(create_upsert(0..end)).await.unwrap();
+        sleep_seconds(10).await;
+        let request = replica.engine.create_head_request(&replica.name);
+        let known = request.get_known_version();
+        let update = owner.engine.export_current_head(&owner.name, &known).await.unwrap();
+        owner.store.take_requests();
+        let confirmed_sequence = Some(request.apply_update(update).unwrap());
+        let ids = replica.query_ids(Consistency { confirmed_sequence, ..Default::default() }).await;
+        assert_eq!(ids.unwrap(), Vec::from_iter(0..end));
+        assert_eq!(owner.store.take_requests().len(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_update_does_not_replace_a_newer_head() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..1)).await.unwrap();
+    let second = first.fail_over().await;
+    let request = second.engine.create_head_request(&second.name);
+    let known = request.get_known_version();
+    let update = first.engine.export_current_head(&first.name, &known).await.unwrap();
+    second.write_rows(create_upsert(0..2)).await.unwrap();
+    second.engine.drop_caches().await;
+    request.apply_update(update).unwrap();
+    second.assert_ids(0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn previous_owner_exports_only_a_head_of_its_tenure() {
+    let node = TestNode::start_owner().await;
+    let activated_at = node.runtime.now();
+    sleep_seconds(1).await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let known = HeadVersion::default();
+    assert!(node.engine.export_tenure_head(&node.name, &known, activated_at).is_some());
+    assert!(node.engine.export_tenure_head(&node.name, &known, node.runtime.now()).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_owner_inherits_only_until_its_first_commit() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..1)).await.unwrap();
+    let second = first.start_peer(create_config());
+    second.engine.preload_namespace(&second.name).await.unwrap();
+    sleep_seconds(1).await;
+    first.revoke_lease();
+    let (activates_at, second) = (second.runtime.now(), second.activate().await);
+    let can_inherit = || second.engine.create_head_request(&second.name).can_inherit(activates_at);
+    assert!(can_inherit());
+    second.write_rows(create_upsert(0..2)).await.unwrap();
+    assert!(!can_inherit());
+    second.engine.drop_caches().await;
+    assert!(!can_inherit());
+}
