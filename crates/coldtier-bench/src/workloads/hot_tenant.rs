@@ -28,6 +28,8 @@ const BULK_ROW_COUNT: u32 = 1_000_000;
 /// The API's limits on subqueries and on `top_k`.
 const SUBQUERY_COUNT_MAX: u64 = 16;
 const TOP_K_MAX: usize = 10_000;
+/// Text in all subqueries would exceed the limit of 64 MiB on a response.
+const TEXT_SUBQUERY_COUNT: u64 = 8;
 const EXPENSIVE_QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client's pause after a refusal.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -175,7 +177,7 @@ async fn send_expensive_queries(
             "rank_by": ["vector", "kNN", source.generate_query(QueryKind::Prose, seed).vector],
             "filters": ["path", "NotEq", ""],
             "top_k": TOP_K_MAX,
-            "include_attributes": ["path", "text"],
+            "include_attributes": [if seed < TEXT_SUBQUERY_COUNT { "text" } else { "path" }],
         })
     };
     let subqueries = Vec::from_iter((0..SUBQUERY_COUNT_MAX).map(create_subquery));

@@ -6,7 +6,7 @@ use coldtier_cluster::LEASE_DURATION;
 use coldtier_storage::keys::compute_slot;
 use tokio::time::Instant;
 
-use crate::environment::ProcessState;
+use crate::environment::{ProcessState, StorageFault};
 use crate::harness::TestCluster;
 
 const NAMESPACE_COUNT: u64 = 24;
@@ -91,7 +91,7 @@ async fn successor_without_a_lease_does_not_inherit() {
     let has_predecessor = || cluster.get_cluster(0).find_predecessor(slot).is_some();
     let lose_storage = async {
         cluster.wait_until(has_predecessor).await;
-        cluster.set_storage_unreachable(0..1, true);
+        cluster.set_storage_fault(0..1, Some(StorageFault::Refuse));
         cluster.run_for(LEASE_DURATION).await;
         assert!(!has_predecessor());
     };
