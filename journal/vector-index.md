@@ -10,7 +10,7 @@ prose and 200 code queries; recall is given as prose / code. The constants were 
 
 ```sh
 cargo run --release -p coldtier-index --example vector_benchmark -- CORPUS_DIRECTORY
-benchmarks/compare_faiss.py CORPUS_DIRECTORY
+scripts/compare_faiss.py CORPUS_DIRECTORY
 ```
 
 All times were taken on a 32-thread AMD EPYC (Zen 5) at a load average of 35 to 140, so the shared L3 cache was of

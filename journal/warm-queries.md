@@ -83,7 +83,7 @@ the hash library selects its instruction set at compile time.
 
 ## Operators
 
-`benchmarks/time_operators.py` found orderings, attribute scores and aggregates to take 13 to 630 ms at a million rows.
+`scripts/time_operators.py` found orderings, attribute scores and aggregates to take 13 to 630 ms at a million rows.
 
 | Operator | Cause | Change |
 |---|---|---|

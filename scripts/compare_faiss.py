@@ -2,7 +2,7 @@
 """Compare in-process vector search with faiss: one core, one query per call, ids only.
 
     pip install numpy faiss-cpu
-    benchmarks/compare_faiss.py CORPUS_DIRECTORY
+    scripts/compare_faiss.py CORPUS_DIRECTORY
 
 The directory holds chunks.jsonl, vectors.npy and queries.npy, with unit vectors. Even queries are
 prose and odd queries are code. Each faiss index is tuned on those same queries, to the cheapest

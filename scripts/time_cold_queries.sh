@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times cold queries at every size, in five local clusters at once, and prints a summary.
 #
-#   benchmarks/time_cold_queries.sh DATA_DIRECTORY [NODE_EXECUTABLE]
+#   scripts/time_cold_queries.sh DATA_DIRECTORY [NODE_EXECUTABLE]
 #
 # The first run loads about 12 GB into DATA_DIRECTORY, and later ones reuse it. NODE_EXECUTABLE runs
 # the nodes from another build. The full tables are left in DATA_DIRECTORY/*.txt.
