@@ -66,7 +66,7 @@ The time until all nodes are ready, share one balanced map, and every slot is le
 nodes in virtual time, with storage round trips of 40 to 120 ms and peer round trips of 2 ms. CPU
 time, bandwidth and throttling are not modeled. Lost nodes are paused, so nothing refuses
 connections. Ranges cover three seeds
-(`cargo test -p coldtier-server --test cluster -- --ignored --nocapture`).
+(`cargo test -p coldtier-server --test server cluster:: -- --ignored --nocapture`).
 
 | Nodes | Simultaneous start (map edits) | Full restart | 1 lost | 10% lost | Half lost |
 |---|---|---|---|---|---|

@@ -5,7 +5,7 @@ go on for its staleness bound, and a read that is only slow or throttled must st
 first outage tests refused connections, and passed. Tests with a store that accepts requests and
 never answers, and with namespaces that had been idle, found the faults below.
 
-Virtual times come from `crates/coldtier-server/tests/cluster/outage.rs`: three nodes, storage round
+Virtual times come from `crates/coldtier-server/tests/server/cluster/outage.rs`: three nodes, storage round
 trips of 40 to 120 ms, a query through each node every 100 ms for the first 5 s of the outage.
 
 | Case | Before | After |

@@ -7,7 +7,7 @@ use http::Request;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::harness::{Client, TestCluster};
+use crate::cluster::harness::{Client, TestCluster};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const NAMESPACE_COUNT: u32 = 40;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use coldtier_server::NodeConfig;
 use tokio::time::sleep;
 
-use crate::harness::{Client, TestCluster};
+use crate::cluster::harness::{Client, TestCluster};
 
 const NODE_COUNT: usize = 3;
 const NAMESPACE: &str = "reported";

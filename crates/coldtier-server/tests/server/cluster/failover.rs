@@ -8,8 +8,8 @@ use futures::future::join_all;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::environment::ProcessState;
-use crate::harness::{Client, TestCluster};
+use crate::cluster::environment::ProcessState;
+use crate::cluster::harness::{Client, TestCluster};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::environment::{ProcessState, StorageFault};
-use crate::harness::TestCluster;
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::TestCluster;
 
 fn build_upsert(value: u64) -> Value {
     json!({"upsert_rows": [{"id": 1, "value": value}]})

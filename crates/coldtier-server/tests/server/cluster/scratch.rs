@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::TestCluster;
+use crate::cluster::harness::TestCluster;
 
 #[tokio::test(start_paused = true)]
 async fn compaction_completes_without_its_scratch_directory() {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};
 use http::{Request, StatusCode};
 
-use crate::harness::TestCluster;
+use crate::cluster::harness::TestCluster;
 
 #[tokio::test(start_paused = true)]
 async fn every_node_serves_a_warm_strong_read_without_storage() {

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::monitor::run_monitored;
 use super::{list_queries, list_writes, mutate_bytes, select_cases};
-use crate::client::TestNode;
+use crate::api::client::TestNode;
 
 const CHECKSUM_BYTES: usize = 8;
 

@@ -7,8 +7,8 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Layout, NODE_COUNT, SETTLE_DURATION, build_upsert};
-use crate::environment::ProcessState;
-use crate::harness::TestCluster;
+use crate::cluster::environment::ProcessState;
+use crate::cluster::harness::TestCluster;
 
 /// <https://github.com/lancedb/lancedb/issues/3626>
 #[tokio::test(start_paused = true)]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use crate::environment::ProcessState;
-use crate::harness::{TestCluster, format_address};
+use crate::cluster::environment::ProcessState;
+use crate::cluster::harness::{TestCluster, format_address};
 
 /// Pauses node `paused_index` just before value 1 reaches it through node `entry_index`, writes
 /// value 2 through node 2, resumes the node, and expects value 2 to last.

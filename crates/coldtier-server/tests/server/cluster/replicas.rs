@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::environment::ProcessState;
-use crate::harness::{Client, TestCluster};
+use crate::cluster::environment::ProcessState;
+use crate::cluster::harness::{Client, TestCluster};
 
 const NODE_COUNT: usize = 4;
 

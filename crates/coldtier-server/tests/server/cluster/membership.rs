@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use coldtier_runtime::{Platform, VirtualPlatform};
 
-use crate::environment::{ProcessState, StorageFault};
-use crate::harness::{TestCluster, format_address};
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::{TestCluster, format_address};
 
 /// Longer than a cycle of takeover requests.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(25);

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{Layout, NAMESPACE, NODE_COUNT, build_upsert};
-use crate::environment::StorageFault;
-use crate::harness::{Client, TestCluster};
+use crate::cluster::environment::StorageFault;
+use crate::cluster::harness::{Client, TestCluster};
 
 const TEXT_LENGTH: usize = 2000;
 

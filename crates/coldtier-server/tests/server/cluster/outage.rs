@@ -7,8 +7,8 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::environment::{ProcessState, StorageFault};
-use crate::harness::{Client, TestCluster};
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::{Client, TestCluster};
 
 const NODE_COUNT: usize = 3;
 const OUTAGES: [StorageFault; 2] = [StorageFault::Refuse, StorageFault::Hang];

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::monitor::run_monitored;
 use super::{list_queries, list_writes, mutate_bytes, select_cases};
-use crate::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
+use crate::api::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
 
 /// Later cases would otherwise meet a namespace that earlier writes have made unrecognizable.
 const CASES_PER_NODE: u64 = 250;

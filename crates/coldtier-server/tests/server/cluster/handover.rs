@@ -6,8 +6,8 @@ use coldtier_cluster::LEASE_DURATION;
 use coldtier_storage::keys::compute_slot;
 use tokio::time::Instant;
 
-use crate::environment::{ProcessState, StorageFault};
-use crate::harness::TestCluster;
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::TestCluster;
 
 const NAMESPACE_COUNT: u64 = 24;
 

@@ -16,7 +16,7 @@ use http::{Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::environment::{
+use crate::cluster::environment::{
     Endpoint, Environment, Process, ProcessPlatform, ProcessState, StorageFault,
 };
 
