@@ -65,7 +65,7 @@ impl Engine {
     ) -> Option<(SegmentName, CachedObject)> {
         let name = segment.get_name()?;
         let key = ObjectName::Segment(name).get_key(namespace);
-        Some((name, self.block_cache.open(&key, segment.live.segment.data_length())))
+        Some((name, self.block_cache.open(&key, segment.live.segment.get_data_length())))
     }
 
     /// Starts loading `segments` into the cache.
@@ -148,7 +148,7 @@ impl Executor {
         }
         for ((&name, ranges), blocks) in round.iter().zip(results) {
             for (range, bytes) in ranges.iter().zip(blocks) {
-                plan.supply(name, range.start, bytes);
+                plan.supply_range(name, range.start, bytes);
             }
         }
         Ok(())

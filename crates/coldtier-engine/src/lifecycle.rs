@@ -129,8 +129,8 @@ impl Engine {
         let source_key = ObjectName::Segment(source_name).get_key(source);
         let key = ObjectName::Segment(name).get_key(&destination.name);
         let segment = &original.live.segment;
-        self.block_cache.copy(&source_key, &key, segment.data_length(), context).await?;
-        let segment = Segment::open(segment.root().clone(), DataLocation::Object(name))?;
+        self.block_cache.copy(&source_key, &key, segment.get_data_length(), context).await?;
+        let segment = Segment::open(segment.get_root().clone(), DataLocation::Object(name))?;
         let mut copy = HeadSegment::new(name.nonce, segment);
         copy.delete_rows(&original.live.deleted);
         Ok(copy)

@@ -102,7 +102,7 @@ impl Engine {
         let mut remaining_bytes = UPDATE_OBJECT_BYTES_MAX;
         let read_object = |segment: &HeadSegment| {
             let (segment_name, object) = self.open_object(name, segment)?;
-            let length = segment.live.segment.data_length();
+            let length = segment.live.segment.get_data_length();
             if known.segment_names.contains(&segment_name) || length > remaining_bytes {
                 return None;
             }

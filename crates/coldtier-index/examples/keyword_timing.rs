@@ -48,7 +48,7 @@ fn main() -> Result<()> {
         (2500, None, true),
     ] {
         let mut random = StdRng::seed_from_u64(0);
-        let deleted = (0..segment.row_count()).choose_multiple(&mut random, deleted_count);
+        let deleted = (0..segment.get_row_count()).choose_multiple(&mut random, deleted_count);
         let deleted = Arc::new(RoaringBitmap::from_iter(deleted));
         for kind in ["prose", "code"] {
             let texts = records.iter().filter(|record| record.kind == kind);
@@ -60,7 +60,7 @@ fn main() -> Result<()> {
                 let mut snapshot = Snapshot { schema: schema.clone(), segments: vec![live] };
                 for (request, duration) in requests.iter().zip(&mut durations) {
                     if follows_write {
-                        let rows = (0..10).map(|_| random.random_range(0..segment.row_count()));
+                        let rows = (0..10).map(|_| random.random_range(0..segment.get_row_count()));
                         snapshot.segments[0] = snapshot.segments[0].without_rows(&rows.collect());
                     }
                     *duration = duration.min(time_request(&snapshot, request)?);

@@ -275,7 +275,7 @@ impl<'a, T> Plan<'a, T> {
 
     /// Provides the bytes of segment `name` from offset `start`. The plan keeps them for later
     /// rounds, unless it has been supplied more than 64 MiB.
-    pub fn supply(&mut self, name: SegmentName, start: u64, bytes: Bytes) {
+    pub fn supply_range(&mut self, name: SegmentName, start: u64, bytes: Bytes) {
         let mut state = self.reader.state.lock();
         state.supplied_bytes += bytes.len();
         state.supplied.entry(name).or_default().insert(start, bytes);
@@ -294,7 +294,7 @@ impl<'a, T> Plan<'a, T> {
             };
             for (&name, ranges) in &round {
                 for range in ranges {
-                    self.supply(name, range.start, read_range(name, range.clone()));
+                    self.supply_range(name, range.start, read_range(name, range.clone()));
                 }
             }
             rounds.push(round);

@@ -23,8 +23,8 @@ pub fn measure_segment(corpus: &Corpus, element_type: ElementType, row_count: us
         corpus.select_chunks(row_count).map(|i| corpus.chunks[i].text.len()).sum();
     let raw_size =
         text_size + row_count * if element_type == ElementType::F16 { 1536 } else { 3072 };
-    let stored_size = segment.data_length() as usize + segment.root().len();
-    println!("text: {} B per row; root: {} B", text_size / row_count, segment.root().len());
+    let stored_size = segment.get_data_length() as usize + segment.get_root().len();
+    println!("text: {} B per row; root: {} B", text_size / row_count, segment.get_root().len());
     println!("stored: {stored_size} B, {:.3}x", stored_size as f64 / raw_size as f64);
     print_sections(&segment, &schema)?;
     measure_row_reads(&segment, &schema)?;
@@ -79,9 +79,9 @@ fn count_uncached_bytes<F: Future<Output = model::Result<()>> + Send>(
     segment: &Segment,
     create_future: impl FnOnce(Reader, Segment) -> F,
 ) -> Result<u64> {
-    let DataLocation::Inline(data) = segment.location() else { bail!("data is not inline") };
+    let DataLocation::Inline(data) = segment.get_location() else { bail!("data is not inline") };
     let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
-    let uncached = Segment::open(segment.root().clone(), location)?;
+    let uncached = Segment::open(segment.get_root().clone(), location)?;
     let (result, rounds) =
         Plan::new(Arc::new(EmptyCache), |reader| create_future(reader, uncached))
             .run(|_, range| data.slice(range.start as usize..range.end as usize));
@@ -90,7 +90,7 @@ fn count_uncached_bytes<F: Future<Output = model::Result<()>> + Send>(
 }
 
 fn print_sections(segment: &Segment, schema: &Schema) -> Result<()> {
-    let divide = |size: u64| size as f64 / f64::from(segment.row_count());
+    let divide = |size: u64| size as f64 / f64::from(segment.get_row_count());
     let rows_size = segment.get_prefetch_ranges()[1].end;
     println!("rows: {:.1} B per row", divide(rows_size));
     run_plan(|reader| async move {
@@ -100,13 +100,13 @@ fn print_sections(segment: &Segment, schema: &Schema) -> Result<()> {
         }
         fields
             .push(("text", segment.open_text_field(&reader, "text", &schema.attributes["text"])?));
-        let mut remaining_size = segment.data_length() - rows_size;
+        let mut remaining_size = segment.get_data_length() - rows_size;
         for (name, field) in fields {
-            let column_size = field.column().get_size();
+            let column_size = field.get_column().get_size();
             let (terms, column) = (divide(field.get_size() - column_size), divide(column_size));
             println!(
                 "{name}: {} terms; blocks {terms:.1}, column {column:.1} B per row",
-                field.term_count()
+                field.get_term_count()
             );
             remaining_size -= field.get_size();
         }
@@ -123,7 +123,7 @@ fn measure_read<F: Future<Output = model::Result<()>> + Send>(
 ) -> Result<()> {
     let time = measure_nanoseconds(READ_COUNT, || {
         (0..READ_COUNT / 10).try_for_each(|_| {
-            let ordinals = std::array::from_fn(|_| rand::random_range(0..segment.row_count()));
+            let ordinals = std::array::from_fn(|_| rand::random_range(0..segment.get_row_count()));
             run_plan(|reader| read(reader, ordinals))
         })
     })?;
@@ -134,7 +134,7 @@ fn measure_read<F: Future<Output = model::Result<()>> + Send>(
 fn measure_row_reads(segment: &Segment, schema: &Schema) -> Result<()> {
     let [vector, path, text] = ["vector", "path", "text"].map(|name| schema.attributes[name].id);
     let byte_count = count_uncached_bytes(segment, |reader, segment| async move {
-        let ordinals: Vec<_> = (0..10).map(|index| segment.row_count() / 10 * index).collect();
+        let ordinals: Vec<_> = (0..10).map(|index| segment.get_row_count() / 10 * index).collect();
         segment.read_rows(&reader, &ordinals).await.map(drop)
     })?;
     println!("row blocks of 10 rows: {byte_count} B");
@@ -185,7 +185,7 @@ fn measure_term_reads(segment: &Segment, schema: &Schema, corpus: &Corpus) -> Re
     })?;
     println!("find a term: {time:.0} ns");
     let terms: Vec<_> = terms.into_iter().flatten().flatten().collect();
-    let posting_count = terms.iter().map(|term| term.postings.document_count() as usize).sum();
+    let posting_count = terms.iter().map(|term| term.postings.get_document_count() as usize).sum();
     let time = measure_nanoseconds(posting_count, || {
         Ok(terms.iter().try_for_each(|term| term.postings.for_each_block(|b| _ = black_box(b)))?)
     })?;

@@ -86,8 +86,8 @@ fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
     segment.live.deleted.serialize_into(&mut deleted).expect("a Vec accepts any bitmap");
     SegmentRecord {
         id: segment.id,
-        root: segment.live.segment.root().clone(),
-        location: segment.live.segment.location().clone(),
+        root: segment.live.segment.get_root().clone(),
+        location: segment.live.segment.get_location().clone(),
         deleted: deleted.into(),
     }
 }
@@ -122,7 +122,7 @@ fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<
         Some(segment) => segment.live.segment.clone(),
         None => Arc::new(Segment::open(record.root, record.location)?),
     };
-    if let Some(ordinal) = deleted.max().filter(|&ordinal| ordinal >= segment.row_count()) {
+    if let Some(ordinal) = deleted.max().filter(|&ordinal| ordinal >= segment.get_row_count()) {
         return Err(format!("deleted ordinal {ordinal} exceeds its segment").into());
     }
     Ok(HeadSegment { id: record.id, live: LiveSegment::new(segment, Arc::new(deleted)) })

@@ -55,7 +55,7 @@ impl HeadSegment {
 
     /// Returns the name of the segment's object; `None` in the tail.
     pub(crate) fn get_name(&self) -> Option<SegmentName> {
-        match self.live.segment.location() {
+        match self.live.segment.get_location() {
             DataLocation::Inline(_) => None,
             DataLocation::Object(name) => Some(*name),
         }
@@ -66,7 +66,7 @@ impl HeadSegment {
     }
 
     pub(crate) fn count_rows(&self) -> u64 {
-        self.live.segment.row_count().into()
+        self.live.segment.get_row_count().into()
     }
 
     pub(crate) fn count_live_rows(&self) -> u64 {
@@ -74,7 +74,7 @@ impl HeadSegment {
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {
-        self.live.segment.root().len() as u64 + self.live.segment.data_length()
+        self.live.segment.get_root().len() as u64 + self.live.segment.get_data_length()
     }
 
     /// Assumes that deleted rows are of average size.
@@ -88,7 +88,7 @@ impl HeadSegment {
 
     pub(crate) fn list_live_ordinals(&self) -> RoaringBitmap {
         let mut ordinals = RoaringBitmap::new();
-        ordinals.insert_range(0..self.live.segment.row_count());
+        ordinals.insert_range(0..self.live.segment.get_row_count());
         ordinals - &*self.live.deleted
     }
 

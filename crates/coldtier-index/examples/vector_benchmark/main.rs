@@ -114,7 +114,7 @@ fn main() -> Result<()> {
     let start = Instant::now();
     let namespace = Namespace::build(&corpus, &ranges.collect::<Vec<_>>())?;
     let row_microseconds = start.elapsed().as_secs_f64() * 1e6 / row_count as f64;
-    let root_length = namespace.snapshot.segments[0].segment.root().len();
+    let root_length = namespace.snapshot.segments[0].segment.get_root().len();
     println!("{row_count} rows, built in {row_microseconds:.1} us a row, root {root_length} bytes");
     println!("class            prose   code  rounds  index_mb  row_reads  query_us");
     for (name, class) in list_classes().iter().filter(|(name, _)| name.contains(&arguments.class)) {

@@ -161,7 +161,7 @@ impl SegmentColumns {
         let keys = query.group_by.iter().map(|key| async move {
             let attribute = context.find_attribute(&key.attribute)?;
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            KeyColumn::read(attribute, field, live.segment.row_count()).await
+            KeyColumn::read(attribute, field, live.segment.get_row_count()).await
         });
         let aggregates = query.aggregates.iter();
         let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));

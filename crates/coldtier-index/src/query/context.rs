@@ -31,7 +31,8 @@ impl<'a> Context<'a> {
         result_bytes: &'a AtomicUsize,
     ) -> Self {
         let context = Self { snapshot, reader, result_bytes };
-        if context.iter_segments().map(Segment::data_length).sum::<u64>() <= SMALL_SNAPSHOT_SIZE {
+        if context.iter_segments().map(Segment::get_data_length).sum::<u64>() <= SMALL_SNAPSHOT_SIZE
+        {
             context.iter_segments().for_each(|segment| segment.request_all_data(reader));
         }
         context

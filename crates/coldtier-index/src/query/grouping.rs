@@ -64,7 +64,7 @@ impl KeyColumn {
             let dictionary = field.read_dictionary().await?;
             return Ok(Self { elements: transpose_postings(&dictionary, row_count)?, dictionary });
         }
-        let column = field.column();
+        let column = field.get_column();
         let (dictionary, column) = futures::try_join!(field.read_dictionary(), column.read_all())?;
         Ok(Self { dictionary, elements: KeyElements::Scalar(column) })
     }

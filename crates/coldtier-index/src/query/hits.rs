@@ -103,7 +103,7 @@ pub(super) async fn read_ids(
 /// Adds the small id columns to the next round, so that [`order_ties_by_id_rank`] needs none.
 pub(super) fn request_id_ranks(context: Context<'_>) {
     for segment in context.iter_segments() {
-        let column = segment.open_id_field(context.reader).column();
+        let column = segment.open_id_field(context.reader).get_column();
         if column.get_size() <= SMALL_ID_COLUMN_SIZE {
             column.request_all();
         }
@@ -120,7 +120,7 @@ pub(super) async fn order_ties_by_id_rank(
     let is_selected = |group: &[Hit]| group.len() > 1;
     let tied_hits = collect_tied_hits(hits, is_selected);
     let ranks = read_by_segment(context, &tied_hits, |segment, ordinals| async move {
-        segment.open_id_field(context.reader).column().read_values(&ordinals).await
+        segment.open_id_field(context.reader).get_column().read_values(&ordinals).await
     })
     .await?;
     let keys = tied_hits.iter().map(|hit| hit.segment_index).zip(ranks);

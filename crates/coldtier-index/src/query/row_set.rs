@@ -58,7 +58,7 @@ impl RowSet {
     }
 
     pub(super) fn from_live_rows(live: &LiveSegment) -> Self {
-        Self::create_full(live.segment.row_count()).without_deleted_rows(live)
+        Self::create_full(live.segment.get_row_count()).without_deleted_rows(live)
     }
 
     pub(super) fn without_deleted_rows(mut self, live: &LiveSegment) -> Self {

@@ -49,9 +49,9 @@ async fn read_rank_columns(
         .join_segments(|live| async move {
             let mut columns = Vec::new();
             for attribute in attributes {
-                columns.push(attribute.open_value_field(&live.segment, reader)?.column());
+                columns.push(attribute.open_value_field(&live.segment, reader)?.get_column());
             }
-            columns.push(live.segment.open_id_field(reader).column());
+            columns.push(live.segment.open_id_field(reader).get_column());
             try_join_all(columns.iter().map(|column| column.read_all())).await
         })
         .await

@@ -31,7 +31,7 @@ impl<T: Copy> ValueColumn<T> {
         scalar_type: ScalarType,
         convert_value: fn(&Value) -> T,
     ) -> Result<Self> {
-        let column = field.column();
+        let column = field.get_column();
         let (dictionary, ranks) = futures::try_join!(field.read_dictionary(), column.read_all())?;
         let (lookup_count, values_by_element) = Default::default();
         Ok(Self { ranks, dictionary, scalar_type, convert_value, lookup_count, values_by_element })
@@ -41,7 +41,7 @@ impl<T: Copy> ValueColumn<T> {
     pub(super) fn get_values(&self, ordinals: &[u32]) -> Result<Vec<T>> {
         let mut elements = vec![0; ordinals.len()];
         self.ranks.gather_elements(ordinals, &mut elements);
-        let term_count = self.dictionary.term_count();
+        let term_count = self.dictionary.get_term_count();
         if let Some(element) = elements.iter().copied().max().filter(|&max| max > term_count) {
             let message = format!("column rank {} exceeds {term_count} terms", element - 1);
             return Err(IndexError::Corrupt(message));
@@ -68,7 +68,7 @@ impl<T: Copy> ValueColumn<T> {
         if let Some(values) = self.values_by_element.get() {
             return Ok(values);
         }
-        let mut values = Vec::with_capacity(self.dictionary.term_count() as usize + 1);
+        let mut values = Vec::with_capacity(self.dictionary.get_term_count() as usize + 1);
         values.push(self.find_value(0)?);
         self.dictionary
             .for_each_key(|key| self.convert_key(key).map(|value| values.push(value)))?;

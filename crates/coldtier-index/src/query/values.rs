@@ -49,7 +49,7 @@ pub(super) async fn read_key_tuples<'a>(
 }
 
 async fn read_keys(field: Field<'_>, ordinals: &[u32]) -> Result<KeyTuple> {
-    let ranks = field.column().read_values(ordinals).await?;
+    let ranks = field.get_column().read_values(ordinals).await?;
     let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
     let mut keys = field.read_keys(&present_ranks).await?.into_iter();
     Ok(ranks.iter().map(|rank| rank.and_then(|_| keys.next())).collect())

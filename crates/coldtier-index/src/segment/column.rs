@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{PackedArray, corruption_error, read_bits};
+use super::encoding::{PackedArray, create_corruption_error, read_bits};
 use super::prefetch::request_uncached_range;
 use crate::model::Result;
 use crate::plan::SegmentReader;
@@ -29,7 +29,7 @@ impl StoredArray {
             || self.bit_width > PackedArray::MAX_BIT_WIDTH
             || self.start.saturating_add(size) > data_length
         {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "{self:?} is not {length} elements within {data_length} bytes"
             )));
         }

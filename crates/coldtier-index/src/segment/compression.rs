@@ -4,7 +4,7 @@
 use fsst::{Compressor, ESCAPE_CODE};
 use serde::{Deserialize, Serialize};
 
-use super::encoding::corruption_error;
+use super::encoding::create_corruption_error;
 use crate::model::Result;
 
 const MAX_SYMBOL_LENGTH: usize = 8;
@@ -34,7 +34,10 @@ impl SymbolTable {
     /// it panics on invalid input.
     pub(super) fn decompress(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
         self.decode_symbols(codes, length).ok_or_else(|| {
-            corruption_error(format!("{} codes do not decompress to {length} bytes", codes.len()))
+            create_corruption_error(format!(
+                "{} codes do not decompress to {length} bytes",
+                codes.len()
+            ))
         })
     }
 

@@ -52,7 +52,7 @@ impl DeletedPostingCache {
     ) -> Result<u32> {
         let Some(live_rows) = live.get_live_rows() else { return Ok(0) };
         let (key, postings) = ((attribute_id, term.rank), &term.postings);
-        let posting_count = postings.document_count();
+        let posting_count = postings.get_document_count();
         let is_seeking_faster = |row_count: usize| row_count * SEEK_COST < posting_count as usize;
         let is_cacheable = posting_count >= MIN_CACHED_POSTING_COUNT;
         let cached = is_cacheable.then(|| self.counts.lock().get(&key).copied()).flatten();
@@ -64,7 +64,7 @@ impl DeletedPostingCache {
                 count + count_by_seeking(postings, ordinals.into_iter())?
             }
             _ if is_seeking_faster(live.deleted.len() as usize) => {
-                count_by_seeking(postings, live.deleted.range(..live.segment.row_count()))?
+                count_by_seeking(postings, live.deleted.range(..live.segment.get_row_count()))?
             }
             _ => posting_count - count_by_scanning(postings, live_rows)?,
         };

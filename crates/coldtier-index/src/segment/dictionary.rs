@@ -1,6 +1,6 @@
 //! A field's whole dictionary, decoded on demand.
 
-use super::encoding::corruption_error;
+use super::encoding::create_corruption_error;
 use super::term_block::{Term, TermBlock, TermCursor};
 use crate::model::Result;
 
@@ -9,7 +9,7 @@ pub struct Dictionary(pub(super) Vec<TermBlock>);
 
 impl Dictionary {
     /// Returns the number of distinct keys.
-    pub fn term_count(&self) -> u32 {
+    pub fn get_term_count(&self) -> u32 {
         self.0.last().map_or(0, |block| block.ranks.end)
     }
 
@@ -17,9 +17,10 @@ impl Dictionary {
     pub fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         match self.0.get(self.0.partition_point(|block| block.ranks.end <= rank)) {
             Some(block) => block.get_key(rank),
-            None => {
-                Err(corruption_error(format!("rank {rank} exceeds {} terms", self.term_count())))
-            }
+            None => Err(create_corruption_error(format!(
+                "rank {rank} exceeds {} terms",
+                self.get_term_count()
+            ))),
         }
     }
 

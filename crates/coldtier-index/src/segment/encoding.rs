@@ -7,13 +7,13 @@ use crate::model::{IndexError, Result};
 
 /// Returns the error for stored bytes that violate the format.
 #[cold]
-pub(super) fn corruption_error(message: impl Into<String>) -> IndexError {
+pub(super) fn create_corruption_error(message: impl Into<String>) -> IndexError {
     IndexError::Corrupt(message.into())
 }
 
 #[cold]
 fn create_overflow_error(value: u64) -> IndexError {
-    corruption_error(format!("{value} exceeds 32 bits"))
+    create_corruption_error(format!("{value} exceeds 32 bits"))
 }
 
 /// Appends `value` in LEB128.
@@ -34,7 +34,7 @@ pub(super) fn write_slice(output: &mut Vec<u8>, bytes: &[u8]) {
 /// Reads element `index` of an array of little-endian `u32` offsets at the start of `bytes`.
 #[inline]
 pub(super) fn read_offset(bytes: &[u8], index: usize) -> Result<usize> {
-    let offset = Decoder::at(bytes, index * size_of::<u32>())?.read_array()?;
+    let offset = Decoder::open_at(bytes, index * size_of::<u32>())?.read_array()?;
     Ok(u32::from_le_bytes(offset) as usize)
 }
 
@@ -59,7 +59,7 @@ impl<'a> Decoder<'a> {
 
     /// Returns a cursor at `offset` of `bytes`.
     #[inline]
-    pub(super) fn at(bytes: &'a [u8], offset: usize) -> Result<Self> {
+    pub(super) fn open_at(bytes: &'a [u8], offset: usize) -> Result<Self> {
         let mut decoder = Self::new(bytes);
         decoder.read_bytes(offset)?;
         Ok(decoder)
@@ -100,7 +100,7 @@ impl<'a> Decoder<'a> {
                 return Ok(value);
             }
         }
-        Err(corruption_error("varint exceeds 64 bits"))
+        Err(create_corruption_error("varint exceeds 64 bits"))
     }
 
     #[inline(always)]
@@ -118,7 +118,7 @@ impl<'a> Decoder<'a> {
 
     #[cold]
     fn truncation_error(self, length: usize) -> IndexError {
-        corruption_error(format!("expected {length} bytes, found {}", self.remaining.len()))
+        create_corruption_error(format!("expected {length} bytes, found {}", self.remaining.len()))
     }
 }
 
@@ -163,7 +163,7 @@ impl PackedArray {
         if bit_width > Self::MAX_BIT_WIDTH
             || byte_count != (length * u64::from(bit_width)).div_ceil(8)
         {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "{byte_count} bytes do not hold {length} elements of {bit_width} bits"
             )));
         }

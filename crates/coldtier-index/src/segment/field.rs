@@ -65,17 +65,17 @@ impl<'a> Field<'a> {
     /// | id, or scalar attribute | the [`Term::rank`] of the row's value |
     /// | array attribute | 0 |
     /// | full text | the number of tokens |
-    pub fn column(&self) -> Column<'a> {
+    pub fn get_column(&self) -> Column<'a> {
         Column { data: self.data, array: self.layout.column }
     }
 
     /// Returns the totals over all rows.
-    pub fn totals(&self) -> FieldTotals {
+    pub fn get_totals(&self) -> FieldTotals {
         self.layout.totals
     }
 
     /// Returns the number of distinct keys.
-    pub fn term_count(&self) -> u32 {
+    pub fn get_term_count(&self) -> u32 {
         self.layout.blocks.get_first_rank(self.layout.blocks.block_count)
     }
 
@@ -98,7 +98,7 @@ impl<'a> Field<'a> {
 
     /// Returns the term of each key.
     pub async fn find_terms<K: AsRef<[u8]> + Sync>(&self, keys: &[K]) -> Result<Vec<Option<Term>>> {
-        if self.term_count() == 0 {
+        if self.get_term_count() == 0 {
             return Ok(vec![None; keys.len()]);
         }
         let indexes = keys.iter().map(|key| self.layout.blocks.find_block(key.as_ref()));
@@ -154,14 +154,14 @@ impl<'a> Field<'a> {
 
     /// Returns the ranks of the keys in `range`. It reads at most two blocks.
     pub async fn find_ranks(&self, range: &KeyRange) -> Result<Range<u32>> {
-        if self.term_count() == 0 {
+        if self.get_term_count() == 0 {
             return Ok(0..0);
         }
         let start = Some(&range.start).filter(|start| !start.is_empty());
         let keys = [start, range.end.as_ref()];
         let indexes = keys.iter().flatten().map(|key| self.layout.blocks.find_block(key));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
-        let mut ranks = [0, self.term_count()];
+        let mut ranks = [0, self.get_term_count()];
         let bounded = keys.iter().zip(&mut ranks).filter_map(|(key, rank)| Some(((*key)?, rank)));
         for ((key, rank), block) in bounded.zip(blocks.iter()) {
             *rank = block.seek_key(key)?.rank;

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use super::encoding::{Decoder, corruption_error};
+use super::encoding::{Decoder, create_corruption_error};
 use crate::model::{Id, Result, ScalarType, Value};
 
 const SIGN_BIT: u64 = 1 << 63;
@@ -51,7 +51,8 @@ pub fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
 }
 
 pub(super) fn decode_string(bytes: Vec<u8>) -> Result<String> {
-    String::from_utf8(bytes).map_err(|error| corruption_error(format!("stored string: {error}")))
+    String::from_utf8(bytes)
+        .map_err(|error| create_corruption_error(format!("stored string: {error}")))
 }
 
 pub(super) fn convert_to_id(value: Value) -> Result<Id> {
@@ -59,7 +60,7 @@ pub(super) fn convert_to_id(value: Value) -> Result<Id> {
         Value::Uint(value) => Ok(Id::Uint(value)),
         Value::String(value) => Ok(Id::String(value)),
         Value::Uuid(value) => Ok(Id::Uuid(value)),
-        value => Err(corruption_error(format!("stored id {value:?} has no id type"))),
+        value => Err(create_corruption_error(format!("stored id {value:?} has no id type"))),
     }
 }
 

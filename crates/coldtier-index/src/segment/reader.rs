@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::encoding::corruption_error;
+use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout};
 use super::key::{convert_to_id, decode_key, encode_id_key};
 use super::prefetch::{is_probably_cached, request_uncached_range};
@@ -32,8 +32,8 @@ impl fmt::Debug for Segment {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("Segment")
-            .field("row_count", &self.row_count())
-            .field("data_length", &self.data_length())
+            .field("row_count", &self.get_row_count())
+            .field("data_length", &self.get_data_length())
             .finish_non_exhaustive()
     }
 }
@@ -50,41 +50,41 @@ impl Segment {
         }
         let segment = Self { encoded_root, root, vector_indexes, location };
         if let DataLocation::Inline(data) = &segment.location
-            && data.len() as u64 != segment.data_length()
+            && data.len() as u64 != segment.get_data_length()
         {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "inline data has {} bytes, expected {}",
                 data.len(),
-                segment.data_length()
+                segment.get_data_length()
             )));
         }
         Ok(segment)
     }
 
     /// Returns the number of rows, deleted ones included.
-    pub fn row_count(&self) -> u32 {
+    pub fn get_row_count(&self) -> u32 {
         self.root.rows.row_count
     }
 
     /// Returns the size of the data in bytes.
-    pub fn data_length(&self) -> u64 {
+    pub fn get_data_length(&self) -> u64 {
         self.root.data_length
     }
 
     /// Returns the encoded root.
-    pub fn root(&self) -> &Bytes {
+    pub fn get_root(&self) -> &Bytes {
         &self.encoded_root
     }
 
     /// Returns the location of the data.
-    pub fn location(&self) -> &DataLocation {
+    pub fn get_location(&self) -> &DataLocation {
         &self.location
     }
 
     /// Returns the range of the indexes, then that of the rows. Together they are all the data.
     pub fn get_prefetch_ranges(&self) -> Vec<Range<u64>> {
         let rows_size = self.root.rows.size;
-        vec![rows_size..self.data_length(), 0..rows_size]
+        vec![rows_size..self.get_data_length(), 0..rows_size]
     }
 
     /// Reports whether the segment has every index of `schema` and none of its dropped attributes.
@@ -139,7 +139,7 @@ impl Segment {
 
     /// Adds all the data to the next round, so that no later read needs a round.
     pub fn request_all_data(&self, reader: &Reader) {
-        request_uncached_range(self.open_data(reader), 0..self.data_length());
+        request_uncached_range(self.open_data(reader), 0..self.get_data_length());
     }
 
     /// Adds the row index of a large segment to the next round, so that a later
@@ -163,7 +163,7 @@ impl Segment {
     pub async fn find_ids(&self, reader: &Reader, ids: &[Id]) -> Result<Vec<Option<u32>>> {
         let keys: Vec<_> = ids.iter().map(encode_id_key).collect();
         let terms = self.open_id_field(reader).find_terms(&keys).await?;
-        let get_ordinal = |term: Term| Ok(term.postings.open_cursor()?.ordinal());
+        let get_ordinal = |term: Term| Ok(term.postings.open_cursor()?.get_ordinal());
         terms.into_iter().map(|term| term.map(get_ordinal).transpose()).collect()
     }
 
@@ -178,9 +178,10 @@ impl Segment {
         }
         rows.check_ordinals(ordinals)?;
         let ranks: Option<Vec<_>> =
-            field.column().read_values(ordinals).await?.into_iter().collect();
-        let keys =
-            field.read_keys(&ranks.ok_or_else(|| corruption_error("row has no id"))?).await?;
+            field.get_column().read_values(ordinals).await?.into_iter().collect();
+        let keys = field
+            .read_keys(&ranks.ok_or_else(|| create_corruption_error("row has no id"))?)
+            .await?;
         keys.iter().map(|key| convert_to_id(decode_key(self.root.id_type, key)?)).collect()
     }
 
@@ -209,7 +210,7 @@ impl Segment {
     }
 
     fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {
-        Field { data: self.open_data(reader), layout, row_count: self.row_count() }
+        Field { data: self.open_data(reader), layout, row_count: self.get_row_count() }
     }
 
     fn find_field<'a>(

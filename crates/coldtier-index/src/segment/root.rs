@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::encoding::{Decoder, corruption_error};
+use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
 use super::row_block::RowLayout;
 use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
@@ -70,15 +70,15 @@ impl Root {
         let mut decoder = Decoder::new(bytes);
         let [version] = decoder.read_array()?;
         if version != FORMAT_VERSION {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "format version is {version}, expected {FORMAT_VERSION}"
             )));
         }
         if u64::from_le_bytes(decoder.read_array()?) != xxh3_64(decoder.remaining) {
-            return Err(corruption_error("the root does not match its checksum"));
+            return Err(create_corruption_error("the root does not match its checksum"));
         }
         let root: Self = postcard::from_bytes(decoder.remaining)
-            .map_err(|error| corruption_error(format!("cannot decode the root: {error}")))?;
+            .map_err(|error| create_corruption_error(format!("cannot decode the root: {error}")))?;
         root.validate()?;
         Ok(root)
     }
@@ -94,7 +94,7 @@ impl Root {
             if let Some(VectorSection { start, .. }) = attribute.vector
                 && start > self.data_length
             {
-                return Err(corruption_error(format!(
+                return Err(create_corruption_error(format!(
                     "vector section at offset {start} exceeds {} bytes",
                     self.data_length
                 )));

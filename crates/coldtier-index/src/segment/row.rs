@@ -8,7 +8,7 @@ use fsst::Compressor;
 use half::f16;
 
 use super::compression::SymbolTable;
-use super::encoding::{Decoder, corruption_error, write_slice, write_varint};
+use super::encoding::{Decoder, create_corruption_error, write_slice, write_varint};
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
 
@@ -143,7 +143,7 @@ impl Row<'_> {
     /// unaligned.
     pub fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
         self.find_vector_bytes(attribute_id)?.ok_or_else(|| {
-            corruption_error(format!("row has no vector attribute {}", attribute_id.0))
+            create_corruption_error(format!("row has no vector attribute {}", attribute_id.0))
         })
     }
 
@@ -223,7 +223,7 @@ impl Row<'_> {
             tag::F32_VECTOR => Value::Vector(Vector::F32(read_vector(payload, f32::from_le_bytes))),
             tag::F16_VECTOR => Value::Vector(Vector::F16(read_vector(payload, f16::from_le_bytes))),
             tag::I8_VECTOR => Value::Vector(Vector::I8(read_vector(payload, i8::from_le_bytes))),
-            _ => return Err(corruption_error(format!("unexpected value tag {tag}"))),
+            _ => return Err(create_corruption_error(format!("unexpected value tag {tag}"))),
         })
     }
 }

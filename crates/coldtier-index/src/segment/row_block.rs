@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::StoredArray;
 use super::compression::SymbolTable;
-use super::encoding::{PackedArray, corruption_error, read_offset};
+use super::encoding::{PackedArray, create_corruption_error, read_offset};
 use super::row::Row;
 use crate::model::Result;
 use crate::plan::SegmentReader;
@@ -40,7 +40,7 @@ impl RowLayout {
     pub(super) fn validate(&self, data_length: u64) -> Result<()> {
         let Self { row_count, rows_per_block, size, .. } = *self;
         if rows_per_block == 0 || size > data_length || u64::from(row_count) > size {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "{row_count} rows in blocks of {rows_per_block} have {size} of {data_length} bytes"
             )));
         }
@@ -58,9 +58,10 @@ impl RowLayout {
     pub(super) fn check_ordinals(&self, ordinals: &[u32]) -> Result<()> {
         match ordinals.iter().find(|&&ordinal| ordinal >= self.row_count) {
             None => Ok(()),
-            Some(ordinal) => {
-                Err(corruption_error(format!("ordinal {ordinal} exceeds {} rows", self.row_count)))
-            }
+            Some(ordinal) => Err(create_corruption_error(format!(
+                "ordinal {ordinal} exceeds {} rows",
+                self.row_count
+            ))),
         }
     }
 
@@ -114,7 +115,10 @@ impl RowLayout {
         };
         let check_range = |&[start, end]: &[u64; 2]| {
             (start < end && end <= self.size).then_some(start..end).ok_or_else(|| {
-                corruption_error(format!("row block {start}..{end} is not in 0..{}", self.size))
+                create_corruption_error(format!(
+                    "row block {start}..{end} is not in 0..{}",
+                    self.size
+                ))
             })
         };
         offsets.as_chunks().0.iter().map(check_range).collect()
@@ -127,7 +131,7 @@ impl RowLayout {
         let start = if index == 0 { 0 } else { read_offset(block, index as usize - 1)? };
         let range = rows_start + start..rows_start + read_offset(block, index as usize)?;
         if block.get(range.clone()).is_none() {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "row {ordinal} at {range:?} exceeds its block of {} bytes",
                 block.len()
             )));

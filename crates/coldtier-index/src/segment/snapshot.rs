@@ -67,7 +67,7 @@ impl LiveSegment {
     /// Returns the rows that are not deleted, or `None` if that is all of them.
     pub(crate) fn get_live_rows(&self) -> Option<&FixedBitSet> {
         let compute_rows = || {
-            let row_count = self.segment.row_count();
+            let row_count = self.segment.get_row_count();
             let mut rows = FixedBitSet::with_capacity(row_count as usize);
             self.deleted.range(..row_count).for_each(|ordinal| rows.insert(ordinal as usize));
             rows.toggle_range(..);
@@ -85,7 +85,7 @@ impl LiveSegment {
         attribute: &Attribute,
     ) -> Result<FieldTotals> {
         let field = self.segment.open_text_field(reader, name, attribute)?;
-        let mut totals = field.totals();
+        let mut totals = field.get_totals();
         if self.deleted.is_empty() {
             return Ok(totals);
         }
@@ -93,7 +93,7 @@ impl LiveSegment {
             return Ok(totals);
         }
         let deleted: Vec<_> = self.deleted.iter().collect();
-        for length in field.column().read_values(&deleted).await?.into_iter().flatten() {
+        for length in field.get_column().read_values(&deleted).await?.into_iter().flatten() {
             totals.document_count = totals.document_count.saturating_sub(1);
             totals.token_count = totals.token_count.saturating_sub(length.into());
         }
@@ -118,7 +118,7 @@ impl LiveSegment {
             let Some(term) = term else { return Ok(0) };
             let deleted_count =
                 self.cache.deleted_postings.count_postings(self, attribute_id, term)?;
-            Ok(term.postings.document_count() - deleted_count)
+            Ok(term.postings.get_document_count() - deleted_count)
         };
         terms.iter().map(count_live).collect()
     }

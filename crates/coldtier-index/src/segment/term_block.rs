@@ -10,7 +10,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{Decoder, PackedArray, corruption_error, find_partition_point, read_offset};
+use super::encoding::{
+    Decoder, PackedArray, create_corruption_error, find_partition_point, read_offset,
+};
 use super::postings::Postings;
 use crate::model::Result;
 
@@ -57,7 +59,7 @@ impl BlockIndex {
             || term_count > size.min(u32::MAX.into())
             || separators_size != self.separators.len() as u64
         {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "invalid index of {} term blocks at offset {}",
                 self.block_count, self.start
             )));
@@ -88,7 +90,7 @@ impl BlockIndex {
             find_partition_point(self.block_count, |i| Ok(self.get_first_rank(i + 1) <= rank))?;
         if block == self.block_count {
             let term_count = self.get_first_rank(block);
-            return Err(corruption_error(format!("rank {rank} exceeds {term_count} terms")));
+            return Err(create_corruption_error(format!("rank {rank} exceeds {term_count} terms")));
         }
         Ok(block)
     }
@@ -205,7 +207,7 @@ impl TermBlock {
     #[inline(always)]
     fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
         let entries_start = self.get_restart_count() as usize * size_of::<u32>();
-        Decoder::at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
+        Decoder::open_at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
     }
 
     pub(super) fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {

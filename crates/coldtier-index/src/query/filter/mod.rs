@@ -161,7 +161,7 @@ impl<'a> CompiledFilter<'a> {
         segment: &'b Segment,
         approximation: Approximation,
     ) -> BoxFuture<'b, Result<RowSet>> {
-        let row_count = segment.row_count();
+        let row_count = segment.get_row_count();
         // Folding operands as they complete keeps one set in memory instead of one per operand.
         let fold = move |filters: &'b [Self], initial, combine: fn(RowSet, &RowSet) -> RowSet| {
             let operands = filters.iter().map(|f| f.read_index(reader, segment, approximation));

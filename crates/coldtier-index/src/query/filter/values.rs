@@ -96,7 +96,7 @@ impl ValueCondition {
             KeySet::List(keys) => return read_key_rows(field, keys, row_count).await,
             KeySet::Range(range, matcher) => (range, matcher.as_ref()),
         };
-        let column = field.column();
+        let column = field.get_column();
         if matches!(value_type, ValueType::Array(_))
             || field.get_scan_size(range)? * TERM_SCAN_COST_FACTOR <= column.get_size()
         {
@@ -121,7 +121,7 @@ async fn match_elements(
     range: &KeyRange,
     matcher: &Matcher,
 ) -> Result<Vec<bool>> {
-    let mut matches = vec![false; field.term_count() as usize + 1];
+    let mut matches = vec![false; field.get_term_count() as usize + 1];
     let scan =
         field.scan_keys(range, |key, rank| matches[rank as usize + 1] = matcher.matches_key(key));
     scan.await?;
@@ -130,10 +130,10 @@ async fn match_elements(
 
 /// Returns the rows that lack the attribute of `field`.
 pub(super) async fn read_missing_rows(field: Field<'_>, row_count: u32) -> Result<RowSet> {
-    if field.totals().document_count == row_count {
+    if field.get_totals().document_count == row_count {
         return Ok(RowSet::create_empty(row_count));
     }
-    let column = field.column().read_all().await?;
+    let column = field.get_column().read_all().await?;
     Ok(RowSet::from_column(&column, row_count, |element| element == 0))
 }
 

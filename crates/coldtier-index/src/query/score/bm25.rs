@@ -71,10 +71,10 @@ async fn read_segment(
     prefix: Option<&str>,
 ) -> Result<SegmentTerms> {
     let field = attribute.open_text_field(&live.segment, context.reader)?;
-    let column = field.column();
+    let column = field.get_column();
     let prefix_rows = async {
         let Some(prefix) = prefix else { return Ok(None) };
-        read_prefix_rows(field, prefix, live.segment.row_count()).await.map(Some)
+        read_prefix_rows(field, prefix, live.segment.get_row_count()).await.map(Some)
     };
     let (terms, lengths, live_totals, prefix_rows) = futures::try_join!(
         field.find_terms(tokens),

@@ -215,7 +215,7 @@ impl ClauseCursor<'_> {
             }
         };
         cursor.seek(ordinals.start)?;
-        while cursor.ordinal() < ordinals.end {
+        while cursor.get_ordinal() < ordinals.end {
             let (block, frequencies) = cursor.get_block();
             let length = match block.last() {
                 Some(&last) if last < ordinals.end => block.len(),
@@ -239,7 +239,7 @@ impl ClauseCursor<'_> {
                     if cursor.seek(*ordinal)? == *ordinal {
                         let length = norms.get_length(*ordinal);
                         *score +=
-                            self.weight * norms.saturate_frequency(cursor.frequency(), length);
+                            self.weight * norms.saturate_frequency(cursor.get_frequency(), length);
                     }
                 }
             }

@@ -39,7 +39,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     pub(super) fn new(output: &'a mut DataWriter<'w>, estimated_size: u64) -> Self {
         let target_block_size = (estimated_size * BLOCK_SIZE_FACTOR).isqrt().max(MIN_BLOCK_SIZE);
         Self {
-            start: output.offset(),
+            start: output.get_offset(),
             output,
             target_block_size: target_block_size as usize,
             term_count: 0,
@@ -104,7 +104,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
             part.clear();
         }
         self.block_term_count = 0;
-        self.offsets.push(self.output.offset() - self.start);
+        self.offsets.push(self.output.get_offset() - self.start);
         self.first_ranks.push(self.term_count);
         self.separator_offsets.push(self.separators.len() as u64);
         Ok(())

@@ -95,7 +95,7 @@ impl SegmentBuilder {
             document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
         let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
         self.encoder.write_row(&mut row, &document.id, attributes);
-        let (row_index, row_offset) = (self.rows.row_count(), self.rows.append(&row)?);
+        let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append(&row)?);
         let row = Row { bytes: row.into(), symbols: &SymbolTable::default() };
         for column in &mut self.vector_columns {
             column.add(&row, row_index, row_offset)?;
@@ -108,7 +108,7 @@ impl SegmentBuilder {
 
     /// Returns a length that the data of the added documents seldom exceeds.
     pub fn estimate_data_length(&self) -> usize {
-        self.rows.get_size(0..self.rows.row_count()) as usize * 5 / 4
+        self.rows.get_size(0..self.rows.get_row_count()) as usize * 5 / 4
     }
 
     /// Writes the data to `output`.
@@ -118,8 +118,8 @@ impl SegmentBuilder {
         let first_column = vector_columns.next();
         let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
         let order = match &clustered {
-            Some(clustered) => clustered.compute_row_order(self.rows.row_count()),
-            None => (0..self.rows.row_count()).collect(),
+            Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
+            None => (0..self.rows.get_row_count()).collect(),
         };
         let ordinals = invert_permutation(&order);
         let mut root = self.write_rows_and_fields(&mut output, &order)?;
@@ -133,7 +133,7 @@ impl SegmentBuilder {
         }
         self.rows.spill.verify_checksum()?;
         output.flush()?;
-        root.data_length = output.offset();
+        root.data_length = output.get_offset();
         Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
     }
 
@@ -149,10 +149,10 @@ impl SegmentBuilder {
                 "id {id:?} has type {id_type:?}, expected {expected_type:?}"
             )));
         }
-        if self.rows.row_count() == END_ORDINAL - 1 {
+        if self.rows.get_row_count() == END_ORDINAL - 1 {
             return Err(IndexError::InvalidRequest(format!(
                 "id {id:?} exceeds the limit of {} rows in a segment",
-                self.rows.row_count()
+                self.rows.get_row_count()
             )));
         }
         Ok(())
@@ -185,7 +185,7 @@ impl SegmentBuilder {
             attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
         for (source, runs) in fields.into_iter().zip(runs_by_field) {
-            let field = write_field(output, source, &spill, &runs, self.rows.row_count())?;
+            let field = write_field(output, source, &spill, &runs, self.rows.get_row_count())?;
             match source {
                 FieldSource::Id => root.ids = field,
                 FieldSource::Scalar(id) | FieldSource::Array(id) => {

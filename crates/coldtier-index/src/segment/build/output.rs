@@ -16,7 +16,7 @@ impl<'a> DataWriter<'a> {
         Self { output, offset: 0 }
     }
 
-    pub(super) fn offset(&self) -> u64 {
+    pub(super) fn get_offset(&self) -> u64 {
         self.offset
     }
 

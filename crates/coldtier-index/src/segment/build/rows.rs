@@ -60,7 +60,7 @@ impl<'a> RowWriter<'a> {
         order: &'a [u32],
         fields: &'a [FieldSource<'a>],
     ) -> Result<Self> {
-        let row_count = staged.row_count();
+        let row_count = staged.get_row_count();
         let rows_per_block = (TARGET_BLOCK_SIZE * u64::from(row_count))
             .div_ceil(staged.get_size(0..row_count).max(1))
             .clamp(MIN_ROWS_PER_BLOCK, MAX_ROWS_PER_BLOCK) as u32;
@@ -76,7 +76,7 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(RowLayout, Vec<Vec<Range<u64>>>)> {
         let mut block_offsets = vec![0];
         let mut runs_by_field = vec![Vec::new(); self.fields.len()];
-        let total_size = self.staged.get_size(0..self.staged.row_count());
+        let total_size = self.staged.get_size(0..self.staged.get_row_count());
         let batch_size = (total_size / PREFERRED_BATCH_COUNT).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
         let batches = self.split_into_batches(batch_size);
         let group_length = match batches.len() {
@@ -93,7 +93,7 @@ impl<'a> RowWriter<'a> {
             for batch in encoded {
                 for block in batch.blocks {
                     output.write_all(&block)?;
-                    block_offsets.push(output.offset());
+                    block_offsets.push(output.get_offset());
                 }
                 for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
                     runs.push(spill.append(&run)?);
@@ -104,7 +104,7 @@ impl<'a> RowWriter<'a> {
     }
 
     fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
-        let (row_count, size) = (self.staged.row_count(), output.offset());
+        let (row_count, size) = (self.staged.get_row_count(), output.get_offset());
         let offsets = if row_count <= MAX_ROWS_WITH_ROOT_OFFSETS {
             BlockOffsets::Root(PackedArray::pack(block_offsets))
         } else {
@@ -121,7 +121,7 @@ impl<'a> RowWriter<'a> {
         for (end, &index) in (1..).zip(self.order) {
             size += self.staged.get_size(index..index + 1);
             let is_full = size >= batch_size || end - start >= BATCH_ROW_COUNT;
-            if (is_full && end % self.rows_per_block == 0) || end == self.staged.row_count() {
+            if (is_full && end % self.rows_per_block == 0) || end == self.staged.get_row_count() {
                 batches.push(start..end);
                 (start, size) = (end, 0);
             }

@@ -31,7 +31,7 @@ impl StagedRows {
         Self { spill: SpillBuffer::new(scratch_directory), offsets: vec![0] }
     }
 
-    pub(super) fn row_count(&self) -> u32 {
+    pub(super) fn get_row_count(&self) -> u32 {
         (self.offsets.len() - 1) as u32
     }
 
@@ -48,7 +48,7 @@ impl StagedRows {
     }
 
     pub(super) fn get_mean_size(&self) -> usize {
-        (self.get_size(0..self.row_count()) / u64::from(self.row_count().max(1))) as usize
+        (self.get_size(0..self.get_row_count()) / u64::from(self.get_row_count().max(1))) as usize
     }
 
     pub(super) fn read_document(&self, index: u32) -> Result<Document> {
@@ -59,12 +59,12 @@ impl StagedRows {
 
     /// Returns a compressor for the strings of the rows, or `None` if there are too few.
     pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
-        if self.get_size(0..self.row_count()) < MIN_SAMPLE_SIZE as u64 {
+        if self.get_size(0..self.get_row_count()) < MIN_SAMPLE_SIZE as u64 {
             return Ok(None);
         }
-        let stride = (self.row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
+        let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
         let mut sample = Vec::new();
-        for index in (0..self.row_count()).step_by(stride) {
+        for index in (0..self.get_row_count()).step_by(stride) {
             for (_, value) in self.read_document(index)?.attributes {
                 collect_strings(&value, &mut sample);
             }

@@ -107,7 +107,7 @@ impl ClusteredColumn<'_> {
         let row_indexes = &self.source.column.row_indexes;
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
-        let start = output.offset();
+        let start = output.get_offset();
         let built = self.layout.write(&self.source, ordinals.as_deref(), output)?;
         Ok(VectorSection { root: built.root.into(), start })
     }

@@ -4,7 +4,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 
 use super::{BLOCK_LENGTH, Block, END_ORDINAL, Postings, SkipEntry, read_varint_posting};
 use crate::model::Result;
-use crate::segment::encoding::{Decoder, corruption_error};
+use crate::segment::encoding::{Decoder, create_corruption_error};
 
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
 #[derive(Clone)]
@@ -38,13 +38,13 @@ impl PostingCursor {
 
     /// Returns the current ordinal, or [`END_ORDINAL`].
     #[inline]
-    pub fn ordinal(&self) -> u32 {
+    pub fn get_ordinal(&self) -> u32 {
         self.ordinals[self.position % BLOCK_LENGTH]
     }
 
     /// Returns the term frequency of the current posting.
     #[inline]
-    pub fn frequency(&mut self) -> u32 {
+    pub fn get_frequency(&mut self) -> u32 {
         self.unpack_frequencies();
         self.frequencies[self.position % BLOCK_LENGTH]
     }
@@ -73,21 +73,21 @@ impl PostingCursor {
     #[inline]
     pub fn advance_by(&mut self, count: usize) -> Result<u32> {
         self.position += count;
-        if self.position >= self.length { self.advance_block() } else { Ok(self.ordinal()) }
+        if self.position >= self.length { self.advance_block() } else { Ok(self.get_ordinal()) }
     }
 
     /// Moves to the first posting of the next block and returns its ordinal.
     pub fn advance_block(&mut self) -> Result<u32> {
         self.block = self.postings.get_next_block(&self.block);
         self.decode_block()?;
-        Ok(self.ordinal())
+        Ok(self.get_ordinal())
     }
 
     /// Moves to the first posting at or after `target`, never backwards, and returns its ordinal.
     #[inline]
     pub fn seek(&mut self, target: u32) -> Result<u32> {
-        if self.ordinal() >= target {
-            return Ok(self.ordinal());
+        if self.get_ordinal() >= target {
+            return Ok(self.get_ordinal());
         }
         if self.block.last_ordinal < target {
             while self.block.last_ordinal < target {
@@ -108,7 +108,7 @@ impl PostingCursor {
             (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
             return Ok(());
         }
-        let bytes = Decoder::at(&self.postings.bytes, start)?.read_bytes(end - start)?;
+        let bytes = Decoder::open_at(&self.postings.bytes, start)?.read_bytes(end - start)?;
         if let Some(entry) = self.postings.get_skip_entry(index) {
             unpack_ordinals(bytes, &entry, previous_ordinal, &mut self.ordinals)?;
             self.packed_frequency_width = Some(entry.frequency_bit_width);
@@ -147,7 +147,9 @@ impl PostingCursor {
             || last_ordinal >= self.postings.row_count
             || (self.length == BLOCK_LENGTH && last_ordinal != self.block.last_ordinal)
         {
-            return Err(corruption_error(format!("posting block {index} has invalid ordinals")));
+            return Err(create_corruption_error(format!(
+                "posting block {index} has invalid ordinals"
+            )));
         }
         Ok(())
     }
@@ -161,7 +163,7 @@ fn unpack_ordinals(
 ) -> Result<()> {
     let bit_width = entry.ordinal_bit_width.max(entry.frequency_bit_width);
     if u32::from(bit_width) > u32::BITS {
-        return Err(corruption_error(format!("posting bit width {bit_width} exceeds 32")));
+        return Err(create_corruption_error(format!("posting bit width {bit_width} exceeds 32")));
     }
     let packer = BitPacker4x::new();
     packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, entry.ordinal_bit_width);

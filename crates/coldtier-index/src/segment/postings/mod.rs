@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 pub use self::cursor::PostingCursor;
 pub(super) use self::writer::{write_postings, write_varint_postings};
-use super::encoding::{Decoder, corruption_error};
+use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
 
 /// The number of postings in a full block.
@@ -85,7 +85,7 @@ impl Postings {
         if !(1..=row_count).contains(&document_count)
             || postings.bytes.len() < postings.get_skip_table_size()
         {
-            return Err(corruption_error(format!(
+            return Err(create_corruption_error(format!(
                 "{} bytes do not hold {document_count} postings of {row_count} rows",
                 postings.bytes.len()
             )));
@@ -94,7 +94,7 @@ impl Postings {
     }
 
     /// Returns the number of postings, which is at least 1.
-    pub fn document_count(&self) -> u32 {
+    pub fn get_document_count(&self) -> u32 {
         self.document_count
     }
 
@@ -109,7 +109,7 @@ impl Postings {
             return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
         }
         let mut cursor = self.open_cursor()?;
-        while cursor.ordinal() != END_ORDINAL {
+        while cursor.get_ordinal() != END_ORDINAL {
             visit(cursor.get_ordinals());
             cursor.advance_block()?;
         }
@@ -118,10 +118,13 @@ impl Postings {
 
     /// Decodes a list of one posting, which is common enough to be worth avoiding a cursor.
     fn read_only_ordinal(&self) -> Result<u32> {
-        let mut decoder = Decoder::at(&self.bytes, self.get_first_block().start)?;
+        let mut decoder = Decoder::open_at(&self.bytes, self.get_first_block().start)?;
         let ordinal = read_varint_posting(&mut decoder, 0)?.ordinal;
         (ordinal < self.row_count).then_some(ordinal).ok_or_else(|| {
-            corruption_error(format!("posting ordinal {ordinal} exceeds {} rows", self.row_count))
+            create_corruption_error(format!(
+                "posting ordinal {ordinal} exceeds {} rows",
+                self.row_count
+            ))
         })
     }
 

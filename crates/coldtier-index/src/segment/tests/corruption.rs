@@ -11,7 +11,7 @@ const ROOT_HEADER_SIZE: usize = 9;
 /// Opens the segment and performs every kind of read. Returns the number of errors.
 fn count_read_errors(fixture: &Fixture, root: Bytes, data: Bytes) -> usize {
     let Ok(segment) = &Segment::open(root, DataLocation::Inline(data)) else { return 1 };
-    let ordinals: &Vec<_> = &(0..segment.row_count()).collect();
+    let ordinals: &Vec<_> = &(0..segment.get_row_count()).collect();
     let (error_count, _) = fixture.run_plan(|reader| async move {
         let mut results = vec![
             segment.read_documents(&reader, &fixture.schema, ordinals).await.map(drop),
@@ -31,10 +31,11 @@ async fn read_field(segment: &Segment, reader: &Reader, attribute: &Attribute) -
         Some(_) => segment.open_text_field(reader, "", attribute)?,
         None => segment.open_value_field(reader, "", attribute)?,
     };
-    let column = field.column().read_all().await?;
-    let ranks: Vec<_> = (0..segment.row_count()).filter_map(|i| column.get(i)).take(9).collect();
+    let column = field.get_column().read_all().await?;
+    let ranks: Vec<_> =
+        (0..segment.get_row_count()).filter_map(|i| column.get(i)).take(9).collect();
     field.find_ranks(&KeyRange::from_prefix("wörd2".as_bytes())).await?;
-    let is_in_bounds = |ordinal: &u32| *ordinal < segment.row_count();
+    let is_in_bounds = |ordinal: &u32| *ordinal < segment.get_row_count();
     field
         .scan_terms(&KeyRange::default(), |_, term| {
             term.postings.open_cursor()?.seek(150)?;
@@ -56,7 +57,7 @@ fn corrupt_bytes(rng: &mut StdRng, bytes: &[u8], count: usize) -> Vec<u8> {
 #[test]
 fn rejects_a_damaged_root_or_truncated_data() {
     let fixture = Fixture::generate(1, 10);
-    let (root, data) = (fixture.segment.root(), &fixture.data);
+    let (root, data) = (fixture.segment.get_root(), &fixture.data);
     let is_corrupt = |root, data| {
         matches!(Segment::open(root, DataLocation::Inline(data)), Err(IndexError::Corrupt(_)))
     };
@@ -72,7 +73,7 @@ fn rejects_a_damaged_root_or_truncated_data() {
 #[test]
 fn survives_a_corrupt_root_with_a_valid_checksum() {
     let (fixture, mut rng) = (Fixture::generate(1, 10), StdRng::seed_from_u64(0));
-    let (header, body) = fixture.segment.root().split_at(ROOT_HEADER_SIZE);
+    let (header, body) = fixture.segment.get_root().split_at(ROOT_HEADER_SIZE);
     let mut error_count = 0;
     for _ in 0..5000 {
         let body = corrupt_bytes(&mut rng, body, 1);
@@ -85,7 +86,7 @@ fn survives_a_corrupt_root_with_a_valid_checksum() {
 #[test]
 fn survives_corrupt_data() {
     let (fixture, mut rng) = (Fixture::generate(1, 300), StdRng::seed_from_u64(0));
-    let root = fixture.segment.root();
+    let root = fixture.segment.get_root();
     assert_eq!(count_read_errors(&fixture, root.clone(), fixture.data.clone()), 0);
     let mut error_count = 0;
     for _ in 0..1500 {

@@ -27,18 +27,18 @@ fn build_reference(
 
 fn collect_postings(term: &Term) -> Result<BTreeMap<u32, u32>> {
     let (mut cursor, mut postings) = (term.postings.open_cursor()?, BTreeMap::new());
-    while cursor.ordinal() != END_ORDINAL {
-        postings.insert(cursor.ordinal(), cursor.frequency());
+    while cursor.get_ordinal() != END_ORDINAL {
+        postings.insert(cursor.get_ordinal(), cursor.get_frequency());
         cursor.advance()?;
     }
-    assert_eq!(term.postings.document_count() as usize, postings.len());
+    assert_eq!(term.postings.get_document_count() as usize, postings.len());
     Ok(postings)
 }
 
 async fn assert_dictionary(field: Field<'_>, reference: &ReferenceIndex) -> Result<()> {
     let keys: Vec<_> = reference.keys().cloned().collect();
-    assert_eq!(field.term_count() as usize, keys.len());
-    assert_eq!(field.read_keys(&(0..field.term_count()).collect::<Vec<_>>()).await?, keys);
+    assert_eq!(field.get_term_count() as usize, keys.len());
+    assert_eq!(field.read_keys(&(0..field.get_term_count()).collect::<Vec<_>>()).await?, keys);
     // Prefixes and extensions of stored keys fall between terms and between blocks.
     let variants = |key: &Vec<u8>| {
         [key.clone(), [key, &[0][..]].concat(), key[..key.len().saturating_sub(1)].to_vec()]
@@ -84,10 +84,10 @@ async fn assert_range(
 async fn assert_column(field: Field<'_>, expected: &[Option<u32>]) -> Result<()> {
     let row_count = expected.len() as u32;
     let ordinals: Vec<_> = (0..row_count).collect();
-    assert_eq!(field.column().read_values(&ordinals).await?, expected);
-    let values = field.column().read_all().await?;
+    assert_eq!(field.get_column().read_values(&ordinals).await?, expected);
+    let values = field.get_column().read_all().await?;
     assert!((0..row_count).all(|ordinal| values.get(ordinal) == expected[ordinal as usize]));
-    assert_eq!(field.totals().document_count as usize, expected.iter().flatten().count());
+    assert_eq!(field.get_totals().document_count as usize, expected.iter().flatten().count());
     Ok(())
 }
 
@@ -146,7 +146,7 @@ fn long_common_prefixes_keep_the_root_small() {
         attributes: vec![(AttributeId(0), Value::String(format!("{index:a>4000}")))],
     };
     let fixture = Fixture::build(schema, (0..1000).map(create_document).collect());
-    assert!(fixture.segment.root().len() < 8 << 10);
+    assert!(fixture.segment.get_root().len() < 8 << 10);
     assert_value_field(&fixture, "path");
 }
 

@@ -57,7 +57,7 @@ impl Fixture {
     }
 
     fn list_ordinals(&self) -> Vec<u32> {
-        (0..self.segment.row_count()).collect()
+        (0..self.segment.get_row_count()).collect()
     }
 
     /// Runs a plan with an empty cache. Returns its output and its rounds.

@@ -59,7 +59,7 @@ proptest! {
                 }
             }
             let exhausted = Posting { ordinal: END_ORDINAL, frequency: 0 };
-            let actual = Posting { ordinal: cursor.ordinal(), frequency: cursor.frequency() };
+            let actual = Posting { ordinal: cursor.get_ordinal(), frequency: cursor.get_frequency() };
             prop_assert_eq!(&actual, expected.get(position).unwrap_or(&exhausted));
         }
     }

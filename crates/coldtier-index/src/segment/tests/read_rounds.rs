@@ -15,7 +15,7 @@ fn terms_columns_ids_and_rows_share_one_round() {
     let segment = &fixture.segment;
     let (_, rounds) = fixture.run_plan(|reader| async move {
         let field = segment.open_text_field(&reader, "text", fixture.get_attribute("text"))?;
-        let (column, ids) = (field.column(), [fixture.documents[9].id.clone()]);
+        let (column, ids) = (field.get_column(), [fixture.documents[9].id.clone()]);
         try_join!(
             field.find_terms(&["wörd1", "wörd4000"]),
             column.read_all(),
@@ -57,10 +57,10 @@ fn large_segment_reads_no_whole_column() {
     };
     let fixture = &Fixture::build(schema, (0..1_000_000).map(create_document).collect());
     let (segment, ordinals) = (&fixture.segment, [0, 500_001, 999_999]);
-    assert!(segment.root().len() < 32 << 10);
+    assert!(segment.get_root().len() < 32 << 10);
 
     let (ranks, rounds) = fixture.run_plan(|reader| async move {
-        segment.open_id_field(&reader).column().read_values(&ordinals).await
+        segment.open_id_field(&reader).get_column().read_values(&ordinals).await
     });
     assert_eq!(ranks, ordinals.map(Some));
     assert!(rounds.len() == 1 && count_bytes(&rounds) <= 12);

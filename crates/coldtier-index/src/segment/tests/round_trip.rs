@@ -68,7 +68,7 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
     let built = builder.finish(&mut data).unwrap();
 
     let fixture = Fixture::build(create_schema(), documents);
-    assert!(built.root == fixture.segment.root() && data == fixture.data);
+    assert!(built.root == fixture.segment.get_root() && data == fixture.data);
     assert_eq!(scratch_directory.path().read_dir().unwrap().count(), 0);
     assert_round_trip(&fixture);
     fields::assert_text_field(&fixture);
@@ -117,8 +117,8 @@ fn distinguishes_a_missing_index_from_an_absent_attribute() {
         let absent = Attribute { id: AttributeId(99), ..text.clone() };
         let field = fixture.segment.open_text_field(&reader, "new", &absent)?;
         assert!(field.find_terms(&["a"]).await?[0].is_none());
-        assert_eq!(field.column().read_all().await?.get(3), None);
-        assert_eq!(field.column().read_values(&[3]).await?, [None]);
+        assert_eq!(field.get_column().read_all().await?.get(3), None);
+        assert_eq!(field.get_column().read_values(&[3]).await?, [None]);
         Ok(())
     });
 }

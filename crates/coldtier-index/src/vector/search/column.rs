@@ -52,7 +52,8 @@ impl<'a> Column<'a> {
                     "query vector has {length} dimensions, expected {expected}"
                 )));
             }
-            let (vector_count, row_count) = (index.get_vector_count(), live.segment.row_count());
+            let (vector_count, row_count) =
+                (index.get_vector_count(), live.segment.get_row_count());
             if vector_count > row_count {
                 return Err(IndexError::Corrupt(format!(
                     "vector index has {vector_count} vectors for {row_count} rows"
