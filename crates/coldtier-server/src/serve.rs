@@ -22,7 +22,7 @@ use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Catches a value without a unit.
-const MIN_STORAGE_BANDWIDTH: ByteSize = ByteSize::mb(1);
+const STORAGE_BANDWIDTH_MIN: ByteSize = ByteSize::mb(1);
 
 /// The options of `coldtier serve`.
 #[derive(Clone, Debug, clap::Args)]
@@ -205,10 +205,10 @@ fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
 
 fn parse_bandwidth(text: &str) -> Result<ByteSize, String> {
     let size: ByteSize = text.parse()?;
-    if size < MIN_STORAGE_BANDWIDTH {
+    if size < STORAGE_BANDWIDTH_MIN {
         return Err(format!(
             "expected at least {} per second",
-            MIN_STORAGE_BANDWIDTH.display().si()
+            STORAGE_BANDWIDTH_MIN.display().si()
         ));
     }
     Ok(size)

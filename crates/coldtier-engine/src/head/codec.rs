@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::Schema;
-use coldtier_index::model::limits::MAX_SCORE_PARAMETER;
+use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{LiveSegment, Segment};
 use roaring::RoaringBitmap;
@@ -108,7 +108,7 @@ fn decode_contents(record: ContentsRecord, known: &[HeadSegment]) -> DecodeResul
 fn check_schema(schema: &Schema) -> DecodeResult<()> {
     for (name, attribute) in &schema.attributes {
         let mut parameters = attribute.full_text.iter().flat_map(|text| [text.k1, text.b, text.k3]);
-        if let Some(value) = parameters.find(|value| !(0.0..=MAX_SCORE_PARAMETER).contains(value)) {
+        if let Some(value) = parameters.find(|value| !(0.0..=SCORE_PARAMETER_MAX).contains(value)) {
             return Err(format!("attribute {name:?} has the BM25 parameter {value}").into());
         }
     }

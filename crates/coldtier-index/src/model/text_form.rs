@@ -19,7 +19,7 @@ const SCALAR_TYPES: [ScalarType; 7] = [
 const ELEMENT_TYPES: [ElementType; 3] = [ElementType::F32, ElementType::F16, ElementType::I8];
 
 /// The most characters of a string that an error message repeats.
-const MAX_QUOTED_LENGTH: usize = 80;
+const QUOTED_LENGTH_MAX: usize = 80;
 
 /// Parses an ISO 8601 date with optional time and zone to UTC milliseconds.
 pub fn parse_datetime(text: &str) -> Option<i64> {
@@ -56,7 +56,7 @@ pub fn format_uuid(uuid: u128) -> String {
 
 /// Quotes `text` for an error message, and truncates it when it is long.
 pub fn quote_text(text: &str) -> String {
-    match text.char_indices().nth(MAX_QUOTED_LENGTH) {
+    match text.char_indices().nth(QUOTED_LENGTH_MAX) {
         Some((end, _)) => format!("{:?}... ({} bytes)", &text[..end], text.len()),
         None => format!("{text:?}"),
     }

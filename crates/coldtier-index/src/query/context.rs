@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::model::limits::MAX_RESULT_BYTES;
+use crate::model::limits::RESULT_BYTES_MAX;
 use crate::model::{
     Attribute, AttributeId, Document, FullTextOptions, ID_ATTRIBUTE, IndexError, Result,
     ScalarType, Schema, Value, ValueType, VectorType,
@@ -44,9 +44,9 @@ impl<'a> Context<'a> {
     }
 
     pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
-        if self.result_bytes.fetch_add(size, Ordering::Relaxed) + size > MAX_RESULT_BYTES {
+        if self.result_bytes.fetch_add(size, Ordering::Relaxed) + size > RESULT_BYTES_MAX {
             return Err(IndexError::InvalidRequest(format!(
-                "the returned attributes exceed {MAX_RESULT_BYTES} bytes; lower top_k or limit, \
+                "the returned attributes exceed {RESULT_BYTES_MAX} bytes; lower top_k or limit, \
                  or return fewer attributes"
             )));
         }

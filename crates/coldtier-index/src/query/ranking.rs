@@ -11,7 +11,7 @@ use super::row_set::RowSet;
 use super::score::Scorer;
 use super::sort::sort_rows;
 use super::values::{read_key_tuples, request_small_fields};
-use crate::model::limits::MAX_RESULT_ROW_COUNT;
+use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
 use crate::vector::{VectorSearch, search_vectors};
 
@@ -162,7 +162,7 @@ async fn find_capped_hits(
         context.iter_segments().for_each(|segment| segment.request_ids(context.reader));
     }
     let max_candidate_count = match query.ranking {
-        Ranking::ApproximateNearest(_) => MAX_RESULT_ROW_COUNT,
+        Ranking::ApproximateNearest(_) => RESULT_ROW_COUNT_MAX,
         _ => usize::MAX,
     };
     let mut candidate_count = count;

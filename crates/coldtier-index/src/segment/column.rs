@@ -26,7 +26,7 @@ impl StoredArray {
     pub(super) fn validate(&self, length: u32, data_length: u64) -> Result<()> {
         let size = self.get_bit_offset(self.length).div_ceil(8);
         if self.length != length
-            || self.bit_width > PackedArray::MAX_BIT_WIDTH
+            || self.bit_width > PackedArray::BIT_WIDTH_MAX
             || self.start.saturating_add(size) > data_length
         {
             return Err(create_corruption_error(format!(

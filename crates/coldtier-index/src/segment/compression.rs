@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::encoding::create_corruption_error;
 use crate::model::Result;
 
-const MAX_SYMBOL_LENGTH: usize = 8;
+const SYMBOL_LENGTH_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Symbol {
-    bytes: [u8; MAX_SYMBOL_LENGTH],
+    bytes: [u8; SYMBOL_LENGTH_MAX],
     length: u8,
 }
 
@@ -42,21 +42,21 @@ impl SymbolTable {
     }
 
     fn decode_symbols(&self, codes: &[u8], length: usize) -> Option<Vec<u8>> {
-        if length > codes.len() * MAX_SYMBOL_LENGTH {
+        if length > codes.len() * SYMBOL_LENGTH_MAX {
             return None;
         }
         // Every symbol is copied as 8 bytes, whatever its length, so the last one needs padding.
-        let mut output = vec![0; length + MAX_SYMBOL_LENGTH];
+        let mut output = vec![0; length + SYMBOL_LENGTH_MAX];
         let (mut codes, mut position) = (codes.iter(), 0);
         while let Some(&code) = codes.next() {
             let symbol = match self.0.get(usize::from(code)) {
                 Some(symbol) => *symbol,
                 None if code == ESCAPE_CODE => {
-                    Symbol { bytes: [*codes.next()?; MAX_SYMBOL_LENGTH], length: 1 }
+                    Symbol { bytes: [*codes.next()?; SYMBOL_LENGTH_MAX], length: 1 }
                 }
                 None => return None,
             };
-            output.get_mut(position..position + MAX_SYMBOL_LENGTH)?.copy_from_slice(&symbol.bytes);
+            output.get_mut(position..position + SYMBOL_LENGTH_MAX)?.copy_from_slice(&symbol.bytes);
             position += usize::from(symbol.length);
         }
         output.truncate(length);

@@ -9,13 +9,13 @@ use super::{LiveSegment, Postings, Term};
 use crate::model::{AttributeId, Result};
 
 /// Only longer posting lists are cached, so the cache is under 2% of the size of the postings.
-const MIN_CACHED_POSTING_COUNT: u32 = 1024;
+const CACHED_POSTING_COUNT_MIN: u32 = 1024;
 
 /// One seek costs about as much as testing this many postings against a bit set.
 const SEEK_COST: usize = 32;
 
 /// After this many further deletions, updating a count is no faster than computing it.
-const MAX_LOG_LENGTH: usize = 2048;
+const LOG_LENGTH_MAX: usize = 2048;
 
 /// Counts by attribute and term rank. They outlive a write, which deletes few rows.
 #[derive(Debug, Default)]
@@ -36,7 +36,7 @@ impl DeletedPostingCache {
     /// Returns the cache of the snapshot that also deletes `ordinals`, which are live in this one.
     pub(super) fn create_successor(&self, ordinals: &RoaringBitmap) -> Self {
         let counts = self.counts.lock();
-        if counts.is_empty() || self.log.len() + ordinals.len() as usize > MAX_LOG_LENGTH {
+        if counts.is_empty() || self.log.len() + ordinals.len() as usize > LOG_LENGTH_MAX {
             return Self::default();
         }
         let log = self.log.iter().copied().chain(ordinals).collect();
@@ -54,7 +54,7 @@ impl DeletedPostingCache {
         let (key, postings) = ((attribute_id, term.rank), &term.postings);
         let posting_count = postings.get_document_count();
         let is_seeking_faster = |row_count: usize| row_count * SEEK_COST < posting_count as usize;
-        let is_cacheable = posting_count >= MIN_CACHED_POSTING_COUNT;
+        let is_cacheable = posting_count >= CACHED_POSTING_COUNT_MIN;
         let cached = is_cacheable.then(|| self.counts.lock().get(&key).copied()).flatten();
         let count = match cached.map(|c| (c.count, &self.log[c.log_length as usize..])) {
             Some((count, [])) => return Ok(count),

@@ -131,15 +131,15 @@ pub(super) struct PackedArray {
 
 impl PackedArray {
     /// The widest element that one unaligned 64-bit load covers.
-    pub(super) const MAX_BIT_WIDTH: u8 = 56;
+    pub(super) const BIT_WIDTH_MAX: u8 = 56;
 
     pub(super) const EMPTY: Self = Self { bit_width: 0, bytes: Bytes::new() };
 
-    /// Packs `values`, which must fit in [`Self::MAX_BIT_WIDTH`] bits.
+    /// Packs `values`, which must fit in [`Self::BIT_WIDTH_MAX`] bits.
     pub(super) fn pack<T: Copy + Into<u64>>(values: &[T]) -> Self {
         let all_bits = values.iter().fold(0, |bits, &value| bits | value.into());
         let bit_width = u64::BITS - all_bits.leading_zeros();
-        debug_assert!(bit_width <= u32::from(Self::MAX_BIT_WIDTH));
+        debug_assert!(bit_width <= u32::from(Self::BIT_WIDTH_MAX));
         let mut bytes = Vec::with_capacity((values.len() * bit_width as usize).div_ceil(8));
         let (mut buffer, mut buffered_bits) = (0u64, 0);
         for &value in values {
@@ -160,7 +160,7 @@ impl PackedArray {
     /// Checks that the array has `length` elements.
     pub(super) fn validate(&self, length: u64) -> Result<()> {
         let (bit_width, byte_count) = (self.bit_width, self.bytes.len() as u64);
-        if bit_width > Self::MAX_BIT_WIDTH
+        if bit_width > Self::BIT_WIDTH_MAX
             || byte_count != (length * u64::from(bit_width)).div_ceil(8)
         {
             return Err(create_corruption_error(format!(

@@ -39,14 +39,14 @@ mod avx2 {
     use super::PackedArray;
 
     /// The widest element that a 32-bit load covers at every bit offset.
-    const MAX_BIT_WIDTH: u8 = 25;
+    const BIT_WIDTH_MAX: u8 = 25;
 
     /// Bit offsets in an array of this length fit in an `i32`.
-    const MAX_BYTE_COUNT: usize = 1 << 27;
+    const BYTE_COUNT_MAX: usize = 1 << 27;
 
     pub(super) fn is_applicable(array: &PackedArray) -> bool {
-        (1..=MAX_BIT_WIDTH).contains(&array.bit_width)
-            && (4..=MAX_BYTE_COUNT).contains(&array.bytes.len())
+        (1..=BIT_WIDTH_MAX).contains(&array.bit_width)
+            && (4..=BYTE_COUNT_MAX).contains(&array.bytes.len())
             && is_x86_feature_detected!("avx2")
     }
 

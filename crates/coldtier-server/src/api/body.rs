@@ -17,9 +17,9 @@ use super::budget::{Budget, Reservation};
 use super::error::{ApiError, ErrorKind, Result};
 
 /// The largest body of a write, before and after decompression.
-pub const MAX_BODY_BYTES: usize = 256 << 20;
+pub const BODY_BYTES_MAX: usize = 256 << 20;
 /// The largest body of any other request.
-pub(super) const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
+pub(super) const QUERY_BODY_BYTES_MAX: usize = 16 << 20;
 /// Bodies up to this size have budgets of their own, so that queries and file saves never queue
 /// behind bulk writes. It holds 16 subqueries with vectors of 768 dimensions.
 const SMALL_BODY_BYTES: usize = 512 << 10;
@@ -32,7 +32,7 @@ const SPARE_UPLOAD_BYTES: usize = 32 << 20;
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
-pub(super) const MIN_COMPRESSED_BYTES: usize = 1 << 10;
+pub(super) const COMPRESSED_BYTES_MIN: usize = 1 << 10;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest wait for a budget, after which the request gets a 429.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);

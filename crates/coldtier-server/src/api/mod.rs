@@ -24,7 +24,7 @@ use coldtier_storage::{BlockCache, Storage};
 use http::{HeaderName, header};
 
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
-pub use body::MAX_BODY_BYTES;
+pub use body::BODY_BYTES_MAX;
 pub use error::{ApiError, ErrorKind};
 pub use metrics::Metric;
 pub use openapi::build_openapi_document;

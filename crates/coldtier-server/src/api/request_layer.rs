@@ -14,7 +14,7 @@ use super::body::BodyStage;
 use super::error::{ApiError, Result};
 use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
 
-const MAX_REQUEST_ID_BYTES: usize = 64;
+const REQUEST_ID_BYTES_MAX: usize = 64;
 
 /// The request extension that marks a request from an authenticated peer.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +58,7 @@ async fn process_request(
 /// Keeps the request's id if it is safe to log, and otherwise generates one.
 fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
     let is_valid = |id: &&HeaderValue| {
-        (1..=MAX_REQUEST_ID_BYTES).contains(&id.len())
+        (1..=REQUEST_ID_BYTES_MAX).contains(&id.len())
             && id
                 .as_bytes()
                 .iter()

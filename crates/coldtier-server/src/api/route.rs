@@ -4,7 +4,7 @@ use coldtier_engine::NamespaceName;
 use http::Method;
 
 use super::auth::Permission;
-use super::body::{MAX_BODY_BYTES, MAX_QUERY_BODY_BYTES};
+use super::body::{BODY_BYTES_MAX, QUERY_BODY_BYTES_MAX};
 use super::error::{ApiError, ErrorKind, Result};
 
 /// The operation that a request's method and path name.
@@ -109,8 +109,8 @@ impl Route {
     /// Returns the size of the largest body, before and after decompression.
     pub(super) fn get_body_limit(&self) -> usize {
         match self {
-            Self::Namespace(_, NamespaceOperation::Write) => MAX_BODY_BYTES,
-            _ => MAX_QUERY_BODY_BYTES,
+            Self::Namespace(_, NamespaceOperation::Write) => BODY_BYTES_MAX,
+            _ => QUERY_BODY_BYTES_MAX,
         }
     }
 

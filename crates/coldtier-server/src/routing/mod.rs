@@ -31,7 +31,7 @@ use coldtier_runtime::Runtime;
 use http::request::Parts;
 use tower::ServiceExt;
 
-use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, MAX_BODY_BYTES, Route};
+use crate::api::{self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route};
 pub(crate) use fairness::Fairness;
 pub use fairness::FairnessConfig;
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
@@ -42,7 +42,7 @@ use peer::{PEER_PATH, handle_peer_message};
 pub(crate) use replicas::Replicas;
 
 /// The largest message is a list of namespaces to hand over.
-const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const MESSAGE_BYTES_MAX: usize = 8 << 20;
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -96,7 +96,7 @@ async fn receive_peer_body(cluster: &Cluster, request: Request) -> Result<Bytes,
     if !cluster.is_peer_request(request.headers()) {
         return Err(create_peer_error());
     }
-    let body = to_bytes(request.into_body(), MAX_MESSAGE_BYTES).await;
+    let body = to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
     body.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
 }
 
@@ -135,7 +135,7 @@ async fn route_request(State(routing): State<Arc<Routing>>, request: Request) ->
         .and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
     let Some((name, is_write)) = target else { return routing.call_handlers(request).await };
     let (parts, body) = request.into_parts();
-    let body = match to_bytes(body, MAX_BODY_BYTES).await {
+    let body = match to_bytes(body, BODY_BYTES_MAX).await {
         Ok(body) => body,
         Err(error) => {
             return ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response();

@@ -26,8 +26,8 @@ use crate::{Priority, SetupError};
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// S3 returns at most this many keys for one request.
-const MAX_LIST_LIMIT: usize = 1000;
-const MAX_INLINE_SIGNED_LENGTH: usize = 2 << 20;
+const LIST_LIMIT_MAX: usize = 1000;
+const INLINE_SIGNED_LENGTH_MAX: usize = 2 << 20;
 
 /// The source of the keys that sign requests.
 #[derive(Clone)]
@@ -101,7 +101,7 @@ impl S3Backend {
     ) -> object_store::Result<Response> {
         let options = PaginatedListOptions {
             offset: start_after.map(|key| format!("{}{key}", self.prefix)),
-            max_keys: Some(limit.min(MAX_LIST_LIMIT)),
+            max_keys: Some(limit.min(LIST_LIMIT_MAX)),
             ..Default::default()
         };
         let prefix = format!("{}{prefix}", self.prefix);
@@ -243,7 +243,7 @@ async fn put_object(
 /// Runs `upload`, whose first poll hashes the body for its signature, at about 2 MB a millisecond.
 /// For a large body, the other tasks of this thread move to another one meanwhile.
 async fn run_upload<F: Future + Unpin>(body_length: usize, mut upload: F) -> F::Output {
-    if body_length > MAX_INLINE_SIGNED_LENGTH
+    if body_length > INLINE_SIGNED_LENGTH_MAX
         && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
     {
         let poll_once =

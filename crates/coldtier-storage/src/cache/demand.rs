@@ -17,7 +17,7 @@ const DECAY_SECONDS: f64 = 1.0;
 /// Below this count, the next miss starts a new period of demand.
 const IDLE_REQUEST_COUNT: f64 = 0.5;
 /// A little more than the GETs of one cold query.
-const MIN_ALLOWED_REQUESTS: f64 = 16.0;
+const ALLOWED_REQUESTS_MIN: f64 = 16.0;
 /// A query waits longer for a chunk than for its ranges, so a chunk costs as much as this many GETs.
 const REQUESTS_PER_CHUNK: f64 = 2.5;
 /// The GETs that are worth a wait of one second behind the chunks of other queries.
@@ -29,9 +29,9 @@ const EVICTION_FACTOR: f64 = 4.0;
 
 /// A chunk takes about this fraction of a second of the node's bandwidth.
 const CHUNKS_PER_SECOND: u64 = 64;
-const MIN_CHUNK_LENGTH: u64 = 4 << 20;
+const CHUNK_LENGTH_MIN: u64 = 4 << 20;
 /// 266 ms with the first byte, which is the longest that a query waits for a shared read.
-const MAX_CHUNK_LENGTH: u64 = 16 << 20;
+const CHUNK_LENGTH_MAX: u64 = 16 << 20;
 
 /// The cost of reading a whole object.
 #[derive(Clone, Copy)]
@@ -70,7 +70,7 @@ impl Demand {
 
     /// Returns whether the recent GETs are worth more than `cost`.
     pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
-        let allowance = MIN_ALLOWED_REQUESTS.max(cost.chunk_count as f64 * REQUESTS_PER_CHUNK)
+        let allowance = ALLOWED_REQUESTS_MIN.max(cost.chunk_count as f64 * REQUESTS_PER_CHUNK)
             + cost.backlog_seconds * REQUESTS_PER_BACKLOG_SECOND;
         let factor = match pressure {
             Pressure::Throttling => THROTTLING_FACTOR,
@@ -96,7 +96,7 @@ pub(super) struct ChunkGrid {
 impl ChunkGrid {
     pub(super) fn new(object_length: u64, bytes_per_second: u64) -> Self {
         let max_length =
-            (bytes_per_second / CHUNKS_PER_SECOND).clamp(MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
+            (bytes_per_second / CHUNKS_PER_SECOND).clamp(CHUNK_LENGTH_MIN, CHUNK_LENGTH_MAX);
         let chunk_length = object_length.div_ceil(object_length.div_ceil(max_length).max(1));
         Self { chunk_length: chunk_length.max(1).next_multiple_of(PAGE_SIZE), object_length }
     }

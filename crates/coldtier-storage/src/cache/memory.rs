@@ -22,9 +22,9 @@ const BLOCK_OVERHEAD: u64 = 320;
 /// The bookkeeping of an object that has blocks: its key, state and first map node.
 const OBJECT_OVERHEAD: u64 = 1536;
 /// A hit across blocks copies. From this length on, the copy replaces the blocks.
-const MIN_COALESCED_LENGTH: u64 = 16 << 10;
+const COALESCED_LENGTH_MIN: u64 = 16 << 10;
 /// Up to this length the copy includes the whole of each block, so that no byte is cached twice.
-const MAX_COALESCED_LENGTH: u64 = 8 << 20;
+const COALESCED_LENGTH_MAX: u64 = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueueKind {
@@ -158,11 +158,11 @@ impl MemoryCache {
         if !uncovered.is_empty() {
             return None;
         }
-        if get_length(range) < MIN_COALESCED_LENGTH {
+        if get_length(range) < COALESCED_LENGTH_MIN {
             return Some(concatenate_blocks(&blocks, range));
         }
         let mut span = blocks.first()?.start..blocks.last()?.get_range().end;
-        if get_length(&span) > MAX_COALESCED_LENGTH {
+        if get_length(&span) > COALESCED_LENGTH_MAX {
             span = align_range(range, object.length);
         }
         let joined = Block { start: span.start, bytes: concatenate_blocks(&blocks, &span) };

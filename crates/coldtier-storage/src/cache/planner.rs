@@ -15,9 +15,9 @@ const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
 /// A round that needs more full-length GETs than this lengthens them instead.
 const LARGE_ROUND_REQUEST_COUNT: u64 = 6;
 /// 47 ms at 90 MB/s.
-const MAX_FOREGROUND_READ_LENGTH: u64 = 4 << 20;
+const FOREGROUND_READ_LENGTH_MAX: u64 = 4 << 20;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
-const MAX_EXTENT_REQUEST_COUNT: u64 = 8;
+const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
 /// Scales the length and the request cost while requests are the scarce resource.
 const PRESSURE_FACTOR: u64 = 3;
 /// Saving a GET is worth at most 1 ms of the node's bandwidth. See `journal/cache-loss.md`.
@@ -49,7 +49,7 @@ impl CostModel {
             .div_ceil(SMALL_ROUND_REQUEST_COUNT)
             .clamp(FOREGROUND_READ_LENGTHS.start, FOREGROUND_READ_LENGTHS.end)
             .max(byte_count.div_ceil(LARGE_ROUND_REQUEST_COUNT))
-            .min(MAX_FOREGROUND_READ_LENGTH);
+            .min(FOREGROUND_READ_LENGTH_MAX);
         let factor = if is_request_limited { PRESSURE_FACTOR } else { 1 };
         Self {
             max_length: (factor * length).next_multiple_of(PAGE_SIZE),
@@ -71,7 +71,7 @@ impl CostModel {
         // `best[n]` is the least cost of the first `n` ranges, and the first range of its last extent.
         let mut best = vec![(0, 0)];
         for (last, range) in ranges.iter().enumerate() {
-            let length_max = get_length(range).max(MAX_EXTENT_REQUEST_COUNT * self.max_length);
+            let length_max = get_length(range).max(EXTENT_REQUEST_COUNT_MAX * self.max_length);
             let extents = (0..=last).rev().map(|first| (range.end - ranges[first].start, first));
             let cheapest = extents
                 .take_while(|&(length, _)| length <= length_max)

@@ -19,12 +19,12 @@ use super::shared_read::{Fill, Granularity, PendingRead};
 use crate::{Priority, RequestContext, StorageError};
 
 /// Further prefetches are dropped. The next miss on their objects requests them again.
-const MAX_ACTIVE_OBJECTS: usize = 1024;
+const ACTIVE_OBJECTS_MAX: usize = 1024;
 /// Few, so that objects become warm one after another; more than one, so that a large object does
 /// not block the queue.
-const MAX_RUNNING_OBJECTS: usize = 4;
+const RUNNING_OBJECTS_MAX: usize = 4;
 /// Bounds the reads that are in flight or wait for the disk, and so their memory.
-const MAX_CONCURRENT_READS: usize = 8;
+const CONCURRENT_READS_MAX: usize = 8;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The limits that all prefetches share.
@@ -38,15 +38,15 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub(super) fn new() -> Self {
         Self {
-            active_objects: Arc::new(Semaphore::new(MAX_ACTIVE_OBJECTS)),
-            running_objects: Semaphore::new(MAX_RUNNING_OBJECTS),
-            reads: Semaphore::new(MAX_CONCURRENT_READS),
+            active_objects: Arc::new(Semaphore::new(ACTIVE_OBJECTS_MAX)),
+            running_objects: Semaphore::new(RUNNING_OBJECTS_MAX),
+            reads: Semaphore::new(CONCURRENT_READS_MAX),
             loaded_bytes: AtomicU64::new(0),
         }
     }
 
     pub(super) fn count_active(&self) -> u64 {
-        (MAX_ACTIVE_OBJECTS - self.active_objects.available_permits()) as u64
+        (ACTIVE_OBJECTS_MAX - self.active_objects.available_permits()) as u64
     }
 
     pub(super) fn get_loaded_bytes(&self) -> u64 {
@@ -140,7 +140,7 @@ impl CachedObject {
         }
         stream::iter(chunks)
             .map(|(chunk, fill)| self.load_chunk(chunk, fill, token))
-            .buffer_unordered(MAX_CONCURRENT_READS)
+            .buffer_unordered(CONCURRENT_READS_MAX)
             .try_collect::<()>()
             .await?;
         Ok(true)

@@ -16,9 +16,9 @@ use crate::scheduler::Promotion;
 use crate::{BackendError, RequestContext, StorageError};
 
 /// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
-const MAX_VERIFY_ATTEMPTS: u32 = 3;
+const VERIFY_ATTEMPTS_MAX: u32 = 3;
 /// Verifying more takes over a millisecond, which would stall an executor thread.
-const MAX_INLINE_VERIFY_LENGTH: u64 = 2 << 20;
+const INLINE_VERIFY_LENGTH_MAX: u64 = 2 << 20;
 
 type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
 /// A GET in a task of its own, which is cancelled when its last waiter is.
@@ -132,7 +132,7 @@ impl CachedObject {
         let (storage, key) = (&self.tiers.storage, &self.object.key);
         let codec = PageCodec::for_store(self.object.length);
         let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
-        let is_inline = get_length(&range) <= MAX_INLINE_VERIFY_LENGTH;
+        let is_inline = get_length(&range) <= INLINE_VERIFY_LENGTH_MAX;
         let mut attempt_count = 0;
         loop {
             let encoded =
@@ -152,7 +152,7 @@ impl CachedObject {
                 storage.get_runtime().run_blocking(BlockingClass::Disk, decode).await
             };
             attempt_count += 1;
-            if decoded.is_ok() || attempt_count == MAX_VERIFY_ATTEMPTS {
+            if decoded.is_ok() || attempt_count == VERIFY_ATTEMPTS_MAX {
                 return decoded
                     .map_err(|offset| StorageError::Corrupt { key: key.clone(), offset });
             }

@@ -22,11 +22,11 @@ use crate::scheduler::Promotion;
 use crate::{BackendError, ETag, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
-const MAX_SINGLE_PUT_LENGTH: u64 = 16 << 20;
-const MIN_PART_LENGTH: u64 = 8 << 20;
-const MAX_PART_COUNT: u64 = 10_000;
+const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
+const PART_LENGTH_MIN: u64 = 8 << 20;
+const PART_COUNT_MAX: u64 = 10_000;
 /// 480 MB/s, with about 90 MiB of buffers.
-const MAX_CONCURRENT_PARTS: usize = 10;
+const CONCURRENT_PARTS_MAX: usize = 10;
 
 enum Source {
     Local(UploadSource),
@@ -88,7 +88,7 @@ impl BlockCache {
         let token = FillToken::new(&destination.object);
         let upload =
             Upload { destination, token, source, context, preparation_lock: Mutex::default() };
-        let result = if length <= MAX_SINGLE_PUT_LENGTH {
+        let result = if length <= SINGLE_PUT_LENGTH_MAX {
             upload.write_whole().await
         } else {
             upload.write_in_parts().await
@@ -139,11 +139,11 @@ impl Upload<'_> {
 
     async fn complete_upload(&self, upload_id: &str) -> Result<(), StorageError> {
         let length = self.destination.object.length;
-        let part_length = length.div_ceil(MAX_PART_COUNT).next_multiple_of(PAGE_SIZE);
-        let ranges = split_at_multiples(0..length, part_length.max(MIN_PART_LENGTH));
+        let part_length = length.div_ceil(PART_COUNT_MAX).next_multiple_of(PAGE_SIZE);
+        let ranges = split_at_multiples(0..length, part_length.max(PART_LENGTH_MIN));
         let parts = stream::iter(ranges.enumerate())
             .map(|(part_index, range)| self.write_part(upload_id, part_index, range))
-            .buffered(MAX_CONCURRENT_PARTS)
+            .buffered(CONCURRENT_PARTS_MAX)
             .try_collect()
             .await?;
         match self

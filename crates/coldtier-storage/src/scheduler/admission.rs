@@ -16,7 +16,7 @@ const SMALL_READ_BYTES: u64 = 384 << 10;
 /// One group for each hexadecimal digit, and one for all other keys.
 const PARTITION_GROUP_COUNT: usize = 17;
 /// About 50 requests a second.
-const MIN_PARTITION_WINDOW: u64 = 4;
+const PARTITION_WINDOW_MIN: u64 = 4;
 /// A partition's queue holds about 5 s of requests.
 const QUEUED_ROUND_TRIPS: usize = 64;
 
@@ -130,7 +130,7 @@ impl Admission {
     /// Removes one request from the window, and the part of the window that is unused.
     pub(super) fn narrow_window(&self, partition: Partition) {
         self.resize_window(partition, |window, in_flight_count| {
-            window.min(in_flight_count).saturating_sub(1).max(MIN_PARTITION_WINDOW)
+            window.min(in_flight_count).saturating_sub(1).max(PARTITION_WINDOW_MIN)
         });
     }
 

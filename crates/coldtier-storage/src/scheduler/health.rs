@@ -17,16 +17,16 @@ const MEDIAN_STEP: f64 = 0.01;
 /// A multiple of the median, unlike a percentile, sends no hedge when latency is constant.
 const HEDGE_DELAY_FACTOR: f64 = 1.75;
 /// On a fast store, shorter stalls are more likely this node's own than the store's.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const HEDGE_DELAY_MIN: Duration = Duration::from_millis(100);
 const HEDGES_PER_SUCCESS: f64 = 0.1;
-const MAX_HEDGE_TOKENS: f64 = 16.0;
+const HEDGE_TOKENS_MAX: f64 = 16.0;
 
 const RETRIES_PER_SUCCESS: f64 = 0.5;
 const RETRIES_PER_SECOND: f64 = 10.0;
-const MAX_RETRY_TOKENS: f64 = 200.0;
+const RETRY_TOKENS_MAX: f64 = 200.0;
 
-const MIN_PAUSE: Duration = Duration::from_millis(250);
-const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// Reads stay few and large for this long after a 503, or the next burst would cause another.
 const THROTTLING_MEMORY: Duration = Duration::from_secs(10);
 
@@ -52,22 +52,22 @@ impl Health {
         Self {
             bytes_per_second: link_share.min(CONNECTION_BYTES_PER_SECOND),
             median_latency: INITIAL_MEDIAN_LATENCY,
-            hedge_tokens: MAX_HEDGE_TOKENS,
-            retry_tokens: MAX_RETRY_TOKENS,
+            hedge_tokens: HEDGE_TOKENS_MAX,
+            retry_tokens: RETRY_TOKENS_MAX,
             last_retry_refill: now,
             backoffs: FxHashMap::default(),
         }
     }
 
     pub(super) fn record_success(&mut self) {
-        self.hedge_tokens = MAX_HEDGE_TOKENS.min(self.hedge_tokens + HEDGES_PER_SUCCESS);
-        self.retry_tokens = MAX_RETRY_TOKENS.min(self.retry_tokens + RETRIES_PER_SUCCESS);
+        self.hedge_tokens = HEDGE_TOKENS_MAX.min(self.hedge_tokens + HEDGES_PER_SUCCESS);
+        self.retry_tokens = RETRY_TOKENS_MAX.min(self.retry_tokens + RETRIES_PER_SUCCESS);
     }
 
     pub(super) fn record_read_latency(&mut self, latency: Duration, byte_count: u64) {
         let is_above = latency > self.median_latency + self.estimate_transfer(byte_count);
         let factor = if is_above { 1.0 + MEDIAN_STEP } else { 1.0 - MEDIAN_STEP };
-        let min_median = MIN_HEDGE_DELAY.div_f64(HEDGE_DELAY_FACTOR);
+        let min_median = HEDGE_DELAY_MIN.div_f64(HEDGE_DELAY_FACTOR);
         self.median_latency = self.median_latency.mul_f64(factor).max(min_median);
     }
 
@@ -75,8 +75,8 @@ impl Health {
     pub(super) fn record_throttle(&mut self, partition: Partition, now: Instant) {
         let pause = match self.get_backoff(partition, now) {
             Some(backoff) if now < backoff.start + backoff.pause => return,
-            Some(backoff) => MAX_PAUSE.min(2 * backoff.pause),
-            None => MIN_PAUSE,
+            Some(backoff) => PAUSE_MAX.min(2 * backoff.pause),
+            None => PAUSE_MIN,
         };
         self.backoffs.insert(partition, Backoff { start: now, pause });
     }
@@ -102,7 +102,7 @@ impl Health {
     pub(super) fn try_spend_retry(&mut self, now: Instant) -> bool {
         let refill = (now - self.last_retry_refill).as_secs_f64() * RETRIES_PER_SECOND;
         self.last_retry_refill = now;
-        self.retry_tokens = MAX_RETRY_TOKENS.min(self.retry_tokens + refill);
+        self.retry_tokens = RETRY_TOKENS_MAX.min(self.retry_tokens + refill);
         try_spend_token(&mut self.retry_tokens)
     }
 

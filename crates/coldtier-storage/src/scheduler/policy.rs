@@ -8,7 +8,7 @@ use crate::backend::{Operation, PutCondition, Response};
 /// The assumed size of an object that is read whole: a head or the routing map.
 const WHOLE_OBJECT_BYTES: u64 = 384 << 10;
 /// An attempt times out if it transfers at less than a twentieth of the nominal rate.
-const MIN_BYTES_PER_SECOND: f64 = 4.5e6;
+const BYTES_PER_SECOND_MIN: f64 = 4.5e6;
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// Leaves a commit time to resolve an unknown outcome before its own deadline.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,13 +16,13 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 const SERVER_SIDE_TIMEOUT: Duration = Duration::from_secs(120);
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A store that refuses connections fails a request after 310 ms of backoff.
-const MAX_ATTEMPTS: u32 = 6;
+const ATTEMPTS_MAX: u32 = 6;
 /// The partition's window paces these retries, so a longer backoff would only leave it idle.
-const MAX_THROTTLED_BACKOFF: Duration = Duration::from_millis(80);
+const THROTTLED_BACKOFF_MAX: Duration = Duration::from_millis(80);
 /// A partition that throttles every attempt fails a request after 3 s of backoff.
-const MAX_THROTTLED_ATTEMPTS: u32 = 40;
+const THROTTLED_ATTEMPTS_MAX: u32 = 40;
 
 pub(super) fn is_read(operation: &Operation) -> bool {
     matches!(operation, Operation::Get { .. } | Operation::List { .. })
@@ -54,7 +54,7 @@ pub(super) fn compute_timeout(operation: &Operation, failure_count: u32) -> Dura
         Operation::Copy { .. } | Operation::CompleteUpload { .. } => SERVER_SIDE_TIMEOUT,
         _ => WRITE_TIMEOUT,
     };
-    let transfer = Duration::from_secs_f64(estimate_bytes(operation) as f64 / MIN_BYTES_PER_SECOND);
+    let transfer = Duration::from_secs_f64(estimate_bytes(operation) as f64 / BYTES_PER_SECOND_MIN);
     (base + transfer) * (1 << failure_count.min(3))
 }
 
@@ -74,12 +74,12 @@ pub(super) fn compute_backoff(
         // A second attempt could be rejected because the first one applied.
         BackendError::Unknown(_) if is_swap => 1,
         BackendError::Unknown(_) | BackendError::NotSent(_) | BackendError::Conflict => {
-            MAX_ATTEMPTS
+            ATTEMPTS_MAX
         }
-        BackendError::Throttled => MAX_THROTTLED_ATTEMPTS,
+        BackendError::Throttled => THROTTLED_ATTEMPTS_MAX,
     };
     let max_backoff =
-        if *error == BackendError::Throttled { MAX_THROTTLED_BACKOFF } else { MAX_BACKOFF };
+        if *error == BackendError::Throttled { THROTTLED_BACKOFF_MAX } else { BACKOFF_MAX };
     (failure_count < max_attempts)
         .then(|| max_backoff.min(INITIAL_BACKOFF * 2u32.saturating_pow(failure_count - 1)))
 }

@@ -4,8 +4,8 @@ use super::pattern_budget::PatternBudget;
 use super::value::coerce_scalar;
 use super::{add_context, check_limit, check_positive, check_range};
 use crate::model::limits::{
-    MAX_EXPRESSION_DEPTH, MAX_FRAGMENT_COUNT, MAX_HIGHLIGHT_QUERY_COUNT, MAX_LIST_LENGTH,
-    MAX_OPERATOR_COUNT, MAX_SCORE_PARAMETER, MAX_TEXT_QUERY_LENGTH,
+    EXPRESSION_DEPTH_MAX, FRAGMENT_COUNT_MAX, HIGHLIGHT_QUERY_COUNT_MAX, LIST_LENGTH_MAX,
+    OPERATOR_COUNT_MAX, SCORE_PARAMETER_MAX, TEXT_QUERY_LENGTH_MAX,
 };
 use crate::model::{
     Attribute, Comparison, Curve, Filter, Highlight, ID_ATTRIBUTE, Predicate, Result, ScalarType,
@@ -99,7 +99,7 @@ impl<'a> ExpressionBinder<'a> {
                 Score::Sum(scores) => Score::Sum(binder.bind_scores(scores)?),
                 Score::Max(scores) => Score::Max(binder.bind_scores(scores)?),
                 Score::Product(weight, score) => {
-                    check_range("the weight of Product", *weight, 0.0, MAX_SCORE_PARAMETER)?;
+                    check_range("the weight of Product", *weight, 0.0, SCORE_PARAMETER_MAX)?;
                     Score::Product(*weight, Box::new(binder.bind_score(score)?))
                 }
                 Score::Filter(filter) => Score::Filter(binder.bind_filter(filter)?),
@@ -123,8 +123,8 @@ impl<'a> ExpressionBinder<'a> {
 
     pub(super) fn check_highlight(&self, highlight: &Highlight) -> Result<()> {
         let Highlight { attribute, queries, fragment_limit, .. } = highlight;
-        check_limit("fragment_limit", *fragment_limit, MAX_FRAGMENT_COUNT)?;
-        check_limit("the BM25 count of Highlight", queries.len(), MAX_HIGHLIGHT_QUERY_COUNT)?;
+        check_limit("fragment_limit", *fragment_limit, FRAGMENT_COUNT_MAX)?;
+        check_limit("the BM25 count of Highlight", queries.len(), HIGHLIGHT_QUERY_COUNT_MAX)?;
         queries.iter().try_for_each(|query| self.check_text_query("Highlight", attribute, query))
     }
 
@@ -135,8 +135,8 @@ impl<'a> ExpressionBinder<'a> {
     ) -> Result<T> {
         self.depth += 1;
         self.operator_count += 1;
-        check_limit("the expression depth", self.depth, MAX_EXPRESSION_DEPTH)?;
-        check_limit("the operator count", self.operator_count, MAX_OPERATOR_COUNT)?;
+        check_limit("the expression depth", self.depth, EXPRESSION_DEPTH_MAX)?;
+        check_limit("the operator count", self.operator_count, OPERATOR_COUNT_MAX)?;
         let bound = bind_operands(self);
         self.depth -= 1;
         bound
@@ -160,7 +160,7 @@ impl<'a> ExpressionBinder<'a> {
                 return Ok(Predicate::Compare(*comparison, operand));
             }
             Predicate::In(operands) => {
-                check_limit("the list length", operands.len(), MAX_LIST_LENGTH)?;
+                check_limit("the list length", operands.len(), LIST_LENGTH_MAX)?;
                 let scalar_type = find_column_type(self.schema, name)?.scalar_type;
                 let operands = operands.iter().map(|operand| coerce_operand(operand, scalar_type));
                 return Ok(Predicate::In(operands.collect::<Result<_>>()?));
@@ -221,7 +221,7 @@ impl<'a> ExpressionBinder<'a> {
             TextInput::Text(text) => text.chars().count(),
             TextInput::Tokens(tokens) => tokens.iter().map(|t| t.chars().count().max(1)).sum(),
         };
-        check_limit("the full-text query length", length, MAX_TEXT_QUERY_LENGTH)?;
+        check_limit("the full-text query length", length, TEXT_QUERY_LENGTH_MAX)?;
         if let (TokenizerKind::PreTokenizedArray, TextInput::Text(text)) =
             (options.tokenizer, &query.input)
         {
@@ -260,6 +260,6 @@ fn coerce_operand(operand: &Value, scalar_type: ScalarType) -> Result<Value> {
 
 fn check_curve(curve: Curve) -> Result<Curve> {
     check_positive("midpoint", curve.midpoint, f64::MAX)?;
-    check_positive("exponent", curve.exponent, MAX_SCORE_PARAMETER)?;
+    check_positive("exponent", curve.exponent, SCORE_PARAMETER_MAX)?;
     Ok(curve)
 }

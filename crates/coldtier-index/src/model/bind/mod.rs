@@ -26,7 +26,7 @@ pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::bind_write;
 
-use super::limits::MAX_NAME_BYTES;
+use super::limits::NAME_BYTES_MAX;
 use super::{Filter, IndexError, Result, Schema, quote_text};
 
 /// Coerces the operands of `filter` to the types of their attributes.
@@ -48,9 +48,9 @@ fn check_limit(quantity: &str, actual: usize, maximum: usize) -> Result<()> {
 
 /// Checks an attribute name or a label.
 fn check_name(name: &str) -> Result<()> {
-    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.starts_with('$') {
+    if name.is_empty() || name.len() > NAME_BYTES_MAX || name.starts_with('$') {
         let name = quote_text(name);
-        reject!("invalid name {name}, expected 1 to {MAX_NAME_BYTES} bytes and no leading $");
+        reject!("invalid name {name}, expected 1 to {NAME_BYTES_MAX} bytes and no leading $");
     }
     Ok(())
 }

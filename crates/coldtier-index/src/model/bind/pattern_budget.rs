@@ -9,7 +9,7 @@ use regex_automata::util::syntax;
 
 use super::check_limit;
 use crate::model::Result;
-use crate::model::limits::{MAX_COMPILED_PATTERN_BYTES, MAX_PATTERN_BYTES};
+use crate::model::limits::{COMPILED_PATTERN_BYTES_MAX, PATTERN_BYTES_MAX};
 
 /// The charge for any pattern, besides its automaton.
 const BASE_BYTES: usize = 2 << 10;
@@ -31,7 +31,7 @@ impl PatternBudget {
     /// Leaves a syntax error to the compilation of the filter.
     pub(super) fn charge_regex(&self, pattern: &str) -> Result<()> {
         check_length(pattern)?;
-        let config = Config::new().utf8(false).nfa_size_limit(Some(MAX_COMPILED_PATTERN_BYTES));
+        let config = Config::new().utf8(false).nfa_size_limit(Some(COMPILED_PATTERN_BYTES_MAX));
         let syntax = syntax::Config::new().utf8(false);
         self.charge_bytes(match Compiler::new().configure(config).syntax(syntax).build(pattern) {
             Ok(automaton) => automaton.memory_usage(),
@@ -41,9 +41,9 @@ impl PatternBudget {
 
     fn charge_bytes(&self, automaton_bytes: usize) -> Result<()> {
         self.used_bytes.set(self.used_bytes.get() + BASE_BYTES + automaton_bytes);
-        if self.used_bytes.get() > MAX_COMPILED_PATTERN_BYTES {
+        if self.used_bytes.get() > COMPILED_PATTERN_BYTES_MAX {
             reject!(
-                "the compiled patterns exceed {MAX_COMPILED_PATTERN_BYTES} bytes; use fewer \
+                "the compiled patterns exceed {COMPILED_PATTERN_BYTES_MAX} bytes; use fewer \
                  patterns, fewer repetitions, or ASCII classes such as (?-u:\\w)"
             );
         }
@@ -52,5 +52,5 @@ impl PatternBudget {
 }
 
 fn check_length(pattern: &str) -> Result<()> {
-    check_limit("the pattern's size in bytes", pattern.len(), MAX_PATTERN_BYTES)
+    check_limit("the pattern's size in bytes", pattern.len(), PATTERN_BYTES_MAX)
 }

@@ -4,8 +4,8 @@ use super::expression::{ExpressionBinder, find_attribute, find_column_type, find
 use super::vector::check_elements;
 use super::{add_context, check_limit, check_name, check_positive, check_range};
 use crate::model::limits::{
-    MAX_AGGREGATE_COUNT, MAX_COMPUTED_ATTRIBUTE_COUNT, MAX_KEY_ATTRIBUTE_COUNT,
-    MAX_RESULT_ROW_COUNT, MAX_SCORE_PARAMETER, MAX_SUBQUERY_COUNT,
+    AGGREGATE_COUNT_MAX, COMPUTED_ATTRIBUTE_COUNT_MAX, KEY_ATTRIBUTE_COUNT_MAX,
+    RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
 };
 use crate::model::{
     Aggregate, AggregateQuery, ComputedAttribute, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
@@ -17,7 +17,7 @@ use crate::model::{
 /// only attributes of the schema, each once.
 pub fn bind_query(schema: &Schema, request: &QueryRequest) -> Result<QueryRequest> {
     let query_count = request.queries.len();
-    check_count("the subquery count", query_count, MAX_SUBQUERY_COUNT)?;
+    check_count("the subquery count", query_count, SUBQUERY_COUNT_MAX)?;
     if let Some(fusion) = &request.fusion {
         check_fusion(fusion, &request.queries).map_err(|error| add_context(error, "rerank_by"))?;
     }
@@ -42,8 +42,8 @@ fn check_count(quantity: &str, count: usize, maximum: usize) -> Result<()> {
 }
 
 fn check_page(limit: usize, offset: usize) -> Result<()> {
-    check_count("limit (top_k)", limit, MAX_RESULT_ROW_COUNT)?;
-    check_limit("limit plus offset", limit.saturating_add(offset), MAX_RESULT_ROW_COUNT)
+    check_count("limit (top_k)", limit, RESULT_ROW_COUNT_MAX)?;
+    check_limit("limit plus offset", limit.saturating_add(offset), RESULT_ROW_COUNT_MAX)
 }
 
 fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
@@ -54,9 +54,9 @@ fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
         reject!("weights has {} elements, expected {}", fusion.weights.len(), queries.len());
     }
     for weight in &fusion.weights {
-        check_positive("weight", *weight, MAX_SCORE_PARAMETER)?;
+        check_positive("weight", *weight, SCORE_PARAMETER_MAX)?;
     }
-    check_range("rank_constant", fusion.rank_constant, 0.0, MAX_SCORE_PARAMETER)?;
+    check_range("rank_constant", fusion.rank_constant, 0.0, SCORE_PARAMETER_MAX)?;
     check_page(fusion.limit.unwrap_or(1), fusion.offset)
 }
 
@@ -82,7 +82,7 @@ fn bind_row_query(schema: &Schema, query: &RowQuery) -> Result<RowQuery> {
 }
 
 fn check_limit_per_key(schema: &Schema, limit_per_key: &LimitPerKey) -> Result<()> {
-    check_count("limit", limit_per_key.limit, MAX_RESULT_ROW_COUNT)?;
+    check_count("limit", limit_per_key.limit, RESULT_ROW_COUNT_MAX)?;
     check_key_attributes(schema, limit_per_key.attributes.iter())
 }
 
@@ -90,7 +90,7 @@ fn check_key_attributes<'a>(
     schema: &Schema,
     mut names: impl ExactSizeIterator<Item = &'a String>,
 ) -> Result<()> {
-    check_count("the attribute count", names.len(), MAX_KEY_ATTRIBUTE_COUNT)?;
+    check_count("the attribute count", names.len(), KEY_ATTRIBUTE_COUNT_MAX)?;
     names.try_for_each(|name| find_scalar_type(schema, name).map(drop))
 }
 
@@ -141,7 +141,7 @@ fn bind_computed_attributes(
     projection: &Projection,
 ) -> Result<Vec<(String, ComputedAttribute)>> {
     let computed_attributes = &query.computed_attributes;
-    check_limit("the attribute count", computed_attributes.len(), MAX_COMPUTED_ATTRIBUTE_COUNT)?;
+    check_limit("the attribute count", computed_attributes.len(), COMPUTED_ATTRIBUTE_COUNT_MAX)?;
     check_labels(computed_attributes.iter().map(|(label, _)| label))?;
     let bound = computed_attributes.iter().map(|(label, computed)| {
         let is_returned = match projection {
@@ -182,8 +182,8 @@ fn check_labels<'a>(labels: impl Iterator<Item = &'a String>) -> Result<()> {
 }
 
 fn bind_aggregate_query(schema: &Schema, query: &AggregateQuery) -> Result<AggregateQuery> {
-    check_count("the aggregate count", query.aggregates.len(), MAX_AGGREGATE_COUNT)?;
-    check_limit("the group_by key count", query.group_by.len(), MAX_KEY_ATTRIBUTE_COUNT)?;
+    check_count("the aggregate count", query.aggregates.len(), AGGREGATE_COUNT_MAX)?;
+    check_limit("the group_by key count", query.group_by.len(), KEY_ATTRIBUTE_COUNT_MAX)?;
     if !query.group_by.is_empty() {
         check_page(query.limit, 0)?;
     }

@@ -3,7 +3,7 @@
 use super::inference::{infer_attribute_types, infer_id_type};
 use super::{add_context, check_limit, check_name, check_range};
 use crate::model::limits::{
-    MAX_ATTRIBUTE_COUNT, MAX_DIMENSION_COUNT, MAX_SCORE_PARAMETER, MAX_VECTOR_COLUMN_COUNT,
+    ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, SCORE_PARAMETER_MAX, VECTOR_COLUMN_COUNT_MAX,
 };
 use crate::model::{
     Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, FullTextOptions,
@@ -27,7 +27,7 @@ pub(super) fn evolve_schema(current: Option<&Schema>, request: &WriteRequest) ->
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
     }
     schema.id_type = resolve_id_type(schema.id_type, request)?;
-    check_limit("the attribute count", schema.attributes.len(), MAX_ATTRIBUTE_COUNT)?;
+    check_limit("the attribute count", schema.attributes.len(), ATTRIBUTE_COUNT_MAX)?;
     check_vector_columns(&schema, request.distance_metric)?;
     Ok(schema)
 }
@@ -113,9 +113,9 @@ fn create_attribute(
             if schema.id_type.is_some() {
                 reject!("vector columns are fixed when the namespace is created");
             }
-            if !(1..=MAX_DIMENSION_COUNT).contains(&(dimension_count as usize)) {
+            if !(1..=DIMENSION_COUNT_MAX).contains(&(dimension_count as usize)) {
                 reject!(
-                    "vector has {dimension_count} dimensions, expected 1 to {MAX_DIMENSION_COUNT}"
+                    "vector has {dimension_count} dimensions, expected 1 to {DIMENSION_COUNT_MAX}"
                 );
             }
             let Some(metric) = metric else { reject!("a vector column requires distance_metric") };
@@ -158,9 +158,9 @@ fn check_index_settings(attribute: &Attribute) -> Result<()> {
 }
 
 fn check_full_text_options(options: &FullTextOptions, value_type: ValueType) -> Result<()> {
-    check_range("k1", options.k1, 0.0, MAX_SCORE_PARAMETER)?;
+    check_range("k1", options.k1, 0.0, SCORE_PARAMETER_MAX)?;
     check_range("b", options.b, 0.0, 1.0)?;
-    check_range("k3", options.k3, 0.0, MAX_SCORE_PARAMETER)?;
+    check_range("k3", options.k3, 0.0, SCORE_PARAMETER_MAX)?;
     if !(1..=254).contains(&options.max_token_length) {
         reject!("max_token_length is {}, expected 1 to 254", options.max_token_length);
     }
@@ -193,7 +193,7 @@ fn check_ann_settings(value_type: ValueType, change: &AttributeChange) -> Result
 
 fn check_vector_columns(schema: &Schema, request_metric: Option<DistanceMetric>) -> Result<()> {
     let metrics: Vec<_> = schema.iter_vector_columns().map(|(.., vector)| vector.metric).collect();
-    check_limit("the vector column count", metrics.len(), MAX_VECTOR_COLUMN_COUNT)?;
+    check_limit("the vector column count", metrics.len(), VECTOR_COLUMN_COUNT_MAX)?;
     match (request_metric, metrics.first()) {
         (Some(metric), Some(expected)) if !metrics.contains(&metric) => {
             reject!("distance_metric is {metric}, but the namespace uses {expected}")

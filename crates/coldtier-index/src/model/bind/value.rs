@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 
 use super::vector::coerce_vector;
 use super::{add_context, check_limit};
-use crate::model::limits::{MAX_FILTERABLE_VALUE_BYTES, MAX_ID_BYTES, MAX_VALUE_BYTES};
+use crate::model::limits::{FILTERABLE_VALUE_BYTES_MAX, ID_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::model::{
     Attribute, Id, Result, ScalarType, Value, ValueType, parse_datetime, parse_uuid,
 };
@@ -17,9 +17,9 @@ pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
     match convert_scalar(value, id_type) {
         Some(Value::Uint(id)) => Ok(Id::Uint(id)),
         Some(Value::Uuid(id)) => Ok(Id::Uuid(id)),
-        Some(Value::String(id)) if id.len() <= MAX_ID_BYTES => Ok(Id::String(id)),
+        Some(Value::String(id)) if id.len() <= ID_BYTES_MAX => Ok(Id::String(id)),
         Some(Value::String(id)) => {
-            reject!("id {value} has {} bytes, expected at most {MAX_ID_BYTES}", id.len())
+            reject!("id {value} has {} bytes, expected at most {ID_BYTES_MAX}", id.len())
         }
         _ => reject!("id is {value}, expected type {id_type}"),
     }
@@ -68,9 +68,9 @@ fn read_integer(value: &Value) -> Option<i128> {
 pub(super) fn coerce_attribute_value(value: &Value, attribute: &Attribute) -> Result<Value> {
     let coerce_element = |element, scalar_type| {
         let element = coerce_scalar(element, scalar_type)?;
-        if attribute.filterable && element.get_logical_size() > MAX_FILTERABLE_VALUE_BYTES {
+        if attribute.filterable && element.get_logical_size() > FILTERABLE_VALUE_BYTES_MAX {
             reject!(
-                "value {element} exceeds the {MAX_FILTERABLE_VALUE_BYTES} bytes of a filterable \
+                "value {element} exceeds the {FILTERABLE_VALUE_BYTES_MAX} bytes of a filterable \
                  value; set \"filterable\": false in the schema"
             );
         }
@@ -94,6 +94,6 @@ pub(super) fn coerce_attribute_value(value: &Value, attribute: &Attribute) -> Re
         (ValueType::Vector(vector_type), _) => Value::Vector(coerce_vector(value, vector_type)?),
         (value_type, _) => reject!("value is {value}, expected type {value_type}"),
     };
-    check_limit("the value's size in bytes", coerced.get_logical_size(), MAX_VALUE_BYTES)?;
+    check_limit("the value's size in bytes", coerced.get_logical_size(), VALUE_BYTES_MAX)?;
     Ok(coerced)
 }

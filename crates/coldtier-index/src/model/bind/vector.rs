@@ -7,7 +7,7 @@ use base64::prelude::BASE64_STANDARD;
 use half::f16;
 use half::vec::HalfFloatVecExt;
 
-use crate::model::limits::MAX_VECTOR_ELEMENT_MAGNITUDE;
+use crate::model::limits::VECTOR_ELEMENT_MAGNITUDE_MAX;
 use crate::model::{ElementType, Result, Value, Vector, VectorType, quote_text};
 
 /// Decodes base64 of little-endian single-precision elements, which need not be finite.
@@ -48,7 +48,7 @@ pub(super) fn check_elements(elements: &[f32], vector_type: VectorType) -> Resul
     if elements.len() != expected as usize {
         reject!("vector has {} dimensions, expected {expected}", elements.len());
     }
-    check_magnitudes(elements, MAX_VECTOR_ELEMENT_MAGNITUDE)
+    check_magnitudes(elements, VECTOR_ELEMENT_MAGNITUDE_MAX)
 }
 
 fn check_magnitudes(elements: &[f32], maximum: f32) -> Result<()> {

@@ -6,7 +6,7 @@ use super::expression::ExpressionBinder;
 use super::schema::evolve_schema;
 use super::value::{coerce_attribute_value, coerce_id};
 use super::{add_context, bind_filter, check_limit};
-use crate::model::limits::MAX_DOCUMENT_BYTES;
+use crate::model::limits::DOCUMENT_BYTES_MAX;
 use crate::model::{
     BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
     UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
@@ -118,7 +118,7 @@ impl WriteBinder<'_> {
             bound.insert(index, (attribute.id, value));
         }
         let size = bound.iter().map(|(_, value)| value.get_logical_size()).sum();
-        check_limit("the document's size in bytes", size, MAX_DOCUMENT_BYTES)?;
+        check_limit("the document's size in bytes", size, DOCUMENT_BYTES_MAX)?;
         Ok(bound)
     }
 

@@ -7,7 +7,7 @@ use crate::model::Result;
 use crate::segment::encoding::{PackedArray, write_offset, write_slice, write_varint};
 use crate::segment::term_block::{BlockIndex, RESTART_INTERVAL};
 
-const MIN_BLOCK_SIZE: u64 = 4 << 10;
+const BLOCK_SIZE_MIN: u64 = 4 << 10;
 
 /// The block size is the square root of this times the dictionary size. The index in the root and
 /// the bytes read per term then grow alike, and one level serves a dictionary of any size:
@@ -16,7 +16,7 @@ const BLOCK_SIZE_FACTOR: u64 = 16;
 
 /// Keys with long common prefixes need long separators. Blocks grow to this multiple of the
 /// separator, which bounds the index relative to the dictionary.
-const MIN_BYTES_PER_SEPARATOR_BYTE: usize = 128;
+const BYTES_PER_SEPARATOR_BYTE_MIN: usize = 128;
 
 /// Splits ascending terms into blocks.
 pub(super) struct DictionaryWriter<'a, 'w> {
@@ -37,7 +37,7 @@ pub(super) struct DictionaryWriter<'a, 'w> {
 impl<'a, 'w> DictionaryWriter<'a, 'w> {
     /// Creates a writer for about `estimated_size` bytes of terms and postings.
     pub(super) fn new(output: &'a mut DataWriter<'w>, estimated_size: u64) -> Self {
-        let target_block_size = (estimated_size * BLOCK_SIZE_FACTOR).isqrt().max(MIN_BLOCK_SIZE);
+        let target_block_size = (estimated_size * BLOCK_SIZE_FACTOR).isqrt().max(BLOCK_SIZE_MIN);
         Self {
             start: output.get_offset(),
             output,
@@ -65,7 +65,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
             key.iter().zip(&self.previous_key).take_while(|(a, b)| a == b).count();
         // Postings larger than a block get their own, so that no other term's lookup reads them.
         let size_limit =
-            self.target_block_size.max((shared_length + 1) * MIN_BYTES_PER_SEPARATOR_BYTE);
+            self.target_block_size.max((shared_length + 1) * BYTES_PER_SEPARATOR_BYTE_MIN);
         if self.block_term_count > 0 && self.entries.len().max(postings.len()) >= size_limit {
             self.flush_block()?;
             self.separators.extend_from_slice(&key[..=shared_length]);

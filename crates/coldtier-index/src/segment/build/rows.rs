@@ -18,24 +18,24 @@ use crate::segment::row_block::{BlockOffsets, RowLayout};
 
 /// Smaller blocks waste fewer bytes per row read, and enlarge the root by 3.5 bytes each.
 const TARGET_BLOCK_SIZE: u64 = 32 << 10;
-const MIN_ROWS_PER_BLOCK: u64 = 4;
-const MAX_ROWS_PER_BLOCK: u64 = 32;
+const ROWS_PER_BLOCK_MIN: u64 = 4;
+const ROWS_PER_BLOCK_MAX: u64 = 32;
 
 /// Above this row count, block offsets are in the data, to keep the root small.
-const MAX_ROWS_WITH_ROOT_OFFSETS: u32 = 250_000;
+const ROWS_WITH_ROOT_OFFSETS_MAX: u32 = 250_000;
 
 /// A batch ends at the first block that reaches its size or row count. Small batches let a small
 /// build use several threads; large ones keep the runs of a large build few.
 const PREFERRED_BATCH_COUNT: u64 = 128;
-const MIN_BATCH_SIZE: u64 = 1 << 20;
-const MAX_BATCH_SIZE: u64 = 8 << 20;
+const BATCH_SIZE_MIN: u64 = 1 << 20;
+const BATCH_SIZE_MAX: u64 = 8 << 20;
 const BATCH_ROW_COUNT: u32 = 32 << 10;
 
 /// The size of the batches in memory at once.
 const PARALLEL_SIZE: u64 = 56 << 20;
 
 /// A build with fewer batches stays on the calling thread.
-const MIN_PARALLEL_BATCH_COUNT: usize = 3;
+const PARALLEL_BATCH_COUNT_MIN: usize = 3;
 
 /// The output for a range of whole blocks.
 struct EncodedBatch {
@@ -63,7 +63,7 @@ impl<'a> RowWriter<'a> {
         let row_count = staged.get_row_count();
         let rows_per_block = (TARGET_BLOCK_SIZE * u64::from(row_count))
             .div_ceil(staged.get_size(0..row_count).max(1))
-            .clamp(MIN_ROWS_PER_BLOCK, MAX_ROWS_PER_BLOCK) as u32;
+            .clamp(ROWS_PER_BLOCK_MIN, ROWS_PER_BLOCK_MAX) as u32;
         Ok(Self { staged, order, fields, compressor: staged.train_compressor()?, rows_per_block })
     }
 
@@ -77,10 +77,10 @@ impl<'a> RowWriter<'a> {
         let mut block_offsets = vec![0];
         let mut runs_by_field = vec![Vec::new(); self.fields.len()];
         let total_size = self.staged.get_size(0..self.staged.get_row_count());
-        let batch_size = (total_size / PREFERRED_BATCH_COUNT).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+        let batch_size = (total_size / PREFERRED_BATCH_COUNT).clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
         let batches = self.split_into_batches(batch_size);
         let group_length = match batches.len() {
-            ..MIN_PARALLEL_BATCH_COUNT => 1,
+            ..PARALLEL_BATCH_COUNT_MIN => 1,
             _ => rayon::current_num_threads().min((PARALLEL_SIZE / batch_size) as usize),
         };
         for group in batches.chunks(group_length) {
@@ -105,7 +105,7 @@ impl<'a> RowWriter<'a> {
 
     fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
         let (row_count, size) = (self.staged.get_row_count(), output.get_offset());
-        let offsets = if row_count <= MAX_ROWS_WITH_ROOT_OFFSETS {
+        let offsets = if row_count <= ROWS_WITH_ROOT_OFFSETS_MAX {
             BlockOffsets::Root(PackedArray::pack(block_offsets))
         } else {
             BlockOffsets::Data(output.write_array(block_offsets)?)

@@ -14,10 +14,10 @@ use crate::segment::row::Row;
 const SAMPLE_ROW_COUNT: usize = 256;
 
 /// The library trains on at most 16 KiB, so a long string contributes only a prefix.
-const MAX_SAMPLE_STRING_SIZE: usize = 4 << 10;
+const SAMPLE_STRING_SIZE_MAX: usize = 4 << 10;
 
 /// With less text in the sample, the symbol table (2.3 KB) and its training do not pay off.
-const MIN_SAMPLE_SIZE: usize = 8 << 10;
+const SAMPLE_SIZE_MIN: usize = 8 << 10;
 
 /// Uncompressed rows, by the index at which they were added.
 pub(super) struct StagedRows {
@@ -59,7 +59,7 @@ impl StagedRows {
 
     /// Returns a compressor for the strings of the rows, or `None` if there are too few.
     pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
-        if self.get_size(0..self.get_row_count()) < MIN_SAMPLE_SIZE as u64 {
+        if self.get_size(0..self.get_row_count()) < SAMPLE_SIZE_MIN as u64 {
             return Ok(None);
         }
         let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
@@ -70,7 +70,7 @@ impl StagedRows {
             }
         }
         let sample_size: usize = sample.iter().map(Vec::len).sum();
-        Ok((sample_size * stride >= MIN_SAMPLE_SIZE)
+        Ok((sample_size * stride >= SAMPLE_SIZE_MIN)
             .then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect())))
     }
 }
@@ -78,7 +78,7 @@ impl StagedRows {
 fn collect_strings(value: &Value, sample: &mut Vec<Vec<u8>>) {
     match value {
         Value::String(text) => {
-            sample.push(text.as_bytes()[..text.len().min(MAX_SAMPLE_STRING_SIZE)].to_vec());
+            sample.push(text.as_bytes()[..text.len().min(SAMPLE_STRING_SIZE_MAX)].to_vec());
         }
         Value::Array(elements) => {
             elements.iter().take(SAMPLE_ROW_COUNT).for_each(|value| collect_strings(value, sample));

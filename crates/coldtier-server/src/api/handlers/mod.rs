@@ -20,10 +20,10 @@ use serde::Serialize;
 
 use super::auth::Grant;
 use super::body::{
-    MIN_COMPRESSED_BYTES, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
+    COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
 };
 use super::error::{ApiError, ErrorKind, Result};
-use super::{Api, ApiState, MAX_BODY_BYTES, NamespaceOperation, Route};
+use super::{Api, ApiState, BODY_BYTES_MAX, NamespaceOperation, Route};
 
 pub(super) use query::SlowQueryLog;
 
@@ -45,7 +45,7 @@ pub(super) async fn handle_request(
 ) -> Result<Response> {
     let started_at = api.runtime.now();
     let (parts, body) = request.into_parts();
-    let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(report_internal_error)?;
+    let body = to_bytes(body, BODY_BYTES_MAX).await.map_err(report_internal_error)?;
     let route: &Route = get_extension(&parts)?;
     let body = api.bodies.decode_body(&parts.headers, body, route).await?;
     let scope = RequestScope { api: &api, parts: &parts, route, body: body.bytes, started_at };
@@ -105,7 +105,7 @@ impl RequestScope<'_> {
 
     async fn build_response(&self, json: Vec<u8>) -> Result<Response> {
         let content_type = (header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        if json.len() < MIN_COMPRESSED_BYTES || !accepts_gzip(&self.parts.headers) {
+        if json.len() < COMPRESSED_BYTES_MIN || !accepts_gzip(&self.parts.headers) {
             return Ok(([content_type], json).into_response());
         }
         let work_bytes = json.len() * COMPRESSION_COST;

@@ -10,7 +10,7 @@ use crate::api::error::{ApiError, Result};
 use crate::api::wire::{describe_metadata, describe_schema};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
-const MAX_PAGE_SIZE: usize = 1000;
+const PAGE_SIZE_MAX: usize = 1000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,8 +28,8 @@ pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>>
         serde_urlencoded::from_str(scope.parts.uri.query().unwrap_or_default())
             .map_err(|error| ApiError::reject_value(format_args!("query parameters: {error}")))?;
     let page_size = page_size.unwrap_or(DEFAULT_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&page_size) {
-        let message = format_args!("page_size is {page_size}, expected 1 to {MAX_PAGE_SIZE}");
+    if !(1..=PAGE_SIZE_MAX).contains(&page_size) {
+        let message = format_args!("page_size is {page_size}, expected 1 to {PAGE_SIZE_MAX}");
         return Err(ApiError::reject_value(message));
     }
     let mut names = Vec::new();

@@ -14,7 +14,7 @@ use crate::api::wire::{
     parse_schema_update, parse_write,
 };
 
-const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
 pub(super) async fn write_namespace(
     scope: &RequestScope<'_>,
@@ -92,9 +92,9 @@ async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
     let Some(key) = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned() else {
         return Ok(options);
     };
-    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+    if !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()) {
         return Err(ApiError::reject_value(format_args!(
-            "Idempotency-Key has {} bytes, expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
+            "Idempotency-Key has {} bytes, expected 1 to {IDEMPOTENCY_KEY_BYTES_MAX}",
             key.len()
         )));
     }

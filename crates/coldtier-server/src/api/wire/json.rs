@@ -14,11 +14,11 @@ use crate::api::error::{ApiError, ErrorKind, Result};
 
 /// The most memory for the array elements and object members of one body, not counting the
 /// contents of strings and vectors. Without it, the two bytes `0,` would each take 32.
-const MAX_STRUCTURE_BYTES: usize = 256 << 20;
+const STRUCTURE_BYTES_MAX: usize = 256 << 20;
 const TOO_MANY_VALUES: &str = "the body has too many JSON values";
 const INVALID_NESTED_JSON: &str = "within the value";
 /// The parser's messages quote their input; longer ones are truncated.
-const MAX_MESSAGE_LENGTH: usize = 1024;
+const MESSAGE_LENGTH_MAX: usize = 1024;
 
 thread_local! {
     /// The structure bytes of the current [`parse_json`] call. Derived deserializers take no state.
@@ -39,7 +39,7 @@ pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Resu
         Err(error_with_path) => error_with_path.to_string(),
         Ok(_) => error.to_string(),
     };
-    Err(classify_error(&error, message.chars().take(MAX_MESSAGE_LENGTH).collect()))
+    Err(classify_error(&error, message.chars().take(MESSAGE_LENGTH_MAX).collect()))
 }
 
 fn classify_error(error: &serde_json::Error, message: String) -> ApiError {
@@ -68,13 +68,13 @@ pub(super) fn parse_nested_json<'a, T: Deserialize<'a>, E: de::Error>(
     })
 }
 
-/// Appends `item` and counts it against [`MAX_STRUCTURE_BYTES`].
+/// Appends `item` and counts it against [`STRUCTURE_BYTES_MAX`].
 pub(super) fn push_counted<T, E: de::Error>(items: &mut Vec<T>, item: T) -> Result<(), E> {
     let previous_capacity = items.capacity();
     items.push(item);
     let total = STRUCTURE_BYTES.get() + (items.capacity() - previous_capacity) * size_of::<T>();
     STRUCTURE_BYTES.set(total);
-    if total > MAX_STRUCTURE_BYTES {
+    if total > STRUCTURE_BYTES_MAX {
         return Err(E::custom(format_args!("{TOO_MANY_VALUES}; split the request")));
     }
     Ok(())

@@ -7,7 +7,7 @@ const WORD_SCALES: [f64; 3] = [1e-8, 1e-16, 1e-24];
 const DISCARDED_BIT_COUNT: u32 = f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS;
 
 /// Exceeds the error of the `f64` approximation, in units of its last place.
-const MAX_ERROR: u64 = 16;
+const ERROR_MAX: u64 = 16;
 
 /// Returns the JSON number at the start of `text` and its length.
 #[inline]
@@ -42,7 +42,7 @@ fn parse_short_decimal(text: &[u8]) -> Option<(f32, usize)> {
         if let Some(next) = word.get(word_digit_count) {
             let digit_count = 8 * word_index + word_digit_count;
             let discarded = value.to_bits() % (1 << DISCARDED_BIT_COUNT);
-            let is_ambiguous = discarded.abs_diff(1 << (DISCARDED_BIT_COUNT - 1)) < MAX_ERROR;
+            let is_ambiguous = discarded.abs_diff(1 << (DISCARDED_BIT_COUNT - 1)) < ERROR_MAX;
             if digit_count == 0 || next.eq_ignore_ascii_case(&b'e') || is_ambiguous {
                 return None;
             }

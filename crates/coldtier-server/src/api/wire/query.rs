@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldtier_engine::RecallRequest;
-use coldtier_index::model::limits::MAX_RESULT_ROW_COUNT;
+use coldtier_index::model::limits::RESULT_ROW_COUNT_MAX;
 use coldtier_index::model::{
     Aggregate, AggregateQuery, DistanceMetric, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
     Query, QueryRequest, RankFusion, Ranking, RowQuery, SortKey, quote_text,
@@ -18,12 +18,12 @@ use super::vector::rewrite_query_vectors;
 use crate::api::error::{ApiError, Result};
 
 const DEFAULT_STALENESS_SECONDS: u64 = 60;
-const MAX_STALENESS_SECONDS: u64 = 3600;
+const STALENESS_SECONDS_MAX: u64 = 3600;
 const DEFAULT_RANK_CONSTANT: f64 = 60.0;
 const DEFAULT_RECALL_TOP_K: usize = 10;
 const DEFAULT_RECALL_SAMPLE_COUNT: usize = 25;
 /// Each sample is an exhaustive search.
-const MAX_RECALL_SAMPLE_COUNT: usize = 200;
+const RECALL_SAMPLE_COUNT_MAX: usize = 200;
 
 /// A query or multi-query.
 pub(in crate::api) struct ParsedQuery {
@@ -126,14 +126,14 @@ fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {
 fn parse_consistency(consistency: Consistency) -> Result<coldtier_engine::Consistency> {
     let max_staleness_seconds = match (consistency.level, consistency.max_staleness_seconds) {
         (Some(ConsistencyLevel::Eventual), None) => Some(DEFAULT_STALENESS_SECONDS),
-        (Some(ConsistencyLevel::Eventual), Some(seconds @ ..=MAX_STALENESS_SECONDS)) => {
+        (Some(ConsistencyLevel::Eventual), Some(seconds @ ..=STALENESS_SECONDS_MAX)) => {
             Some(seconds)
         }
         (_, None) => None,
         (_, Some(seconds)) => {
             return Err(ApiError::reject_value(format_args!(
                 "consistency.max_staleness_seconds is {seconds}, expected at most \
-                 {MAX_STALENESS_SECONDS} and the level \"eventual\""
+                 {STALENESS_SECONDS_MAX} and the level \"eventual\""
             )));
         }
     };
@@ -224,7 +224,7 @@ impl QueryBody {
             aggregates: aggregates.collect::<Result<_>>()?,
             filter: parse_filter_field("filters", self.filters.take())?,
             group_by: group_by.map_err(|error| error.add_context("group_by"))?,
-            limit: self.take_total_limit()?.unwrap_or(MAX_RESULT_ROW_COUNT),
+            limit: self.take_total_limit()?.unwrap_or(RESULT_ROW_COUNT_MAX),
         })
     }
 
@@ -357,7 +357,7 @@ pub(in crate::api) fn parse_recall(body: &[u8]) -> Result<(RecallRequest, bool)>
     let body: RecallBody = parse_json(if body.is_empty() { b"{}" } else { body })?;
     let ranking = body.rank_by.as_ref().map(parse_ranking).transpose();
     let (query, default_count, max_count) = match ranking.map_err(|e| e.add_context("rank_by"))? {
-        None => (None, DEFAULT_RECALL_SAMPLE_COUNT, MAX_RECALL_SAMPLE_COUNT),
+        None => (None, DEFAULT_RECALL_SAMPLE_COUNT, RECALL_SAMPLE_COUNT_MAX),
         Some(Ranking::ApproximateNearest(query)) => (Some(query), 1, 1),
         Some(_) => return Err(ApiError::reject_unsupported("rank_by other than ANN")),
     };

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use coldtier_index::model::limits::{MAX_ATTRIBUTE_COUNT, MAX_NAME_BYTES};
+use coldtier_index::model::limits::{ATTRIBUTE_COUNT_MAX, NAME_BYTES_MAX};
 use coldtier_index::model::{
     ID_ATTRIBUTE, NamedValues, UntypedRow, VECTOR_ATTRIBUTE, Value, Vector, quote_text,
 };
@@ -149,15 +149,15 @@ fn transpose_columns(mut columns: Columns) -> Result<Vec<UntypedRow>> {
 /// Runs before each row gets a copy of every name.
 fn check_columns(columns: &[(String, List<Json>)], row_count: usize) -> Result<()> {
     let reject = |message| Err(ApiError::reject_value(message));
-    if columns.len() > MAX_ATTRIBUTE_COUNT {
+    if columns.len() > ATTRIBUTE_COUNT_MAX {
         let count = columns.len();
         return reject(format!(
-            "there are {count} columns, expected at most {MAX_ATTRIBUTE_COUNT}"
+            "there are {count} columns, expected at most {ATTRIBUTE_COUNT_MAX}"
         ));
     }
     for (name, List(values)) in columns {
-        if name.len() > MAX_NAME_BYTES {
-            return reject(format!("the name {} exceeds {MAX_NAME_BYTES} bytes", quote_text(name)));
+        if name.len() > NAME_BYTES_MAX {
+            return reject(format!("the name {} exceeds {NAME_BYTES_MAX} bytes", quote_text(name)));
         }
         if values.len() != row_count {
             let count = values.len();

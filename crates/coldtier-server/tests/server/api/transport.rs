@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use coldtier_server::api::MAX_BODY_BYTES;
+use coldtier_server::api::BODY_BYTES_MAX;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -57,7 +57,7 @@ async fn bounds_the_decompressed_size() {
         *body.last_chunk_mut().unwrap() = (size as u32).to_le_bytes();
         body
     };
-    send_body(declare_size(MAX_BODY_BYTES + 1)).await.assert_error(413, "expected at most");
+    send_body(declare_size(BODY_BYTES_MAX + 1)).await.assert_error(413, "expected at most");
     send_body(declare_size(10)).await.assert_error(400, "invalid gzip body");
     send_body(compress_bytes(b"{}").repeat(2)).await.assert_error(400, "one gzip member");
     send_body(b"{\"deletes\": []}".to_vec()).await.assert_error(400, "invalid gzip body");

@@ -29,9 +29,9 @@ use super::{CacheMetrics, DiskCacheConfig};
 const BYTES_PER_SLOT: u64 = 32 << 10;
 /// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
 /// prefetch, it addresses 2 TiB.
-const MAX_SLOT_COUNT: u64 = 1 << 18;
+const SLOT_COUNT_MAX: u64 = 1 << 18;
 /// Background writes beyond this many queued bytes are dropped.
-const MAX_WRITE_BACKLOG: usize = 192 << 20;
+const WRITE_BACKLOG_MAX: usize = 192 << 20;
 const READS_PER_JOB: usize = 16;
 /// After this time the store is faster than a stalled disk.
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
@@ -58,7 +58,7 @@ struct DiskRead {
 
 impl DiskCache {
     pub(super) fn open(config: &DiskCacheConfig, runtime: Runtime) -> io::Result<Self> {
-        let slot_count = (config.capacity / BYTES_PER_SLOT).clamp(1, MAX_SLOT_COUNT);
+        let slot_count = (config.capacity / BYTES_PER_SLOT).clamp(1, SLOT_COUNT_MAX);
         let index_size = slot_count * SLOT_SIZE as u64;
         let geometry =
             Geometry { data_size: config.capacity.saturating_sub(index_size), slot_count };
@@ -73,7 +73,7 @@ impl DiskCache {
             data_file,
             index_file,
             index: Mutex::new(DiskIndex::recover(geometry, &slots)),
-            write_backlog: Arc::new(Semaphore::new(MAX_WRITE_BACKLOG)),
+            write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
             retention: Arc::new(Semaphore::new(1)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
