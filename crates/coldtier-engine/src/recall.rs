@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldtier_index::model::{
     Filter, IndexError, Projection, Query, QueryRequest, QueryResult, Ranking, ResultRow, RowQuery,
-    Value, ValueType, Vector, VectorQuery,
+    Value, ValueType, VectorQuery,
 };
 use coldtier_index::plan::{Reader, try_join_all};
 use coldtier_index::query;
@@ -75,13 +75,7 @@ async fn read_queries(
     let documents = try_join_all(reads).await?;
     let vectors = documents.iter().flatten().filter_map(|document| {
         match document.get_value(attribute.id)? {
-            Value::Vector(Vector::F32(elements)) => Some(elements.clone()),
-            Value::Vector(Vector::F16(elements)) => {
-                Some(elements.iter().map(|&e| e.into()).collect())
-            }
-            Value::Vector(Vector::I8(elements)) => {
-                Some(elements.iter().map(|&e| e.into()).collect())
-            }
+            Value::Vector(vector) => Some(vector.to_f32().into_owned()),
             _ => None,
         }
     });

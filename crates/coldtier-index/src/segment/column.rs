@@ -81,30 +81,30 @@ impl StoredArray {
 
 /// An optional integer for each row; see [`Field::column`](super::Field::column).
 #[derive(Clone, Copy)]
-pub struct Column<'a> {
+pub(crate) struct Column<'a> {
     pub(super) data: SegmentReader<'a>,
     pub(super) array: StoredArray,
 }
 
 impl Column<'_> {
     /// Returns the stored size in bytes.
-    pub fn get_size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         let range = self.array.get_byte_range();
         range.end - range.start
     }
 
     /// Adds the whole column to the next round.
-    pub fn request_all(&self) {
+    pub(crate) fn request_all(&self) {
         request_uncached_range(self.data, self.array.get_byte_range());
     }
 
     /// Reads the whole column in at most one round.
-    pub async fn read_all(&self) -> Result<ColumnValues> {
+    pub(crate) async fn read_all(&self) -> Result<ColumnValues> {
         self.array.read_array(self.data).await.map(ColumnValues)
     }
 
     /// Reads the values of `ordinals` in at most one round, without the rest of a large column.
-    pub async fn read_values(&self, ordinals: &[u32]) -> Result<Vec<Option<u32>>> {
+    pub(crate) async fn read_values(&self, ordinals: &[u32]) -> Result<Vec<Option<u32>>> {
         let elements = self.array.read_elements(self.data, ordinals).await?;
         Ok(elements.into_iter().map(decode_element).collect())
     }
@@ -112,12 +112,12 @@ impl Column<'_> {
 
 /// The values of all rows.
 #[derive(Clone, Debug)]
-pub struct ColumnValues(PackedArray);
+pub(crate) struct ColumnValues(PackedArray);
 
 impl ColumnValues {
     /// Returns the value of `ordinal`, or `None` if the row lacks the attribute.
     #[inline]
-    pub fn get(&self, ordinal: u32) -> Option<u32> {
+    pub(crate) fn get(&self, ordinal: u32) -> Option<u32> {
         decode_element(self.0.get(ordinal))
     }
 

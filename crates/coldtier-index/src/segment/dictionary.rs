@@ -5,16 +5,16 @@ use super::term_block::{Term, TermBlock, TermCursor};
 use crate::model::Result;
 
 /// The term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
-pub struct Dictionary(pub(super) Vec<TermBlock>);
+pub(crate) struct Dictionary(pub(super) Vec<TermBlock>);
 
 impl Dictionary {
     /// Returns the number of distinct keys.
-    pub fn get_term_count(&self) -> u32 {
+    pub(crate) fn get_term_count(&self) -> u32 {
         self.0.last().map_or(0, |block| block.ranks.end)
     }
 
     /// Returns the key with `rank`.
-    pub fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+    pub(crate) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         match self.0.get(self.0.partition_point(|block| block.ranks.end <= rank)) {
             Some(block) => block.get_key(rank),
             None => Err(create_corruption_error(format!(
@@ -25,12 +25,12 @@ impl Dictionary {
     }
 
     /// Calls `visit` with each key, in ascending order.
-    pub fn for_each_key(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    pub(crate) fn for_each_key(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         self.for_each_entry(|key, _| visit(key))
     }
 
     /// Calls `visit` with each term, in ascending order of key.
-    pub fn for_each_term(&self, mut visit: impl FnMut(Term) -> Result<()>) -> Result<()> {
+    pub(crate) fn for_each_term(&self, mut visit: impl FnMut(Term) -> Result<()>) -> Result<()> {
         self.for_each_entry(|_, cursor| visit(cursor.get_term()?))
     }
 

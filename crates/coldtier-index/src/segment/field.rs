@@ -14,7 +14,7 @@ use crate::plan::SegmentReader;
 
 /// The totals from which BM25 derives the document count and the mean length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FieldTotals {
+pub(crate) struct FieldTotals {
     /// The number of rows that have the attribute.
     pub document_count: u32,
     /// The number of tokens in those rows; 0 unless the field is full-text.
@@ -51,7 +51,7 @@ impl FieldLayout {
 /// [`encode_key`](super::encode_key). Every read takes at most one round, and results include
 /// deleted rows.
 #[derive(Clone, Copy)]
-pub struct Field<'a> {
+pub(crate) struct Field<'a> {
     pub(super) data: SegmentReader<'a>,
     pub(super) layout: &'a FieldLayout,
     pub(super) row_count: u32,
@@ -65,39 +65,42 @@ impl<'a> Field<'a> {
     /// | id, or scalar attribute | the [`Term::rank`] of the row's value |
     /// | array attribute | 0 |
     /// | full text | the number of tokens |
-    pub fn get_column(&self) -> Column<'a> {
+    pub(crate) fn get_column(&self) -> Column<'a> {
         Column { data: self.data, array: self.layout.column }
     }
 
     /// Returns the totals over all rows.
-    pub fn get_totals(&self) -> FieldTotals {
+    pub(crate) fn get_totals(&self) -> FieldTotals {
         self.layout.totals
     }
 
     /// Returns the number of distinct keys.
-    pub fn get_term_count(&self) -> u32 {
+    pub(crate) fn get_term_count(&self) -> u32 {
         self.layout.blocks.get_first_rank(self.layout.blocks.block_count)
     }
 
     /// Returns the size in bytes of the term blocks and the column.
-    pub fn get_size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         let range = self.layout.get_byte_range();
         range.end - range.start
     }
 
     /// Returns the size in bytes of the blocks that [`Self::scan_terms`] reads for `range`.
-    pub fn get_scan_size(&self, range: &KeyRange) -> Result<u64> {
+    pub(crate) fn get_scan_size(&self, range: &KeyRange) -> Result<u64> {
         let range = self.layout.blocks.get_byte_range(self.find_blocks(range)?);
         Ok(range.end - range.start)
     }
 
     /// Adds all term blocks and the column to the next round.
-    pub fn request_all(&self) {
+    pub(crate) fn request_all(&self) {
         request_uncached_range(self.data, self.layout.get_byte_range());
     }
 
     /// Returns the term of each key.
-    pub async fn find_terms<K: AsRef<[u8]> + Sync>(&self, keys: &[K]) -> Result<Vec<Option<Term>>> {
+    pub(crate) async fn find_terms<K: AsRef<[u8]> + Sync>(
+        &self,
+        keys: &[K],
+    ) -> Result<Vec<Option<Term>>> {
         if self.get_term_count() == 0 {
             return Ok(vec![None; keys.len()]);
         }
@@ -107,7 +110,7 @@ impl<'a> Field<'a> {
     }
 
     /// Calls `visit` with each key in `range` and its term, in key order.
-    pub async fn scan_terms(
+    pub(crate) async fn scan_terms(
         &self,
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], Term) -> Result<()> + Send,
@@ -116,7 +119,7 @@ impl<'a> Field<'a> {
     }
 
     /// Calls `visit` with each key in `range` and its rank, in key order.
-    pub async fn scan_keys(
+    pub(crate) async fn scan_keys(
         &self,
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], u32) + Send,
@@ -147,13 +150,13 @@ impl<'a> Field<'a> {
     }
 
     /// Reads all term blocks.
-    pub async fn read_dictionary(&self) -> Result<Dictionary> {
+    pub(crate) async fn read_dictionary(&self) -> Result<Dictionary> {
         let indexes = (0..self.layout.blocks.block_count).collect();
         Ok(Dictionary(self.read_blocks(indexes).await?.blocks))
     }
 
     /// Returns the ranks of the keys in `range`. It reads at most two blocks.
-    pub async fn find_ranks(&self, range: &KeyRange) -> Result<Range<u32>> {
+    pub(crate) async fn find_ranks(&self, range: &KeyRange) -> Result<Range<u32>> {
         if self.get_term_count() == 0 {
             return Ok(0..0);
         }
@@ -170,7 +173,7 @@ impl<'a> Field<'a> {
     }
 
     /// Returns the key of each rank.
-    pub async fn read_keys(&self, ranks: &[u32]) -> Result<Vec<Vec<u8>>> {
+    pub(crate) async fn read_keys(&self, ranks: &[u32]) -> Result<Vec<Vec<u8>>> {
         let indexes = ranks.iter().map(|&rank| self.layout.blocks.find_block_by_rank(rank));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
         ranks.iter().zip(blocks.iter()).map(|(&rank, block)| block.get_key(rank)).collect()

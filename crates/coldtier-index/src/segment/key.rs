@@ -9,7 +9,7 @@ const SIGN_BIT: u64 = 1 << 63;
 
 /// Returns the dictionary key of a scalar, or `None` for any other value. The key of a string or
 /// a token is its bytes. Negative zero has the key of zero.
-pub fn encode_key(value: &Value) -> Option<Vec<u8>> {
+pub(crate) fn encode_key(value: &Value) -> Option<Vec<u8>> {
     let word = match value {
         Value::Bool(value) => return Some(vec![u8::from(*value)]),
         Value::String(value) => return Some(value.as_bytes().to_vec()),
@@ -24,7 +24,7 @@ pub fn encode_key(value: &Value) -> Option<Vec<u8>> {
 }
 
 /// Returns the dictionary key of `id`, which is that of the equal [`Value`].
-pub fn encode_id_key(id: &Id) -> Vec<u8> {
+pub(super) fn encode_id_key(id: &Id) -> Vec<u8> {
     match id {
         Id::Uint(value) => value.to_be_bytes().to_vec(),
         Id::String(value) => value.as_bytes().to_vec(),
@@ -34,7 +34,7 @@ pub fn encode_id_key(id: &Id) -> Vec<u8> {
 
 /// Inverts [`encode_key`].
 #[inline(always)]
-pub fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
+pub(crate) fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
     let read_word = || Decoder::new(key).read_array().map(u64::from_be_bytes);
     Ok(match scalar_type {
         ScalarType::Bool => Value::Bool(key != [0]),
@@ -66,7 +66,7 @@ pub(super) fn convert_to_id(value: Value) -> Result<Id> {
 
 /// A half-open range of keys. The default is every key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct KeyRange {
+pub(crate) struct KeyRange {
     /// The smallest key in the range.
     pub start: Vec<u8>,
     /// The smallest key after the range, if there is one.
@@ -75,7 +75,7 @@ pub struct KeyRange {
 
 impl KeyRange {
     /// Returns the keys between `lower` and `upper`.
-    pub fn from_bounds(lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> Self {
+    pub(crate) fn from_bounds(lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> Self {
         let get_successor = |key: &[u8]| [key, &[0]].concat();
         let start = match lower {
             Bound::Included(key) => key.to_vec(),
@@ -91,14 +91,14 @@ impl KeyRange {
     }
 
     /// Returns the keys that start with `prefix`.
-    pub fn from_prefix(prefix: &[u8]) -> Self {
+    pub(crate) fn from_prefix(prefix: &[u8]) -> Self {
         let last_incrementable = prefix.iter().rposition(|&byte| byte < u8::MAX);
         let end = last_incrementable.map(|index| [&prefix[..index], &[prefix[index] + 1]].concat());
         Self { start: prefix.to_vec(), end }
     }
 
     /// Reports whether `key` is in the range.
-    pub fn contains(&self, key: &[u8]) -> bool {
+    pub(crate) fn contains(&self, key: &[u8]) -> bool {
         // `memcmp` takes 100 ns or more on the dangling pointer of an empty vector.
         (self.start.is_empty() || *self.start <= *key)
             && self.end.as_deref().is_none_or(|end| key < end)

@@ -7,8 +7,8 @@
 //! ```
 //!
 //! The root locates every term block, column value and row block, so each is one read away.
-//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
-//! of ids, attribute values and tokens as [`Field`]s.
+//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as `Row`s, and the indexes
+//! of ids, attribute values and tokens as `Field`s.
 
 mod build;
 mod column;
@@ -31,13 +31,13 @@ mod tests;
 mod unpack;
 
 pub use build::{BuiltSegment, ScratchFile, SegmentBuilder};
-pub use column::{Column, ColumnValues};
-pub use dictionary::Dictionary;
-pub use field::{Field, FieldTotals};
-pub use key::{KeyRange, decode_key, encode_id_key, encode_key};
-pub use postings::{BLOCK_LENGTH, END_ORDINAL, PostingCursor, Postings};
+pub(crate) use column::ColumnValues;
+pub(crate) use dictionary::Dictionary;
+pub(crate) use field::{Field, FieldTotals};
+pub(crate) use key::{KeyRange, decode_key, encode_key};
+pub(crate) use postings::{BLOCK_LENGTH, PostingCursor, Postings};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
-pub use row::Row;
+pub(crate) use row::Row;
 pub use snapshot::{LiveSegment, Snapshot};
-pub use term_block::Term;
+pub(crate) use term_block::Term;

@@ -97,18 +97,18 @@ impl Segment {
     }
 
     /// Returns a reader of the data.
-    pub fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
+    pub(crate) fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
         reader.open(&self.location)
     }
 
     /// Returns the field of the ids. Its column orders the rows by id.
-    pub fn open_id_field<'a>(&'a self, reader: &'a Reader) -> Field<'a> {
+    pub(crate) fn open_id_field<'a>(&'a self, reader: &'a Reader) -> Field<'a> {
         self.open_field(reader, &self.root.ids)
     }
 
     /// Returns the field of the values or array elements of a `filterable`, `glob` or `regex`
     /// attribute. `name` is for [`IndexError::IndexNotReady`].
-    pub fn open_value_field<'a>(
+    pub(crate) fn open_value_field<'a>(
         &'a self,
         reader: &'a Reader,
         name: &str,
@@ -120,7 +120,7 @@ impl Segment {
 
     /// Returns the field of the tokens of a full-text attribute. `name` is for
     /// [`IndexError::IndexNotReady`].
-    pub fn open_text_field<'a>(
+    pub(crate) fn open_text_field<'a>(
         &'a self,
         reader: &'a Reader,
         name: &str,
@@ -133,17 +133,17 @@ impl Segment {
     }
 
     /// Returns the index of a vector column, or `None` if no row has the attribute.
-    pub fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
+    pub(crate) fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
         self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)
     }
 
     /// Adds all the data to the next round, so that no later read needs a round.
-    pub fn request_all_data(&self, reader: &Reader) {
+    pub(crate) fn request_all_data(&self, reader: &Reader) {
         request_uncached_range(self.open_data(reader), 0..self.get_data_length());
     }
 
     /// Adds the row index of a large segment to the next round, so that a later
-    /// [`Self::read_rows`] needs one round instead of two. It has under 1 byte per row.
+    /// read of rows needs one round instead of two. It has under 1 byte per row.
     pub fn request_row_index(&self, reader: &Reader) {
         if let BlockOffsets::Data(offsets) = &self.root.rows.offsets {
             request_uncached_range(self.open_data(reader), offsets.get_byte_range());
@@ -152,7 +152,7 @@ impl Segment {
 
     /// Adds the id field to the next round, so that a later [`Self::read_ids`] needs no round.
     /// It does nothing if the field is not small.
-    pub fn request_ids(&self, reader: &Reader) {
+    pub(crate) fn request_ids(&self, reader: &Reader) {
         let field = self.open_id_field(reader);
         if field.get_size() <= SMALL_ID_FIELD_SIZE {
             field.request_all();
@@ -187,12 +187,16 @@ impl Segment {
 
     /// Returns the row of each ordinal in at most one round, or two in a segment of more than
     /// 250,000 rows; see [`Self::request_row_index`].
-    pub async fn read_rows(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'_>>> {
+    pub(crate) async fn read_rows(
+        &self,
+        reader: &Reader,
+        ordinals: &[u32],
+    ) -> Result<Vec<Row<'_>>> {
         self.root.rows.read_rows(self.open_data(reader), ordinals).await
     }
 
     /// Splits ascending `ordinals` into batches that [`Self::read_rows`] reads in bounded memory.
-    pub fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+    pub(crate) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
         self.root.rows.split_scan(ordinals)
     }
 

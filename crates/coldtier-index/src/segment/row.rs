@@ -128,20 +128,20 @@ fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -
 
 /// A stored row. Attributes are decoded on demand.
 #[derive(Clone)]
-pub struct Row<'a> {
+pub(crate) struct Row<'a> {
     pub(super) bytes: Bytes,
     pub(super) symbols: &'a SymbolTable,
 }
 
 impl Row<'_> {
     /// Decodes the id.
-    pub fn get_id(&self) -> Result<Id> {
+    pub(crate) fn get_id(&self) -> Result<Id> {
         convert_to_id(self.decode_element(Decoder::new(&self.bytes).read_slice()?)?)
     }
 
     /// Returns the little-endian elements of a vector attribute, without copying. They may be
     /// unaligned.
-    pub fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
+    pub(crate) fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
         self.find_vector_bytes(attribute_id)?.ok_or_else(|| {
             create_corruption_error(format!("row has no vector attribute {}", attribute_id.0))
         })
@@ -158,12 +158,15 @@ impl Row<'_> {
     }
 
     /// Decodes the value of `attribute_id`, if the row has one.
-    pub fn get_value(&self, attribute_id: AttributeId) -> Result<Option<Value>> {
+    pub(crate) fn get_value(&self, attribute_id: AttributeId) -> Result<Option<Value>> {
         self.find_value(attribute_id)?.map(|bytes| self.decode_value(bytes)).transpose()
     }
 
     /// Decodes the id and the attributes for which `is_selected` is true.
-    pub fn decode_document(&self, is_selected: impl Fn(AttributeId) -> bool) -> Result<Document> {
+    pub(crate) fn decode_document(
+        &self,
+        is_selected: impl Fn(AttributeId) -> bool,
+    ) -> Result<Document> {
         let mut attributes = Vec::new();
         let mut decoder = self.open_attributes()?;
         while let Some((attribute_id, bytes)) = read_attribute(&mut decoder)? {

@@ -78,7 +78,7 @@ impl LiveSegment {
 
     /// Returns the totals of a full-text attribute over the live rows. The first call reads the
     /// lengths of the deleted rows, in at most one round.
-    pub async fn read_text_totals(
+    pub(crate) async fn read_text_totals(
         &self,
         reader: &Reader,
         name: &str,
@@ -109,7 +109,7 @@ impl LiveSegment {
 
     /// Returns the number of live rows that have each of `terms`, which are from the full-text
     /// field of `attribute_id`.
-    pub fn count_live_postings(
+    pub(crate) fn count_live_postings(
         &self,
         attribute_id: AttributeId,
         terms: &[Option<Term>],

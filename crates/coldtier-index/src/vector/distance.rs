@@ -57,7 +57,7 @@ fn sum_terms_in_f64(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64)
 
 /// Computes distances from one query. They are finite for all finite vectors, and the cosine
 /// distance to or from a zero vector is 1.
-pub struct ExactScorer<'a> {
+pub(crate) struct ExactScorer<'a> {
     vector_type: VectorType,
     query: &'a [f32],
     query_squared_norm: f64,
@@ -66,13 +66,13 @@ pub struct ExactScorer<'a> {
 
 impl<'a> ExactScorer<'a> {
     /// Creates a scorer for `query`, which has `vector_type.dimension_count` elements.
-    pub fn new(vector_type: VectorType, query: &'a [f32]) -> Self {
+    pub(crate) fn new(vector_type: VectorType, query: &'a [f32]) -> Self {
         let query_squared_norm = compute_squared_norm(query);
         Self { vector_type, query, query_squared_norm, decoded: vec![0.0; query.len()] }
     }
 
     /// Computes the distance to a vector that is stored as little-endian elements.
-    pub fn compute_distance(&mut self, stored: &[u8]) -> Result<f64> {
+    pub(crate) fn compute_distance(&mut self, stored: &[u8]) -> Result<f64> {
         let expected_length = get_stored_length(self.vector_type);
         if stored.len() != expected_length {
             let length = stored.len();

@@ -40,7 +40,7 @@ pub(super) struct Header {
 
 /// The index of one vector column of a segment.
 #[derive(Clone, Debug)]
-pub struct VectorIndex {
+pub(crate) struct VectorIndex {
     pub(super) header: Header,
     pub(super) data_offset: u64,
     root_directory: Bytes,
@@ -48,7 +48,7 @@ pub struct VectorIndex {
 
 impl VectorIndex {
     /// Opens the index with `root`, whose data starts at `data_offset` in the segment's data.
-    pub fn open(root: Bytes, data_offset: u64) -> Result<Self> {
+    pub(crate) fn open(root: Bytes, data_offset: u64) -> Result<Self> {
         let create_error = |reason: String| IndexError::Corrupt(format!("vector index: {reason}"));
         let (header, rest): (Header, _) =
             postcard::take_from_bytes(&root).map_err(|error| create_error(error.to_string()))?;
@@ -86,7 +86,7 @@ impl VectorIndex {
     }
 
     /// Returns the number of rows that have a vector.
-    pub fn get_vector_count(&self) -> u32 {
+    pub(crate) fn get_vector_count(&self) -> u32 {
         self.header.clustered_count + self.header.unclustered_count + self.header.zero_count
     }
 

@@ -17,8 +17,8 @@ mod space;
 #[cfg(test)]
 mod tests;
 
-pub use build::{BuiltVectorIndex, VectorLayout, VectorSource};
-pub use distance::ExactScorer;
-pub use index::VectorIndex;
+pub(crate) use build::{VectorLayout, VectorSource};
+pub(crate) use distance::ExactScorer;
+pub(crate) use index::VectorIndex;
 pub use search::{Neighbor, VectorSearch, search_vectors};
 pub(crate) use simd::{Simd, compute_mask, iterate_set_bits};

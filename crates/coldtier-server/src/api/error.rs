@@ -17,7 +17,7 @@ const RETRY_AFTER_SECONDS: u16 = 1;
 /// The class of an error, which tells the client what to do. An error response also carries it as
 /// an extension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorKind {
+pub(crate) enum ErrorKind {
     /// A value is invalid or a feature is unsupported.
     InvalidRequest,
     /// The API key is missing or unknown.
@@ -69,14 +69,14 @@ impl ErrorKind {
 /// An error that a client receives.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
-pub struct ApiError {
+pub(crate) struct ApiError {
     kind: ErrorKind,
     message: String,
 }
 
 impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
-    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+    pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into() }
     }
 

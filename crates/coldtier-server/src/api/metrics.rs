@@ -25,7 +25,7 @@ const WRITE_REQUEST_DOLLARS: f64 = 0.000005;
 
 /// The current value of a metric without labels.
 #[derive(Clone, Copy, Debug)]
-pub struct Metric {
+pub(crate) struct Metric {
     name: &'static str,
     help: &'static str,
     value: f64,
@@ -34,12 +34,12 @@ pub struct Metric {
 
 impl Metric {
     /// Creates a sample of the gauge `coldtier_<name>`. `help` has no final period.
-    pub fn new_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
+    pub(crate) fn new_gauge(name: &'static str, help: &'static str, value: f64) -> Self {
         Self { name, help, value, is_counter: false }
     }
 
     /// Creates a sample of the counter `coldtier_<name>_total`. `help` has no final period.
-    pub fn new_counter(name: &'static str, help: &'static str, value: f64) -> Self {
+    pub(crate) fn new_counter(name: &'static str, help: &'static str, value: f64) -> Self {
         Self { name, help, value, is_counter: true }
     }
 }

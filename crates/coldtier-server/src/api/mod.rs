@@ -25,17 +25,17 @@ use http::{HeaderName, header};
 
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
-pub use error::{ApiError, ErrorKind};
-pub use metrics::Metric;
+pub(crate) use error::{ApiError, ErrorKind};
+pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
-pub use request_layer::{Forwarded, add_request_layer};
-pub use route::{NamespaceOperation, Route};
+pub(crate) use request_layer::{Forwarded, add_request_layer};
+pub(crate) use route::{NamespaceOperation, Route};
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The client's headers that a forwarded request must keep.
-pub const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
@@ -48,7 +48,7 @@ pub const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
 pub(crate) struct ConfirmedSequence(pub(crate) u64);
 
 /// What the API reports about the node's membership in the cluster.
-pub trait NodeMonitor: Send + Sync {
+pub(crate) trait NodeMonitor: Send + Sync {
     /// Reports whether the node can take reads and writes.
     fn is_ready(&self) -> bool;
     /// Returns the `node` field of `GET /admin/status`.
@@ -58,7 +58,7 @@ pub trait NodeMonitor: Send + Sync {
 }
 
 /// The components that the API serves.
-pub struct ApiConfig {
+pub(crate) struct ApiConfig {
     /// The clock, randomness and thread pools.
     pub runtime: Runtime,
     /// The namespaces.
@@ -75,11 +75,11 @@ pub struct ApiConfig {
 
 /// The state of the request layer and the handlers. Clones share it.
 #[derive(Clone)]
-pub struct ApiState(Arc<Api>);
+pub(crate) struct ApiState(Arc<Api>);
 
 impl ApiState {
     /// Creates the state of one node.
-    pub fn new(config: ApiConfig) -> Self {
+    pub(crate) fn new(config: ApiConfig) -> Self {
         let ApiConfig { runtime, engine, storage, block_cache, api_keys, node } = config;
         Self(Arc::new(Api {
             bodies: body::BodyReader::new(runtime.clone()),
@@ -109,6 +109,6 @@ struct Api {
 
 /// Returns the handlers of every public route. They answer on this node, and need the extensions
 /// of [`add_request_layer`] and, for a write, a [`coldtier_engine::WriteOptions`] extension.
-pub fn build_router(state: ApiState) -> Router {
+pub(crate) fn build_router(state: ApiState) -> Router {
     Router::new().fallback(handlers::handle_request).with_state(state)
 }

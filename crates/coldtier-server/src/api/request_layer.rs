@@ -18,11 +18,11 @@ const REQUEST_ID_BYTES_MAX: usize = 64;
 
 /// The request extension that marks a request from an authenticated peer.
 #[derive(Clone, Copy, Debug)]
-pub struct Forwarded;
+pub(crate) struct Forwarded;
 
 /// Wraps `router` in the layer that assigns the request id, checks the API key, buffers the body
 /// and records metrics. Requests reach `router` with a [`Route`] extension.
-pub fn add_request_layer(router: Router, state: ApiState) -> Router {
+pub(crate) fn add_request_layer(router: Router, state: ApiState) -> Router {
     router.layer(from_fn_with_state(state, process_request))
 }
 

@@ -9,7 +9,7 @@ use super::error::{ApiError, ErrorKind, Result};
 
 /// The operation that a request's method and path name.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Route {
+pub(crate) enum Route {
     /// `GET /healthz`.
     GetHealth,
     /// `GET /readyz`.
@@ -31,7 +31,7 @@ pub enum Route {
 /// An operation on one namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "`NAMESPACE_ENDPOINTS` gives the method and path of each")]
-pub enum NamespaceOperation {
+pub(crate) enum NamespaceOperation {
     Write,
     Delete,
     Query,
@@ -94,7 +94,7 @@ impl Route {
     }
 
     /// Returns the namespace whose owner should answer.
-    pub fn get_namespace(&self) -> Option<&NamespaceName> {
+    pub(crate) fn get_namespace(&self) -> Option<&NamespaceName> {
         match self {
             Self::Namespace(name, _) => Some(name),
             _ => None,
@@ -102,7 +102,7 @@ impl Route {
     }
 
     /// Reports whether the operation commits, which only the namespace's owner may do.
-    pub fn is_write(&self) -> bool {
+    pub(crate) fn is_write(&self) -> bool {
         self.get_required_permission() == Some(Permission::Write)
     }
 

@@ -108,7 +108,7 @@ impl ClusteredColumn<'_> {
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
         let start = output.get_offset();
-        let built = self.layout.write(&self.source, ordinals.as_deref(), output)?;
-        Ok(VectorSection { root: built.root.into(), start })
+        let root = self.layout.write(&self.source, ordinals.as_deref(), output)?;
+        Ok(VectorSection { root: root.into(), start })
     }
 }

@@ -8,7 +8,7 @@ use crate::segment::encoding::{Decoder, create_corruption_error};
 
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
 #[derive(Clone)]
-pub struct PostingCursor {
+pub(crate) struct PostingCursor {
     postings: Postings,
     /// The decoded block.
     block: Block,
@@ -38,46 +38,40 @@ impl PostingCursor {
 
     /// Returns the current ordinal, or [`END_ORDINAL`].
     #[inline]
-    pub fn get_ordinal(&self) -> u32 {
+    pub(crate) fn get_ordinal(&self) -> u32 {
         self.ordinals[self.position % BLOCK_LENGTH]
     }
 
     /// Returns the term frequency of the current posting.
     #[inline]
-    pub fn get_frequency(&mut self) -> u32 {
+    pub(crate) fn get_frequency(&mut self) -> u32 {
         self.unpack_frequencies();
         self.frequencies[self.position % BLOCK_LENGTH]
     }
 
     /// Returns the ordinals from the current posting to the end of its block.
     #[inline]
-    pub fn get_ordinals(&self) -> &[u32] {
+    pub(crate) fn get_ordinals(&self) -> &[u32] {
         &self.ordinals[self.position..self.length]
     }
 
     /// Returns the ordinals and frequencies from the current posting to the end of its block.
     #[inline]
-    pub fn get_block(&mut self) -> (&[u32], &[u32]) {
+    pub(crate) fn get_block(&mut self) -> (&[u32], &[u32]) {
         self.unpack_frequencies();
         let range = self.position..self.length;
         (&self.ordinals[range.clone()], &self.frequencies[range])
     }
 
-    /// Moves to the next posting and returns its ordinal.
-    #[inline]
-    pub fn advance(&mut self) -> Result<u32> {
-        self.advance_by(1)
-    }
-
     /// Moves over `count` of the postings of [`Self::get_block`] and returns the new ordinal.
     #[inline]
-    pub fn advance_by(&mut self, count: usize) -> Result<u32> {
+    pub(crate) fn advance_by(&mut self, count: usize) -> Result<u32> {
         self.position += count;
         if self.position >= self.length { self.advance_block() } else { Ok(self.get_ordinal()) }
     }
 
     /// Moves to the first posting of the next block and returns its ordinal.
-    pub fn advance_block(&mut self) -> Result<u32> {
+    pub(crate) fn advance_block(&mut self) -> Result<u32> {
         self.block = self.postings.get_next_block(&self.block);
         self.decode_block()?;
         Ok(self.get_ordinal())
@@ -85,7 +79,7 @@ impl PostingCursor {
 
     /// Moves to the first posting at or after `target`, never backwards, and returns its ordinal.
     #[inline]
-    pub fn seek(&mut self, target: u32) -> Result<u32> {
+    pub(crate) fn seek(&mut self, target: u32) -> Result<u32> {
         if self.get_ordinal() >= target {
             return Ok(self.get_ordinal());
         }

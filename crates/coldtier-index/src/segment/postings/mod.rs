@@ -7,16 +7,16 @@ mod writer;
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 
-pub use self::cursor::PostingCursor;
+pub(crate) use self::cursor::PostingCursor;
 pub(super) use self::writer::{write_postings, write_varint_postings};
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
 
 /// The number of postings in a full block.
-pub const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+pub(crate) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 
 /// The ordinal of an exhausted cursor. It exceeds every row's ordinal.
-pub const END_ORDINAL: u32 = u32::MAX;
+pub(super) const END_ORDINAL: u32 = u32::MAX;
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) 
 
 /// The rows that have a term, deleted rows included.
 #[derive(Clone, Debug)]
-pub struct Postings {
+pub(crate) struct Postings {
     bytes: Bytes,
     document_count: u32,
     row_count: u32,
@@ -94,17 +94,17 @@ impl Postings {
     }
 
     /// Returns the number of postings, which is at least 1.
-    pub fn get_document_count(&self) -> u32 {
+    pub(crate) fn get_document_count(&self) -> u32 {
         self.document_count
     }
 
     /// Returns a cursor at the first posting.
-    pub fn open_cursor(&self) -> Result<PostingCursor> {
+    pub(crate) fn open_cursor(&self) -> Result<PostingCursor> {
         PostingCursor::open(self.clone())
     }
 
     /// Calls `visit` with each block's ordinals, in ascending order.
-    pub fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
+    pub(crate) fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
         if self.document_count == 1 {
             return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
         }

@@ -6,7 +6,8 @@ use std::ops::{Bound, RangeBounds};
 use proptest::prelude::{any, prop_assert_eq, proptest};
 
 use super::*;
-use crate::segment::{END_ORDINAL, Field, KeyRange, Term, decode_key, encode_key};
+use crate::segment::postings::END_ORDINAL;
+use crate::segment::{Field, KeyRange, Term, decode_key, encode_key};
 
 /// Term frequencies by key and ordinal.
 type ReferenceIndex = BTreeMap<Vec<u8>, BTreeMap<u32, u32>>;
@@ -29,7 +30,7 @@ fn collect_postings(term: &Term) -> Result<BTreeMap<u32, u32>> {
     let (mut cursor, mut postings) = (term.postings.open_cursor()?, BTreeMap::new());
     while cursor.get_ordinal() != END_ORDINAL {
         postings.insert(cursor.get_ordinal(), cursor.get_frequency());
-        cursor.advance()?;
+        cursor.advance_by(1)?;
     }
     assert_eq!(term.postings.get_document_count() as usize, postings.len());
     Ok(postings)

@@ -3,8 +3,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use crate::segment::postings::END_ORDINAL;
 use crate::segment::postings::{Posting, write_postings};
-use crate::segment::{BLOCK_LENGTH, END_ORDINAL, Postings};
+use crate::segment::{BLOCK_LENGTH, Postings};
 
 fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
     let length = prop_oneof![1..600usize, (1..4usize).prop_map(|count| count * BLOCK_LENGTH)];
@@ -51,7 +52,7 @@ proptest! {
             let target = expected[index].ordinal + offset;
             let target_position = expected.partition_point(|p| p.ordinal < target).max(position);
             match operation {
-                0 => (position, _) = (position + 1, cursor.advance().unwrap()),
+                0 => (position, _) = (position + 1, cursor.advance_by(1).unwrap()),
                 1 => (position, _) = (target_position, cursor.seek(target).unwrap()),
                 _ => {
                     position = (position + 1).next_multiple_of(BLOCK_LENGTH);

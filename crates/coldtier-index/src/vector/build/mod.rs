@@ -37,7 +37,7 @@ const ENCODING_BATCH_LENGTH: usize = 128;
 const FIRST_BATCH_LENGTH: usize = 12;
 
 /// The vectors of a column. They are read several times, in any order, from several threads.
-pub trait VectorSource: Sync {
+pub(crate) trait VectorSource: Sync {
     /// Returns the number of vectors.
     fn get_vector_count(&self) -> u32;
 
@@ -45,16 +45,8 @@ pub trait VectorSource: Sync {
     fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()>;
 }
 
-/// The output of [`VectorLayout::write`].
-pub struct BuiltVectorIndex {
-    /// The input of [`VectorIndex::open`](super::VectorIndex::open).
-    pub root: Vec<u8>,
-    /// The number of bytes written.
-    pub data_length: u64,
-}
-
 /// The vectors of a column, grouped into clusters, with near clusters adjacent.
-pub struct VectorLayout {
+pub(crate) struct VectorLayout {
     vector_type: VectorType,
     order: Vec<u32>,
     cluster_sizes: Vec<u32>,
@@ -64,7 +56,7 @@ pub struct VectorLayout {
 
 impl VectorLayout {
     /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
-    pub fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
+    pub(crate) fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
         let indexes: Vec<u32> = (0..source.get_vector_count()).collect();
         let classes = loader.classify_vectors(&indexes)?;
@@ -90,23 +82,19 @@ impl VectorLayout {
     }
 
     /// Returns the source index of the vector at each position.
-    pub fn get_order(&self) -> &[u32] {
+    pub(crate) fn get_order(&self) -> &[u32] {
         &self.order
     }
 
-    /// Writes the data of the index. `ordinals` gives the row of each source index; `None` means
-    /// that the rows are stored in the order of [`Self::get_order`].
-    pub fn write(
+    /// Writes the data of the index, and returns its root. `ordinals` gives the row of each source
+    /// index; `None` means that the rows are stored in the order of [`Self::get_order`].
+    pub(crate) fn write(
         &self,
         source: &dyn VectorSource,
         ordinals: Option<&[u32]>,
         output: &mut dyn Write,
-    ) -> Result<BuiltVectorIndex> {
-        let mut data_length = 0;
-        let mut write_data = |bytes: &[u8]| {
-            data_length += bytes.len() as u64;
-            output.write_all(bytes).map_err(IndexError::from)
-        };
+    ) -> Result<Vec<u8>> {
+        let mut write_data = |bytes: &[u8]| output.write_all(bytes).map_err(IndexError::from);
         let loader = VectorLoader::new(self.vector_type, source);
         let (mut header, directory) = self.write_clusters(&loader, &mut write_data)?;
         if let Some(ordinals) = ordinals {
@@ -121,7 +109,7 @@ impl VectorLayout {
         } else {
             write_data(&directory)?;
         }
-        Ok(BuiltVectorIndex { root, data_length })
+        Ok(root)
     }
 
     /// Writes the clusters, and returns their header and directory.
