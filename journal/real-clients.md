@@ -42,3 +42,10 @@ A model-run trial on the crate `reqwest` (48 files, 1,300 chunks, a loaded machi
 After all caches were dropped, `ask` still reported 8 ms from a hot cache: its hint loads the namespace while the model loads.
 Not fixed: 1.5 s of start-up for each command, of which importing the SDK is 0.5 s and the model's libraries 0.3 s.
 A test that calls a function can outrank the function itself.
+
+## Alerts and dashboard
+
+Prometheus scraped three nodes under one write and one query a second, while the store was paused for 330 s. No alert
+was active before. `LeaseExpired`, `WritesFailing` and `QueriesFailing` fired; the first cleared within 15 s of the
+store's return, and writes succeeded again. Every dashboard query returned data. The other five alerts were not
+triggered, and the dashboard was not opened in Grafana.
