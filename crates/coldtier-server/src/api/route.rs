@@ -30,7 +30,6 @@ pub(crate) enum Route {
 
 /// An operation on one namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "`NAMESPACE_ENDPOINTS` gives the method and path of each")]
 pub(crate) enum NamespaceOperation {
     Write,
     Delete,
