@@ -21,7 +21,7 @@ export async function startCluster(): Promise<Cluster> {
   const exit = once(child, "exit");
   const nodeUrls: string[] = [];
   for await (const line of createInterface(child.stdout)) {
-    const url = /^node\d+ +(\S+)/.exec(line)?.[1];
+    const url = /^node\S+ +(\S+) +pid /.exec(line)?.[1];
     if (url !== undefined) nodeUrls.push(url);
     if (line.startsWith("The cluster is ready.")) break;
   }
