@@ -1,6 +1,6 @@
 //! The writes and queries of a record, as functions of their seeds.
 //!
-//! Each write inserts a log row whose path is [`LAST_LOG_PATH`], and in the same request patches
+//! Each write inserts a log row whose path is `LAST_LOG_PATH`, and in the same request patches
 //! the previous row of that path to `log/<write id>`. The log rows therefore form a linked list in
 //! the order in which the writes were applied.
 

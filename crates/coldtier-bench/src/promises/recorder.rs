@@ -38,7 +38,7 @@ const WRITE_TIMEOUTS: [Duration; 3] =
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_ROWS: usize = 1000;
 
-/// The clients of one record. They share the clock and connections of a [`Driver`].
+/// The clients of one record. They share the clock and connections of a `Driver`.
 pub struct Recorder {
     driver: Arc<Driver>,
     namespaces: Vec<Namespace>,

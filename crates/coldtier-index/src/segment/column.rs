@@ -79,16 +79,16 @@ impl StoredArray {
     }
 }
 
-/// An optional integer for each row; see [`Field::column`](super::Field::column).
+/// An optional integer for each row; see [`Field::column`](super::Field::get_column).
 #[derive(Clone, Copy)]
-pub(crate) struct Column<'a> {
+pub struct Column<'a> {
     pub(super) data: SegmentReader<'a>,
     pub(super) array: StoredArray,
 }
 
 impl Column<'_> {
     /// Returns the stored size in bytes.
-    pub(crate) fn get_size(&self) -> u64 {
+    pub fn get_size(&self) -> u64 {
         let range = self.array.get_byte_range();
         range.end - range.start
     }

@@ -48,10 +48,10 @@ impl FieldLayout {
 }
 
 /// A sorted term dictionary with postings, and a column. Keys come from
-/// [`encode_key`](super::encode_key). Every read takes at most one round, and results include
+/// `encode_key`. Every read takes at most one round, and results include
 /// deleted rows.
 #[derive(Clone, Copy)]
-pub(crate) struct Field<'a> {
+pub struct Field<'a> {
     pub(super) data: SegmentReader<'a>,
     pub(super) layout: &'a FieldLayout,
     pub(super) row_count: u32,
@@ -65,7 +65,7 @@ impl<'a> Field<'a> {
     /// | id, or scalar attribute | the [`Term::rank`] of the row's value |
     /// | array attribute | 0 |
     /// | full text | the number of tokens |
-    pub(crate) fn get_column(&self) -> Column<'a> {
+    pub fn get_column(&self) -> Column<'a> {
         Column { data: self.data, array: self.layout.column }
     }
 
@@ -75,12 +75,12 @@ impl<'a> Field<'a> {
     }
 
     /// Returns the number of distinct keys.
-    pub(crate) fn get_term_count(&self) -> u32 {
+    pub fn get_term_count(&self) -> u32 {
         self.layout.blocks.get_first_rank(self.layout.blocks.block_count)
     }
 
     /// Returns the size in bytes of the term blocks and the column.
-    pub(crate) fn get_size(&self) -> u64 {
+    pub fn get_size(&self) -> u64 {
         let range = self.layout.get_byte_range();
         range.end - range.start
     }
@@ -97,10 +97,7 @@ impl<'a> Field<'a> {
     }
 
     /// Returns the term of each key.
-    pub(crate) async fn find_terms<K: AsRef<[u8]> + Sync>(
-        &self,
-        keys: &[K],
-    ) -> Result<Vec<Option<Term>>> {
+    pub async fn find_terms<K: AsRef<[u8]> + Sync>(&self, keys: &[K]) -> Result<Vec<Option<Term>>> {
         if self.get_term_count() == 0 {
             return Ok(vec![None; keys.len()]);
         }

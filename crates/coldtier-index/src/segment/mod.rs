@@ -7,8 +7,8 @@
 //! ```
 //!
 //! The root locates every term block, column value and row block, so each is one read away.
-//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as `Row`s, and the indexes
-//! of ids, attribute values and tokens as `Field`s.
+//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
+//! of ids, attribute values and tokens as [`Field`]s.
 
 mod build;
 mod column;
@@ -31,13 +31,16 @@ mod tests;
 mod unpack;
 
 pub use build::{BuiltSegment, ScratchFile, SegmentBuilder};
+pub use column::Column;
 pub(crate) use column::ColumnValues;
 pub(crate) use dictionary::Dictionary;
-pub(crate) use field::{Field, FieldTotals};
+pub use field::Field;
+pub(crate) use field::FieldTotals;
 pub(crate) use key::{KeyRange, decode_key, encode_key};
-pub(crate) use postings::{BLOCK_LENGTH, PostingCursor, Postings};
+pub use postings::Postings;
+pub(crate) use postings::{BLOCK_LENGTH, PostingCursor};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
-pub(crate) use row::Row;
+pub use row::Row;
 pub use snapshot::{LiveSegment, Snapshot};
-pub(crate) use term_block::Term;
+pub use term_block::Term;

@@ -102,13 +102,13 @@ impl Segment {
     }
 
     /// Returns the field of the ids. Its column orders the rows by id.
-    pub(crate) fn open_id_field<'a>(&'a self, reader: &'a Reader) -> Field<'a> {
+    pub fn open_id_field<'a>(&'a self, reader: &'a Reader) -> Field<'a> {
         self.open_field(reader, &self.root.ids)
     }
 
     /// Returns the field of the values or array elements of a `filterable`, `glob` or `regex`
     /// attribute. `name` is for [`IndexError::IndexNotReady`].
-    pub(crate) fn open_value_field<'a>(
+    pub fn open_value_field<'a>(
         &'a self,
         reader: &'a Reader,
         name: &str,
@@ -120,7 +120,7 @@ impl Segment {
 
     /// Returns the field of the tokens of a full-text attribute. `name` is for
     /// [`IndexError::IndexNotReady`].
-    pub(crate) fn open_text_field<'a>(
+    pub fn open_text_field<'a>(
         &'a self,
         reader: &'a Reader,
         name: &str,
@@ -187,11 +187,7 @@ impl Segment {
 
     /// Returns the row of each ordinal in at most one round, or two in a segment of more than
     /// 250,000 rows; see [`Self::request_row_index`].
-    pub(crate) async fn read_rows(
-        &self,
-        reader: &Reader,
-        ordinals: &[u32],
-    ) -> Result<Vec<Row<'_>>> {
+    pub async fn read_rows(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'_>>> {
         self.root.rows.read_rows(self.open_data(reader), ordinals).await
     }
 

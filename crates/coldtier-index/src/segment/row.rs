@@ -128,7 +128,7 @@ fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -
 
 /// A stored row. Attributes are decoded on demand.
 #[derive(Clone)]
-pub(crate) struct Row<'a> {
+pub struct Row<'a> {
     pub(super) bytes: Bytes,
     pub(super) symbols: &'a SymbolTable,
 }
@@ -141,7 +141,7 @@ impl Row<'_> {
 
     /// Returns the little-endian elements of a vector attribute, without copying. They may be
     /// unaligned.
-    pub(crate) fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
+    pub fn get_vector_bytes(&self, attribute_id: AttributeId) -> Result<&[u8]> {
         self.find_vector_bytes(attribute_id)?.ok_or_else(|| {
             create_corruption_error(format!("row has no vector attribute {}", attribute_id.0))
         })
@@ -163,10 +163,7 @@ impl Row<'_> {
     }
 
     /// Decodes the id and the attributes for which `is_selected` is true.
-    pub(crate) fn decode_document(
-        &self,
-        is_selected: impl Fn(AttributeId) -> bool,
-    ) -> Result<Document> {
+    pub fn decode_document(&self, is_selected: impl Fn(AttributeId) -> bool) -> Result<Document> {
         let mut attributes = Vec::new();
         let mut decoder = self.open_attributes()?;
         while let Some((attribute_id, bytes)) = read_attribute(&mut decoder)? {

@@ -128,7 +128,7 @@ impl<'a> Entry<'a> {
 
 /// A dictionary entry.
 #[derive(Clone, Debug)]
-pub(crate) struct Term {
+pub struct Term {
     /// The number of smaller keys in the dictionary.
     pub rank: u32,
     /// The rows that have the term.

@@ -1,7 +1,7 @@
 //! The HTTP API of one node.
 //!
-//! A request passes through [`add_request_layer`] (request id, API key, body buffering, metrics),
-//! then through the routing layer, and reaches the handlers of [`build_router`] on the node that
+//! A request passes through `add_request_layer` (request id, API key, body buffering, metrics),
+//! then through the routing layer, and reaches the handlers of `build_router` on the node that
 //! answers it.
 
 mod auth;

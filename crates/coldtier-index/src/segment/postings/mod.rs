@@ -73,7 +73,7 @@ pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) 
 
 /// The rows that have a term, deleted rows included.
 #[derive(Clone, Debug)]
-pub(crate) struct Postings {
+pub struct Postings {
     bytes: Bytes,
     document_count: u32,
     row_count: u32,
@@ -94,7 +94,7 @@ impl Postings {
     }
 
     /// Returns the number of postings, which is at least 1.
-    pub(crate) fn get_document_count(&self) -> u32 {
+    pub fn get_document_count(&self) -> u32 {
         self.document_count
     }
 
@@ -104,7 +104,7 @@ impl Postings {
     }
 
     /// Calls `visit` with each block's ordinals, in ascending order.
-    pub(crate) fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
+    pub fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
         if self.document_count == 1 {
             return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
         }
