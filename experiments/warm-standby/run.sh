@@ -17,8 +17,8 @@ readonly options=(--namespaces 12 --rows 50000 --store-url "$AWS_ENDPOINT_URL"
 
 start_node() {
   local address=127.0.0.1:$((first_port + $1))
-  "$executable" serve --listen "$address" --node-name "node$1" --store s3://coldtier --threads 4 \
-    --cache-dir "$directory/node$1" --memory-cache-size 1GiB >>"$directory/node$1.log" 2>&1 &
+  "$executable" serve --listen "$address" --node-name "node-$1" --store s3://coldtier --threads 4 \
+    --cache-dir "$directory/node-$1" --memory-cache-size 1GiB >>"$directory/node-$1.log" 2>&1 &
   process_ids[$1]=$!
   until curl --silent --fail --output /dev/null "http://$address/readyz"; do sleep 0.1; done
 }

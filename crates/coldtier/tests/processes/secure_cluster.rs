@@ -62,7 +62,7 @@ impl SecureCluster {
     }
 
     async fn start_node(&mut self, node_index: usize) {
-        let log = File::create(self.get_path(&format!("node{node_index}.log"))).unwrap();
+        let log = File::create(self.get_path(&format!("node-{node_index}.log"))).unwrap();
         let mut command = Command::new(EXECUTABLE);
         command.current_dir(self.store.get_data_directory()).env_clear().envs([
             ("AWS_ENDPOINT_URL", self.store.get_store_url().as_str()),
@@ -74,7 +74,7 @@ impl SecureCluster {
         command.args(["serve", "--listen=127.0.0.1:0", "--store=s3://coldtier", "--threads=2"]);
         command.args(["--log=trace", "--api-keys-file=keys.json", "--tls-key-file=key.pem"]);
         command.args(["--tls-certificate-file=certificate.pem", "--tls-ca-file=certificate.pem"]);
-        command.arg(format!("--cache-dir=node{node_index}"));
+        command.arg(format!("--cache-dir=node-{node_index}"));
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
         self.nodes.push(command.spawn().unwrap());
         let find_url = || {
@@ -90,7 +90,7 @@ impl SecureCluster {
     }
 
     pub(crate) fn read_log(&self, node_index: usize) -> String {
-        let log = fs::read(self.get_path(&format!("node{node_index}.log"))).unwrap();
+        let log = fs::read(self.get_path(&format!("node-{node_index}.log"))).unwrap();
         String::from_utf8_lossy(&log).into_owned()
     }
 
