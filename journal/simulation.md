@@ -73,6 +73,11 @@ the same livelock as 53,330. The run preceded both fixes and the confirmation of
 With all three, seeds 100,000 to 104,999 pass. That is too few to show the absence of a failure that
 took 30,000 seeds, so the long run is still to be repeated.
 
+With the marker sweep, the announcements of draining forwarders and the tighter replay check, seeds 0 to 14,999
+broke no safety check. Seed 11,019 (at commit `ad49b3a`) failed to recover, and is open. Its node was still answering reads that had
+been sent up to 14 s earlier, so it refused the recovery check's only read with a 429, as documented for a queue that
+has lasted 5 s. Either the check must wait for the clients' reads, or the node must drain faster; neither was changed.
+
 ## Weakened rules
 
 `experiments/weakened-rules` has 56 patches and the table of results. The simulation catches 49, and
