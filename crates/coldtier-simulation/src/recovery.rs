@@ -21,6 +21,9 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
 /// Covers a request that the store applies late, and the wall-clock skew.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
+/// Half of a client's timeout, so that a read that hangs is a violation.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let deadline = world.executor.get_time() + CONVERGENCE_TIMEOUT;
     wait_for_convergence(world, deadline).await?;
@@ -34,7 +37,8 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let targets = namespace_indexes.flat_map(|index| {
         world.list_running_nodes().into_iter().map(move |node| Target::new(index, node))
     });
-    try_join_all(targets.map(|target| check_read(world, target))).await.map(drop)
+    let has_backlog = has_pending_reads(world);
+    try_join_all(targets.map(|target| check_read(world, target, has_backlog))).await.map(drop)
 }
 
 /// Waits until every node is ready and has the stored map, which is balanced.
@@ -106,10 +110,33 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
     keys
 }
 
-async fn check_read(world: &Arc<World>, target: Target) -> Check {
-    match send_read(world, target, Read::new(Query::Scan)).await {
+/// A read may be refused once, and only if reads of the fault phase were still queued before it.
+async fn check_read(world: &Arc<World>, target: Target, has_backlog: bool) -> Check {
+    let send_scan = || send_read(world, target, Read::new(Query::Scan));
+    let mut reply = send_scan().await;
+    if has_backlog && matches!(&reply, Some(Reply::Error(error)) if error.code == "overloaded") {
+        wait_for_reads(world).await?;
+        reply = send_scan().await;
+    }
+    match reply {
         Some(Reply::Success(_)) => Ok(()),
         Some(Reply::Error(error)) if error.code == "not_found" => Ok(()),
         reply => ViolationKind::NoRecovery.fail(format!("a read of {target:?} gets {reply:?}")),
     }
+}
+
+fn has_pending_reads(world: &World) -> bool {
+    Arc::strong_count(&world.read_token) > 1
+}
+
+async fn wait_for_reads(world: &World) -> Check {
+    let deadline = world.executor.get_time() + BACKLOG_TIMEOUT;
+    while has_pending_reads(world) {
+        if world.executor.get_time() >= deadline {
+            return ViolationKind::NoRecovery
+                .fail("the backlog of reads does not drain".to_owned());
+        }
+        world.executor.sleep_for(CHECK_INTERVAL).await;
+    }
+    Ok(())
 }

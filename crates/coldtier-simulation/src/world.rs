@@ -41,6 +41,8 @@ pub(crate) struct World {
     pub(crate) checker: Mutex<Checker>,
     /// False once faults and background traffic have stopped.
     pub(crate) is_fault_phase: AtomicBool,
+    /// Each client read holds a clone while it waits for its reply.
+    pub(crate) read_token: Arc<()>,
     pub(crate) violation: Mutex<Option<Violation>>,
     pub(crate) event_counts: Mutex<BTreeMap<&'static str, u64>>,
     store_reader: StoreReader,
@@ -63,6 +65,7 @@ impl World {
             map_changed: Notify::new(),
             checker: Mutex::new(Checker::new(scenario.namespaces.len())),
             is_fault_phase: AtomicBool::new(true),
+            read_token: Arc::default(),
             violation: Mutex::default(),
             event_counts: Mutex::default(),
             scenario,
