@@ -164,7 +164,7 @@ fn start_read(world: &Arc<World>, target: Target, known_version: u64) {
 
 /// Sends `read` once and checks the reply. Returns `None` if there is none.
 pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) -> Option<Reply> {
-    let _token = world.read_token.clone();
+    let _token = world.read_tokens[target.namespace_index].clone();
     let request = read.encode(&world.scenario.namespaces[target.namespace_index]);
     let sent_at = world.executor.get_time();
     let response = send_request(world, None, target.node_index, request);

@@ -21,7 +21,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
 /// Covers a request that the store applies late, and the wall-clock skew.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Half of a client's timeout, so that a read that hangs is a violation.
+/// The time in which the reads of the fault phase must end.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
@@ -37,8 +37,10 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let targets = namespace_indexes.flat_map(|index| {
         world.list_running_nodes().into_iter().map(move |node| Target::new(index, node))
     });
-    let has_backlog = has_pending_reads(world);
-    try_join_all(targets.map(|target| check_read(world, target, has_backlog))).await.map(drop)
+    // Sampled before the first of these reads is sent.
+    let start_check = |target| check_read(world, target, has_pending_reads(world, target));
+    let checks: Vec<_> = targets.map(start_check).collect();
+    try_join_all(checks).await.map(drop)
 }
 
 /// Waits until every node is ready and has the stored map, which is balanced.
@@ -110,12 +112,16 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
     keys
 }
 
-/// A read may be refused once, and only if reads of the fault phase were still queued before it.
+/// A read may be refused once, and only for its own namespace's backlog of the fault phase.
 async fn check_read(world: &Arc<World>, target: Target, has_backlog: bool) -> Check {
     let send_scan = || send_read(world, target, Read::new(Query::Scan));
     let mut reply = send_scan().await;
-    if has_backlog && matches!(&reply, Some(Reply::Error(error)) if error.code == "overloaded") {
-        wait_for_reads(world).await?;
+    if has_backlog
+        && let Some(Reply::Error(error)) = &reply
+        && error.code == "overloaded"
+        && error.message.starts_with("queries to namespace")
+    {
+        wait_for_reads(world, target).await?;
         reply = send_scan().await;
     }
     match reply {
@@ -125,13 +131,13 @@ async fn check_read(world: &Arc<World>, target: Target, has_backlog: bool) -> Ch
     }
 }
 
-fn has_pending_reads(world: &World) -> bool {
-    Arc::strong_count(&world.read_token) > 1
+fn has_pending_reads(world: &World, target: Target) -> bool {
+    Arc::strong_count(&world.read_tokens[target.namespace_index]) > 1
 }
 
-async fn wait_for_reads(world: &World) -> Check {
+async fn wait_for_reads(world: &World, target: Target) -> Check {
     let deadline = world.executor.get_time() + BACKLOG_TIMEOUT;
-    while has_pending_reads(world) {
+    while has_pending_reads(world, target) {
         if world.executor.get_time() >= deadline {
             return ViolationKind::NoRecovery
                 .fail("the backlog of reads does not drain".to_owned());
