@@ -78,8 +78,8 @@ spec:
             - { name: COLDTIER_DISK_CACHE_SIZE, value: 150GiB }
           resources:
             # No CPU limit: throttling would pause the thread that renews the lease.
-            requests: { cpu: "4", memory: 8Gi }
-            limits: { memory: 8Gi }
+            requests: { cpu: "4", memory: 9Gi }
+            limits: { memory: 9Gi }
           readinessProbe:
             httpGet: { path: /readyz, port: api }
             periodSeconds: 1
