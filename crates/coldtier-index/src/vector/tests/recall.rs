@@ -139,3 +139,9 @@ fn recall_holds_when_isolated_clusters_are_dropped() {
     assert_unfiltered_recall("unfiltered", &fixture, &queries, 10);
     assert_recall("one in 5", &fixture, &queries, 10, |_| Some(|row| row % 5 == 0));
 }
+
+#[test]
+fn recall_holds_without_cluster_structure_at_production_size() {
+    let fixture = Fixture::build(CosineDistance, generate_uniform(1, 50_000, 768));
+    assert_unfiltered_recall("no structure", &fixture, &generate_uniform(2, 30, 768), 10);
+}
