@@ -70,13 +70,18 @@ answered queries, 1.0 million incidents and 13.3 million faulty storage requests
 
 No seed broke a safety check. Three did not recover: 37,017 and 53,330 above, and 72,475, which shows
 the same livelock as 53,330. The run preceded both fixes and the confirmation of forwarded writes.
-With all three, seeds 100,000 to 104,999 pass. That is too few to show the absence of a failure that
-took 30,000 seeds, so the long run is still to be repeated.
 
-With the marker sweep, the announcements of draining forwarders and the tighter replay check, seeds 0 to 14,999
-broke no safety check. Seed 11,019 (at commit `ad49b3a`) failed to recover, and is open. Its node was still answering reads that had
-been sent up to 14 s earlier, so it refused the recovery check's only read with a 429, as documented for a queue that
-has lasted 5 s. Either the check must wait for the clients' reads, or the node must drain faster; neither was changed.
+A second run of seeds 0 to 99,999, at commit `a6f72c7`, had those fixes, read replicas, the marker sweep
+and the tighter replay check. It broke no safety check. Seeds 11,019 and 21,189 failed to recover: a
+node was still answering reads that had been sent up to 14 s earlier, and refused the check's only
+read with the 429 that is documented for a queue of 5 s. Both backlogs drained within 3 s.
+
+So the check was wrong, not the product. It now allows one such refusal, requires the backlog to drain
+in 30 s, and repeats the read. An independent review found the first version too loose: a backlog of
+any namespace excused the refusal, and so did any kind of overload. It now takes the namespace's own
+backlog and that one error.
+
+With this check and the same product code, **all 100,000 seeds pass**, in 306 s on 20 threads.
 
 ## Weakened rules
 
