@@ -64,3 +64,34 @@ namespaces of 50,000 rows. Leaving it out of intermediate merges would save half
 - **Bulk builds at nice 10.** On a busy machine they got so little time that writes missed their deadline of 12 s. At nice 3, with
   the longer deadline, one write of 1,142 failed in a sweep of batch sizes at a load average of 160.
 - **`disable_backpressure`.** Honoring it means committing states that exceed the cold budget. `true` is now a 400.
+
+## Earlier write runs
+
+These ran on an oversubscribed machine; [the manual](../docs/performance.md) has the current figures.
+
+The machine (32 cores, AMD EPYC) was **busy with other work, at a load average of 50 to 170**. Wall times are therefore pessimistic and vary widely, and processor times are inflated.
+Each figure is for one node on the `brief` profile. `python3 scripts/measure_writes.py one many small saves queries` measures them all on pinned cores, and belongs on an idle machine.
+
+| Scenario | Measured | Target |
+|---|---|---|
+| `saves`: warm save of 10 rows with a delete by path, 50,000 rows, 1 core; three runs | p50 93 to 101 ms, p99 181 to 195 ms | 100 and 200 ms |
+| Its processor time, compaction included | 5.3 to 5.6 ms, or 0.27 ms a query at one save per 20 | |
+| The same save with empty caches, 50 samples a run | p50 265 to 285 ms; slowest 289, 349 and 584 ms | p99 350 ms |
+| `queries`: 200 warm queries/s on 1 core while it ingests; two runs | p99 11.8 ms at a load average of 60, and 85 ms at 120 | 10 ms: **not met** |
+
+Bulk ingest is `coldtier bench run ingest --nodes 1 --node-arg=--threads=T --namespaces N --rows R`, in writes of up to 5,000 rows, with the `baseline` tag running at the same time.
+A stored row has about 2,050 bytes.
+
+| N × R, T | Figure | `baseline` | Now | Target |
+|---|---|--:|--:|---|
+| 3,000 × 75, 1 | Rows per CPU second | 11,051; 14,231; 13,147 | 11,558; 12,175; 11,268 | 5,000 |
+| | Write amplification; PUTs per million rows | 1; 26,667 | 1; 26,667 | |
+| 2 × 50,000, 1 | Rows per CPU second | 4,830; 5,262; 4,574 | 3,771; 3,880; 3,771 | 5,000: **not met** |
+| | Write amplification; PUTs per million rows | 2.9 to 3.2; 1,130 | 2.8; 1,080 | |
+| 1 × 300,000, 8 | Rows/s until acknowledged | 2,580; 12,500 | 2,700; 12,300 | |
+| | Rows/s until settled | 2,257; 9,441 | 2,248; 7,698 | 20,000: **not met** |
+| | Rows per CPU second | 2,938; 3,281 | 2,190; 2,076 | |
+| | Write amplification; PUTs per million rows | 4.2 to 5.0; 1,250 to 1,580 | 4.6; 1,387 | |
+
+Ingest is slower than at the `baseline`: noise shaping, which saves cold queries GETs, doubles the cost of a large build, and a node now works within its memory bound.
+One namespace is limited by merges under the limit of 12 objects, which a model puts at 11,000 rows/s on idle cores; see [the journal](bulk-ingest.md).

@@ -108,3 +108,21 @@ takes more partitions, or a layout in which a query needs about 4 GETs. Between 
 - **Write backlog.** The store's log showed a hot segment's chunks read again 1.4 s later. The likely cause was the disk's backlog of 96 MiB dropping them, so it is 192 MiB now.
 - **Connections** stay pooled for 90 s and are not opened ahead. After a restart, first queries to small namespaces took 86 ms against 85 ms after a drop, over loopback.
   With TLS a handshake costs more; that was not measured.
+
+## Earlier runs at production density
+
+These ran on an oversubscribed machine; [the manual](../docs/performance.md) has the current figures.
+
+**The goal of 600 ms is missed on `throttled`, and is not yet shown on `brief`.** These runs shared a 32-core machine with other work at a load of 140 to 165, so only
+their counts are reliable. They have 1 million rows in 20 namespaces, so the p99 is the slowest of 20 first queries. The baseline and commit `fd89b4b` alternated.
+
+```sh
+coldtier bench run cache-loss --corpus production --scale 0.1 --duration 6s --warmup 1s --node-arg=--threads=4 --profile throttled
+```
+
+| Profile | Version | First queries, p99 ms | Failed of about 1,200 queries | Storage reads | 503s |
+|---|---|---|---|---|---|
+| `brief` | baseline | 1,051, 1,687, 2,447 | 0 | 3,920 to 4,791 | 0 |
+| | current | 490, 749, 3,680 | 0 | 974 to 2,284 | 0 |
+| `throttled` | baseline | failed | 546 to 579 | 12,855 to 19,380 | 10,516 to 16,972 |
+| | current | 1,406, 1,433, 1,705 | 0 | 1,050 to 1,149 | 382 to 471 |

@@ -114,3 +114,64 @@ thread serves a few namespaces. A throttled thread that took an account's next q
 - The throttled handoff, and the write path's share of the mix.
 - A dictionary of unique numbers decodes at 20 to 30 ns a key. A plain numeric column would make `Sum` and `Attribute` memory-bound.
 - A filter used as the only score sorts all its ties.
+
+## Earlier throughput runs
+
+These ran on an oversubscribed machine; [the manual](../docs/performance.md) has the current figures.
+
+Strong top-10 queries that return id, path and text, on 49,875 chunks of the Django source (768 dimensions, `f16`) unless stated.
+The goals are 3,000 vector or 2,000 mixed queries a second per core at recall 0.95, and a p99 of 10 ms from memory and 25 ms from disk.
+
+The machine (32 virtual cores, AMD EPYC, Zen 5) was **oversubscribed**, at a load average of 45 to 160, so runs differ by up to a factor of two and tail latencies include its run queue.
+The baseline (commit `561191c`, whose server is that of the `baseline` tag) and commit `234e2df` ran at the same time. No checked answer was wrong. Recall, from up to 45 sampled answers a run, was 0.96 to 1.00, and 0.90 in one run of 4 answers.
+
+
+Queries per second of the nodes' CPU time: the median and range of three runs, or six for vector, keyword and mixed.
+
+```sh
+coldtier bench run steady --saturate --connections 16 --nodes 1 --node-arg=--threads=1 \
+  --corpus-dir DIRECTORY --namespaces 1 --write-ratio 0 --warmup 1s --duration 4s
+```
+
+| Queries | Changed options | Baseline | Current |
+|---|---|--:|--:|
+| Vector | `--mix vector` | 3,250 (2,560 to 4,480) | **4,030** (3,370 to 4,410) |
+| Keyword | `--mix keyword` | 1,800 (1,770 to 2,440) | **2,590** (2,180 to 3,390) |
+| Filtered vector | `--mix filtered` | 1,440 (1,400 to 1,550) | **2,230** (2,230 to 2,710) |
+| Hybrid | `--mix hybrid` | 1,000 (100 to 1,440) | **1,440** (1,230 to 1,480) |
+| Mixed |  | 1,790 (1,640 to 2,250) | **2,310** (2,050 to 2,940) |
+| Mixed, top 100 | `--top-k 100` | 1,000 (570 to 1,030) | **1,040** (910 to 1,410) |
+| Mixed, 100 synthetic rows | `--rows 100` | 6,050 (5,980 to 6,340) | **6,660** (6,580 to 8,180) |
+| Mixed, 5,000 synthetic rows | `--rows 5000` | 3,920 (3,700 to 4,780) | **5,450** (5,170 to 6,330) |
+| Mixed, 1M synthetic rows | `--rows 1000000`, 4 GiB of memory and 8 GiB of disk cache | not measured | **200** (200 to 210) |
+| Vector, through a random node of three | `--nodes 3 --mix vector` | 2,010 (1,910 to 2,300) | **2,320** (2,280 to 2,680) |
+| Mixed, through a random node of three | `--nodes 3` | 1,170 (1,110 to 1,750) | **1,390** (890 to 1,500) |
+| Mixed, four namespaces | `--namespaces 4`, 2 GiB of memory cache | 1,330 (1,260 to 1,400) | **1,220** (1,220 to 1,250) |
+| The same with a write per 20 queries | and `--write-ratio 0.05` | 790 (710 to 900) | **850** (580 to 1,070) |
+
+One namespace on one node meets both goals. **The last four rows miss them.** A namespace that uses over a fifth of a node's cores moves to low-priority threads while
+others are active, which costs a short query about 1.6 times its CPU time; in one run with writes, 39 of its queries got a 429. With three nodes the figure includes
+the forwarding hop and the loading of read replicas, and with writes it includes commits and compaction.
+
+The baseline's slowest hybrid run still read from storage. Limited to AVX2, a slightly earlier build answered 3,060 to 3,750 vector queries a second, against 3,320 to 5,030 with AVX-512. BM25 differs by under 3%.
+
+## Earlier latency runs
+
+These ran on an oversubscribed machine; [the manual](../docs/performance.md) has the current figures.
+
+The mix on four namespaces (420 MB), open loop, with `--node-arg=--threads=4`. Each run has only 600 to 2,400 queries. No query made a storage request.
+
+| Case | Options of `bench run steady` | Baseline p99, ms | Current p50 | Current p99 |
+|---|---|---|---|---|
+| Memory, one node, with writes | `--nodes 1 --rate 200`, 2 GiB of memory cache | 15.5, 20.3 | 1.8 | 8.4, 15.6, 16.0 |
+| Memory, three nodes, with writes | | 11.8, 24.3, 24.5 | 2.1 | 11.5, 31.3, 42.6 |
+| Disk cache, inside the page cache | `--nodes 1 --write-ratio 0 --node-arg=--memory-cache-size=32MiB` | 11.2, 13.1, 15.0 | 3.4 | 11.1, 12.5, 14.5 |
+| Disk cache, read from the device | the same | 43.2, 78.6, 146.7 | 6.6 | 19.8, 30.3, 40.8 |
+
+**On this machine the p99 misses its goal in most runs from memory and from the device.** The data was never larger than the page cache. For the last row, the node's
+`blocks.data` was instead dropped from it every 20 ms with `POSIX_FADV_DONTNEED`; the device is a virtual disk, which its host may cache.
+
+## A discarded measurement
+
+One series loaded four namespaces through four nodes and then started one node on that store with `--skip-load`. Both versions made 0.2 to 0.9 storage reads
+a query, and writes took up to 5 s, probably because the node had not yet taken over the absent members' slots. The series was repeated with data loaded by one node.
