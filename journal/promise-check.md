@@ -36,6 +36,7 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 | 1: development build | 87 | 1,379,019 | 7,309 (869) | 16 `NoReplay` |
 | 2: the fix below; the same faults and 31 more | 118 | 1,417,334 | 9,744 (903) | 0 |
 | 3: release build with handover, replicas and outage detection; the faults of run 2 | 118 | 1,426,135 | 8,556 (697) | 0 |
+| 4: release build of `a6f72c7`; the faults of run 2, repeated independently | 118 | 1,422,389 | 9,467 (865) | 0 |
 
 ## Finding: an abandoned write overwrote a newer one
 
@@ -84,11 +85,14 @@ Each row is a single run. No query through a live node failed.
 |---|---|---|
 | Development build | 971 ms, 3.72 s | 2,793 ms, 3.83 s |
 | Release build, with preloading before a join and `--storage-bandwidth 240MB` | 626 ms, 3.75 s | 1,395 ms, 4.28 s |
+| Release build of `a6f72c7` | 845 ms, 3.74 s | 1,176 ms, 3.97 s |
 
 During the pause itself, the slowest recorded query took about 1,040 ms, which is the 750 ms until the forwarder gives up plus a cold query.
 The miss of 1.5 s came after the node resumed: it rejoined at once, got its slots back, and had to read everything that was written or
 compacted meanwhile. Queries of two or three round trips took over 2 s on it. So the figures include the 5 s after the return. The second
-row changes three things at once, and does not show the gain of each. An evicted node now also preloads before it rejoins, which has not been measured here.
+row changes three things at once, and does not show the gain of each. In the third row an evicted node also preloads before it rejoins.
+Single runs on different machines do not show what that gains, or why the slowest query of the kill rose by 219 ms. That run had no violation
+in 182,313 operations. The table excludes queries through the faulted node: just after the pause, 380 recorded ones took over 500 ms, and the slowest 1,265 ms.
 
 ## Two test changes, reviewed
 
