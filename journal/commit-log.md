@@ -68,8 +68,9 @@ come from a swap that was never acknowledged, which the current owner need not h
 
 A marker named only by the namespace has a race: the delete of an old incarnation can land after the
 marker of the next one. A random suffix fixes that, but a retried creation then leaves a second
-marker that no deletion removes. The suffix is the incarnation number, which has neither fault. What
-remains: a name whose first write stored the marker and then failed for good is listed.
+marker that no deletion removes. The suffix is the incarnation number, which has neither fault. A name
+whose first write stored the marker and then failed stayed listed, which was at first accepted. The sweep
+now scans the markers and gives such a name a tombstone, for one more GET per namespace and pass.
 
 ## The sweep reads every head
 
