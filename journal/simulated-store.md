@@ -89,3 +89,11 @@ thread first.
 requests of one round can fail to overlap, so the multi-process test adds 300 ms to each. That
 provoked the node's hedging, and the test first failed with two GETs of one head. It now leaves out
 a read that repeats one still in flight.
+
+## Ports of local clusters
+
+Each process that started a local cluster counted ports up from an offset derived from its process id, and tested each
+with a bind. Nothing held a port between that test and the child's own bind. Two test processes with overlapping
+offsets chose the same two ports, and both failed with "Address already in use". A cluster now holds a UDP socket with
+the port's number for its whole life, which works as a lock across processes and also covers the time in which a killed
+node is down. A bound TCP socket that does not listen would do the same, but only Linux lets the child bind beside it.

@@ -1,10 +1,9 @@
 //! A simulated store and nodes as child processes on loopback.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -225,11 +224,14 @@ struct Process {
     port: u16,
     directory: PathBuf,
     child: Option<Child>,
+    _port_lock: UdpSocket,
 }
 
 impl Process {
     fn new(data_directory: &Path, name: &str) -> Result<Self> {
-        Ok(Self { port: choose_port()?, directory: data_directory.join(name), child: None })
+        let port_lock = reserve_port()?;
+        let port = port_lock.local_addr()?.port();
+        Ok(Self { port, directory: data_directory.join(name), child: None, _port_lock: port_lock })
     }
 
     fn get_url(&self) -> String {
@@ -308,17 +310,15 @@ impl Drop for Process {
     }
 }
 
-/// Returns a free port below the ephemeral range, so that no outgoing connection takes it while
-/// its process is down. Successive calls return different ports.
-fn choose_port() -> Result<u16> {
-    const PORTS: std::ops::Range<u64> = 10_000..32_000;
-    static ATTEMPT_COUNT: AtomicU64 = AtomicU64::new(0);
-    let first_offset = crate::random::derive_seed(std::process::id().into(), 0) >> 1;
-    let get_next_port = |_| {
-        let offset = first_offset + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed);
-        (PORTS.start + offset % (PORTS.end - PORTS.start)) as u16
+/// Reserves a free TCP port below the ephemeral range, so that no outgoing connection takes it
+/// while its process is down. The returned UDP socket has the same port number and serves as a
+/// lock: until it is dropped, no cluster in this or another process selects the port.
+fn reserve_port() -> Result<UdpSocket> {
+    const PORTS: std::ops::Range<u16> = 10_000..32_000;
+    let lock_port = |port| {
+        let lock = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+        TcpListener::bind(("127.0.0.1", port)).is_ok().then_some(lock)
     };
-    let port =
-        PORTS.map(get_next_port).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    port.with_context(|| format!("no port in {PORTS:?} is free on 127.0.0.1"))
+    let lock = PORTS.into_iter().find_map(lock_port);
+    lock.with_context(|| format!("no port in {PORTS:?} is free on 127.0.0.1"))
 }
