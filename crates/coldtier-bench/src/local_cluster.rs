@@ -28,7 +28,7 @@ pub struct LocalClusterConfig {
     pub store_arguments: Vec<String>,
     /// Further arguments of `coldtier serve`, such as `--threads=2`.
     pub node_arguments: Vec<String>,
-    /// Confines each node to this many cores of its own, through `taskset`.
+    /// Confines each node to this many cores of this process's affinity mask, through `taskset`.
     pub cores_per_node: Option<usize>,
     /// The `--store` list. A bucket without an endpoint of its own is in the simulated store.
     pub stores: Vec<String>,
@@ -186,7 +186,7 @@ impl LocalCluster {
             }
         }
         for &index in node_indexes {
-            let command = self.build_node_command(index);
+            let command = self.build_node_command(index)?;
             self.nodes[index].spawn_child(command, &self.config.node_arguments)?;
         }
         for &index in node_indexes {
@@ -196,13 +196,19 @@ impl LocalCluster {
     }
 
     /// The node's name and access key id are `node-<index>`; a store fault can select the latter.
-    fn build_node_command(&self, node_index: usize) -> Command {
+    fn build_node_command(&self, node_index: usize) -> Result<Command> {
         let mut command = Command::new(&self.config.executable);
         if let Some(core_count) = self.config.cores_per_node {
-            let cores =
-                format!("{}-{}", node_index * core_count, (node_index + 1) * core_count - 1);
+            let allowed_cores = list_allowed_cores()?;
+            let cores = allowed_cores.chunks_exact(core_count.max(1)).nth(node_index);
+            let cores = cores.with_context(|| {
+                let allowed_count = allowed_cores.len();
+                format!(
+                    "the affinity mask has {allowed_count} cores, too few for node {node_index}"
+                )
+            })?;
             command = Command::new("taskset");
-            command.args(["--cpu-list", &cores]).arg(&self.config.executable);
+            command.args(["--cpu-list", &cores.join(",")]).arg(&self.config.executable);
         }
         let name = format!("node-{node_index}");
         let stores = self.config.stores.join(",");
@@ -215,8 +221,20 @@ impl LocalCluster {
             ("AWS_ALLOW_HTTP", "true"),
         ]);
         command.envs(self.config.node_environment.iter().cloned());
-        command
+        Ok(command)
     }
+}
+
+/// Returns the numbers of the cores in this process's affinity mask.
+fn list_allowed_cores() -> Result<Vec<String>> {
+    let status = fs::read_to_string("/proc/self/status").context("reading the affinity mask")?;
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let mut cores = Vec::new();
+    for range in list.context("/proc/self/status has no affinity mask")?.trim().split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        cores.extend((first.parse::<usize>()?..=last.parse()?).map(|core| core.to_string()));
+    }
+    Ok(cores)
 }
 
 /// A child process that may be restarted on the same port and directory.
