@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 use crate::client::decode_rows;
@@ -16,6 +17,8 @@ use crate::progress::create_progress_bar;
 
 /// Namespaces are checked in parallel while their oracles have at most this many rows (3 GB).
 const RESIDENT_ROWS_MAX: u64 = 1_000_000;
+/// The oracle of a larger namespace streams its rows.
+const UNSTREAMED_ROWS_MAX: usize = 250_000;
 const VIOLATION_EXAMPLE_COUNT: usize = 20;
 
 /// The result of checking a history.
@@ -153,7 +156,7 @@ fn check_samples(
     writes.retain(|write| write.get_version().is_some());
     writes.sort_by_key(|write| write.get_version());
     let mut pending_writes = writes.iter().peekable();
-    let mut oracle = Oracle::new(source.generate_documents(0..source.get_row_count()));
+    let mut oracle = create_oracle(source, answers, writes);
     for group in answers.chunk_by_mut(|a, b| a.1.snapshot_version == b.1.snapshot_version) {
         let version = group[0].1.snapshot_version;
         while let Some(write) = pending_writes.next_if(|w| w.get_version() <= Some(version)) {
@@ -170,6 +173,25 @@ fn check_samples(
         }
     }
     report
+}
+
+fn create_oracle(
+    source: &dyn Source,
+    answers: &[(Timing, &mut Answer)],
+    writes: &[&WriteRecord],
+) -> Oracle {
+    if source.get_row_count() <= UNSTREAMED_ROWS_MAX {
+        return Oracle::new(source.generate_documents(0..source.get_row_count()));
+    }
+    let samples = answers.iter().filter_map(|(_, answer)| answer.sample.as_deref());
+    let queries: Vec<_> = samples.clone().map(|(query, _)| query).collect();
+    // `check_sample` reports a body that cannot be decoded.
+    let returned_rows = samples.flat_map(|(_, body)| decode_rows(body).unwrap_or_default());
+    let returned_ids: FxHashSet<_> = returned_rows.map(|row| row.id).collect();
+    let edited_rows: FxHashSet<_> = writes.iter().flat_map(|write| write.rows.clone()).collect();
+    Oracle::from_stream(source, &queries, |row_index, document| {
+        edited_rows.contains(&row_index) || returned_ids.contains(&document.id)
+    })
 }
 
 fn check_sample(oracle: &Oracle, answer: &mut Answer) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@
 //! for each response when the oracle is at that response's version.
 
 mod scoring;
+mod streaming;
 mod tokenizer;
 mod verify;
 
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 pub use self::scoring::compute_cosine_distance;
-use self::scoring::{ScoredRow, fuse_rankings, hash_tokens, score_bm25, select_top_rows};
+use self::scoring::{Bm25, ScoredRow, TextStatistics, fuse_rankings, hash_tokens, select_top_rows};
 pub use self::tokenizer::tokenize_code;
 pub use self::verify::Mismatch;
 use crate::model::{Document, Query, Ranking, ResultRow, Write};
@@ -21,6 +22,8 @@ use crate::model::{Document, Query, Ranking, ResultRow, Write};
 #[derive(Clone, Debug, Default)]
 pub struct Oracle {
     rows: BTreeMap<u64, Row>,
+    /// Covers the live rows that [`Self::from_stream`] has not retained.
+    omitted_statistics: TextStatistics,
 }
 
 #[derive(Clone, Debug)]
@@ -89,26 +92,31 @@ impl Oracle {
     }
 
     fn score_vector(&self, query: &Query, vector: &[f32]) -> Vec<ScoredRow> {
-        self.score_matches(query, |document| compute_cosine_distance(vector, &document.vector))
+        self.score_matches(query, |row| compute_cosine_distance(vector, &row.document.vector))
     }
 
     fn score_matches(
         &self,
         query: &Query,
-        compute_cost: impl Fn(&Document) -> f64 + Sync,
+        compute_cost: impl Fn(&Row) -> f64 + Sync,
     ) -> Vec<ScoredRow> {
-        let matches: Vec<_> = self.get_documents().filter(|row| is_match(query, row)).collect();
-        let score_row = |row: &Document| ScoredRow { id: row.id, cost: compute_cost(row) };
+        let matches: Vec<_> =
+            self.rows.values().filter(|row| is_match(query, &row.document)).collect();
+        let score_row = |row: &Row| ScoredRow { id: row.document.id, cost: compute_cost(row) };
         matches.into_par_iter().with_min_len(PARALLEL_ROWS_MIN).map(score_row).collect()
     }
 
     fn score_keyword(&self, query: &Query, text: &str) -> Vec<ScoredRow> {
-        let token_lists: Vec<_> = self.rows.values().map(|row| &row.token_hashes[..]).collect();
-        let scores = self.get_documents().zip(score_bm25(&token_lists, text));
-        scores
-            .filter(|(document, score)| *score > 0.0 && is_match(query, document))
-            .map(|(document, score)| ScoredRow { id: document.id, cost: -score })
-            .collect()
+        let scorer =
+            Bm25::new(text, &self.count_terms(text).add_scaled(1.0, &self.omitted_statistics));
+        let mut rows = self.score_matches(query, |row| -scorer.score_row(&row.token_hashes));
+        rows.retain(|row| row.cost < 0.0);
+        rows
+    }
+
+    fn count_terms(&self, text: &str) -> TextStatistics {
+        let token_lists: Vec<_> = self.rows.values().map(|row| &row.token_hashes).collect();
+        TextStatistics::count_rows(text, token_lists.into_par_iter())
     }
 }
 

@@ -1,11 +1,12 @@
 //! Exact distances, BM25 scores and reciprocal rank fusion.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PARALLEL_ROWS_MIN;
@@ -23,23 +24,46 @@ pub(super) struct ScoredRow {
     pub cost: f64,
 }
 
-/// Returns the best `top_k` rows, by ascending cost and then id.
+impl ScoredRow {
+    /// Orders by ascending cost and then id.
+    pub(super) fn compare_rank(&self, other: &Self) -> Ordering {
+        self.cost.total_cmp(&other.cost).then(self.id.cmp(&other.id))
+    }
+}
+
+/// Returns the best `top_k` rows, in order.
 pub(super) fn select_top_rows(rows: &[ScoredRow], top_k: usize) -> Vec<ScoredRow> {
-    let compare = |a: &ScoredRow, b: &ScoredRow| a.cost.total_cmp(&b.cost).then(a.id.cmp(&b.id));
     let mut rows = rows.to_vec();
     if top_k < rows.len() {
-        rows.select_nth_unstable_by(top_k, compare);
+        rows.select_nth_unstable_by(top_k, ScoredRow::compare_rank);
         rows.truncate(top_k);
     }
-    rows.sort_unstable_by(compare);
+    rows.sort_unstable_by(ScoredRow::compare_rank);
     rows
 }
 
 /// Returns `1 - cos(query, stored)`, or 1 if either vector is zero.
 pub fn compute_cosine_distance(query: &[f32], stored: &[f16]) -> f64 {
-    let stored = stored.to_f32_vec();
-    let norm = (compute_dot_product(query, query) * compute_dot_product(&stored, &stored)).sqrt();
-    if norm == 0.0 { 1.0 } else { (1.0 - compute_dot_product(query, &stored) / norm).max(0.0) }
+    Embedding::new(query.to_vec()).compute_distance(&Embedding::new(stored.to_f32_vec()))
+}
+
+/// A vector and its squared norm.
+pub(super) struct Embedding {
+    elements: Vec<f32>,
+    squared_norm: f64,
+}
+
+impl Embedding {
+    pub(super) fn new(elements: Vec<f32>) -> Self {
+        Self { squared_norm: compute_dot_product(&elements, &elements), elements }
+    }
+
+    /// See [`compute_cosine_distance`].
+    pub(super) fn compute_distance(&self, other: &Self) -> f64 {
+        let norm = (self.squared_norm * other.squared_norm).sqrt();
+        let product = compute_dot_product(&self.elements, &other.elements);
+        if norm == 0.0 { 1.0 } else { (1.0 - product / norm).max(0.0) }
+    }
 }
 
 /// Independent partial sums let the compiler vectorize the loop, and bound the rounding error.
@@ -69,35 +93,71 @@ fn count_terms(sorted_hashes: &[u64]) -> impl Iterator<Item = (u64, f64)> {
     sorted_hashes.chunk_by(u64::eq).map(|repeats| (repeats[0], repeats.len() as f64))
 }
 
-/// Returns the BM25 score of each row, given the [`hash_tokens`] of all live rows.
-pub(super) fn score_bm25(rows: &[&[u64]], query_text: &str) -> Vec<f64> {
-    let query_hashes = hash_tokens(query_text);
-    let query_terms: Vec<_> = count_terms(&query_hashes).collect();
-    let term_indexes: FxHashMap<u64, usize> =
-        query_terms.iter().enumerate().map(|(index, term)| (term.0, index)).collect();
-    let find_terms = |row: &&[u64]| -> Vec<(usize, f64)> {
-        count_terms(row).filter_map(|(hash, tf)| Some((*term_indexes.get(&hash)?, tf))).collect()
-    };
-    let matches: Vec<_> = rows.par_iter().with_min_len(PARALLEL_ROWS_MIN).map(find_terms).collect();
+/// What BM25 needs to know about a set of rows, for the terms of some queries.
+#[derive(Clone, Debug, Default)]
+pub(super) struct TextStatistics {
+    row_count: f64,
+    token_count: f64,
+    document_frequencies: FxHashMap<u64, f64>,
+}
 
-    let mut document_frequencies = vec![0.0; query_terms.len()];
-    for (term_index, _) in matches.iter().flatten() {
-        document_frequencies[*term_index] += 1.0;
+impl TextStatistics {
+    /// Counts the terms of `query_text` in `rows`, which are results of [`hash_tokens`].
+    pub(super) fn count_rows(
+        query_text: &str,
+        rows: impl IndexedParallelIterator<Item = impl AsRef<[u64]>>,
+    ) -> Self {
+        let query_terms = FxHashSet::from_iter(hash_tokens(query_text));
+        let parts = rows.with_min_len(PARALLEL_ROWS_MIN).fold(Self::default, |mut part, row| {
+            part.row_count += 1.0;
+            part.token_count += row.as_ref().len() as f64;
+            for (term, _) in count_terms(row.as_ref()).filter(|term| query_terms.contains(&term.0))
+            {
+                *part.document_frequencies.entry(term).or_default() += 1.0;
+            }
+            part
+        });
+        parts.reduce(Self::default, |left, right| left.add_scaled(1.0, &right))
     }
-    let row_count = rows.len() as f64;
-    let compute_weight = |(&(_, repeat_count), df): (&(u64, f64), f64)| {
-        let idf = ((row_count - df + 0.5) / (df + 0.5)).ln_1p();
-        idf * repeat_count * (K3 + 1.0) / (repeat_count + K3)
-    };
-    let weights: Vec<_> =
-        query_terms.iter().zip(document_frequencies).map(compute_weight).collect();
 
-    let mean_length = rows.iter().map(|row| row.len() as f64).sum::<f64>() / row_count;
-    let score_row = |(row, terms): (&&[u64], &Vec<(usize, f64)>)| {
-        let saturation = K1 * (1.0 - B + B * row.len() as f64 / mean_length);
-        terms.iter().map(|&(term, tf)| weights[term] * tf * (K1 + 1.0) / (tf + saturation)).sum()
-    };
-    rows.iter().zip(&matches).map(score_row).collect()
+    /// Adds the counts of `other`, multiplied by `factor`.
+    pub(super) fn add_scaled(mut self, factor: f64, other: &Self) -> Self {
+        self.row_count += factor * other.row_count;
+        self.token_count += factor * other.token_count;
+        for (&term, frequency) in &other.document_frequencies {
+            *self.document_frequencies.entry(term).or_default() += factor * frequency;
+        }
+        self
+    }
+}
+
+/// The BM25 function of one query.
+pub(super) struct Bm25 {
+    term_weights: FxHashMap<u64, f64>,
+    mean_length: f64,
+}
+
+impl Bm25 {
+    /// `statistics` covers all live rows and the terms of `query_text`.
+    pub(super) fn new(query_text: &str, statistics: &TextStatistics) -> Self {
+        let TextStatistics { row_count, token_count, document_frequencies } = statistics;
+        let compute_weight = |(term, repeat_count): (u64, f64)| {
+            let df = document_frequencies.get(&term).unwrap_or(&0.0);
+            let idf = ((row_count - df + 0.5) / (df + 0.5)).ln_1p();
+            (term, idf * repeat_count * (K3 + 1.0) / (repeat_count + K3))
+        };
+        let term_weights = count_terms(&hash_tokens(query_text)).map(compute_weight).collect();
+        Self { term_weights, mean_length: token_count / row_count }
+    }
+
+    /// Returns the score of the row whose [`hash_tokens`] are `row`.
+    pub(super) fn score_row(&self, row: &[u64]) -> f64 {
+        let saturation = K1 * (1.0 - B + B * row.len() as f64 / self.mean_length);
+        let score_term = |(term, tf): (u64, f64)| {
+            Some(self.term_weights.get(&term)? * tf * (K1 + 1.0) / (tf + saturation))
+        };
+        count_terms(row).filter_map(score_term).sum()
+    }
 }
 
 /// Returns the fusion score of the row at zero-based `position` of a ranking.

@@ -125,3 +125,33 @@ fn missed_neighbor_lowers_recall_but_wrong_fusion_score_is_a_mismatch() {
     rows[0].score += 1e-5;
     assert!(matches!(oracle.verify_response(&query, &rows), Err(Mismatch::FusionScore { .. })));
 }
+
+#[test]
+fn streaming_oracle_answers_like_the_full_one_before_and_after_an_edit() {
+    let source = SyntheticSource::new(1, 10_000);
+    let QueryInput { text, vector } = source.generate_query(QueryKind::Code, 1);
+    let rankings = [
+        Ranking::Id,
+        Ranking::Vector(vector.clone()),
+        Ranking::Keyword(text.clone()),
+        Ranking::Hybrid { vector, text },
+    ];
+    let filters = [None, Some(Filter::LanguageEquals("ts".to_owned()))];
+    let build_queries = |ranking: &Ranking| {
+        filters.clone().map(|filter| Query { filter, ..build_query(ranking.clone(), 10) })
+    };
+    let queries: Vec<_> = rankings.iter().flat_map(build_queries).collect();
+    let edited_rows = 0..source.get_file_rows(200).end;
+    let mut full = Oracle::new(source.generate_documents(0..10_000));
+    let mut streaming = Oracle::from_stream(&source, &Vec::from_iter(&queries), |row_index, _| {
+        edited_rows.contains(&row_index)
+    });
+    assert!(streaming.get_documents().len() < 1000);
+    for revision in 1..=2 {
+        for query in &queries {
+            assert_eq!(streaming.execute_query(query), full.execute_query(query), "{query}");
+        }
+        full.apply_write(source.generate_edit(edited_rows.clone(), revision));
+        streaming.apply_write(source.generate_edit(edited_rows.clone(), revision));
+    }
+}

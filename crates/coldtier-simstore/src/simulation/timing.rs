@@ -28,7 +28,7 @@ impl Profile {
     }
 
     /// Returns the time that `byte_count` bytes take on one connection, in either direction.
-    pub(crate) fn get_transfer_time(self, byte_count: u64) -> Duration {
+    pub fn get_transfer_time(self, byte_count: u64) -> Duration {
         match self {
             Self::Instant => Duration::ZERO,
             _ => Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND),

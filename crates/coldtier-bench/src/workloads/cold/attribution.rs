@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use coldtier_simstore::{LogEntry, count_round_trips};
 
+use super::breakdown::Breakdown;
 use crate::client::Performance;
 
 /// The reads of one namespace after its cache was dropped.
 pub(super) struct Attribution {
     pub query: Performance,
+    pub breakdown: Breakdown,
     pub prefetch: Performance,
     /// From the start of the first read to the end of the last.
     pub time_to_warm: Duration,
@@ -28,6 +30,7 @@ pub(super) fn attribute_reads(entries: &[LogEntry], latency: Duration) -> Attrib
     let (query_reads, prefetch_reads): (Vec<_>, Vec<_>) = reads.clone().partition(is_query_read);
     Attribution {
         query: count_reads(&query_reads),
+        breakdown: Breakdown::new(&query_reads, latency),
         prefetch: count_reads(&prefetch_reads),
         time_to_warm: reads.map(get_end).max().unwrap_or_default(),
     }

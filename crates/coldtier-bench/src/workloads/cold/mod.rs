@@ -4,6 +4,7 @@
 //! repeats the queries, which gives the warm figures of the same classes.
 
 mod attribution;
+mod breakdown;
 mod report;
 
 use std::time::Duration;

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::Sample;
 use super::attribution::attribute_reads;
+use super::breakdown::Breakdown;
 use crate::history::History;
 use crate::stores::StoreUsage;
 use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
@@ -25,6 +26,9 @@ struct ClassReport {
 #[derive(Serialize)]
 struct LogReport {
     query: ReadCost,
+    mean_breakdown: Breakdown,
+    /// The mean of the slowest 2% of the queries.
+    slowest_breakdown: Breakdown,
     prefetch: ReadCost,
     time_to_warm: Latency,
 }
@@ -56,7 +60,11 @@ impl LogReport {
             attribute_reads(&sample.log_entries, timing.finished - timing.sent)
         };
         let reads: Vec<_> = samples.iter().map(attribute_sample).collect();
+        let mut breakdowns: Vec<_> = reads.iter().map(|reads| reads.breakdown).collect();
+        breakdowns.sort_by(|a, b| b.total_ms.total_cmp(&a.total_ms));
         Self {
+            mean_breakdown: Breakdown::compute_mean(&breakdowns),
+            slowest_breakdown: Breakdown::compute_mean(&breakdowns[..reads.len().div_ceil(50)]),
             query: ReadCost::new(&Vec::from_iter(reads.iter().map(|reads| reads.query))),
             prefetch: ReadCost::new(&Vec::from_iter(reads.iter().map(|reads| reads.prefetch))),
             time_to_warm: Latency::new(reads.iter().map(|r| r.time_to_warm.as_secs_f64() * 1e3)),
@@ -88,6 +96,9 @@ pub(super) fn report_cold(
     table::print_queries("all bursts", &all.burst);
     table::print_queries("all repeated warm", &all.warm);
     table::print_writes("", &edits);
+    if let Some(LogReport { mean_breakdown, slowest_breakdown, .. }) = &all.store_log {
+        println!("mean: {mean_breakdown}\nslowest 2%: {slowest_breakdown}");
+    }
     match &all.store_log {
         Some(LogReport { prefetch, time_to_warm, .. }) => println!(
             "counted from the store's log; prefetch: {:.1} GETs, {:.1} MB, done after {:.0} ms (p50)",
