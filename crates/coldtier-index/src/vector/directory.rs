@@ -163,6 +163,7 @@ impl<'a> Directory<'a> {
 
 /// Packs `score` and `index` into an integer that orders by score and then by index.
 /// The low 32 bits are `index`.
+#[inline(always)]
 pub(super) fn pack_key(score: f32, index: u32) -> u64 {
     let bits = score.to_bits();
     let ordered_bits = if score.is_sign_negative() { !bits } else { bits | 1 << 31 };

@@ -4,14 +4,17 @@
 //! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and prose needed
 //! 0.7 to 1.5 times its depth. See `journal/vector-index.md`.
 
-use super::loader::{VectorLoader, select_sample};
+use super::loader::{Parallelism, VectorLoader, select_sample};
+use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
 use crate::vector::codes::LookupTables;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{Directory, pack_key};
+use crate::vector::simd::iterate_set_bits;
 use crate::vector::space::add_scaled;
 
+/// A multiple of 64.
 const QUERY_COUNT: usize = 256;
 const TERMS_PER_QUERY: usize = 4;
 const NEIGHBOR_COUNT_MAX: usize = NEIGHBOR_COUNTS[NEIGHBOR_COUNTS.len() - 1];
@@ -35,23 +38,25 @@ struct SampleQuery {
     tables: LookupTables,
     /// Keys that include those of the nearest neighbors so far.
     neighbor_keys: Vec<u64>,
-    /// No greater key is among the nearest neighbors.
-    key_max: u64,
 }
 
 impl SampleQuery {
-    fn trim_neighbors(&mut self) {
-        if self.neighbor_keys.len() > NEIGHBOR_COUNT_MAX {
-            self.key_max = *self.neighbor_keys.select_nth_unstable(NEIGHBOR_COUNT_MAX).1;
-            self.neighbor_keys.truncate(NEIGHBOR_COUNT_MAX);
-        }
+    /// Keeps the nearest neighbors, and returns the smallest removed key.
+    fn trim_neighbors(&mut self) -> Option<u64> {
+        self.neighbor_keys.get(NEIGHBOR_COUNT_MAX)?;
+        let key = *self.neighbor_keys.select_nth_unstable(NEIGHBOR_COUNT_MAX).1;
+        self.neighbor_keys.truncate(NEIGHBOR_COUNT_MAX);
+        Some(key)
     }
 }
 
 /// Finds the true neighbors of sample queries, and how deep a search must probe to reach them.
 pub(super) struct Calibrator {
     queries: Vec<SampleQuery>,
-    points: Points,
+    bit_count: usize,
+    matrix: PointMatrix,
+    /// For each query, a key that exceeds those of its nearest neighbors.
+    key_bounds: Vec<u64>,
 }
 
 impl Calibrator {
@@ -64,58 +69,77 @@ impl Calibrator {
         let query_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
         let all_positions = Vec::from_iter(0..clustered.len() as u32);
         let positions = select_sample(&all_positions, query_count * TERMS_PER_QUERY);
-        let mut queries = Vec::with_capacity(query_count);
-        let mut points = Points::with_capacity(loader.bit_count, query_count);
-        for query_index in 0..query_count {
+        let (size, mut queries) = (loader.bit_count, Vec::with_capacity(query_count));
+        let create_query = |&query_index: &usize| -> Result<_> {
             let term_positions =
                 std::array::from_fn(|term| positions[term * query_count + query_index]);
             let indexes = term_positions.map(|position| clustered[position as usize]);
-            let mut vector = vec![0.0; loader.bit_count];
-            for term in loader.load_rotated(&indexes, center)?.chunks(loader.bit_count) {
+            let (terms, mut vector) = (loader.load_rotated(&indexes, center)?, vec![0.0; size]);
+            for term in terms.chunks(size) {
                 // This weight keeps the expected distance from the center.
                 add_scaled(&mut vector, (TERMS_PER_QUERY as f32).sqrt().recip(), term);
             }
-            points.add_vector(&vector);
             let tables = LookupTables::new(&vector);
-            queries.push(SampleQuery {
-                term_positions,
-                tables,
-                neighbor_keys: Vec::new(),
-                key_max: u64::MAX,
-            });
+            let query = SampleQuery { term_positions, tables, neighbor_keys: Vec::new() };
+            Ok((query, vector, Points::from_vectors(&terms, size)))
+        };
+        let mut points = Points::with_capacity(size, query_count);
+        let mut sample = Points::with_capacity(size, positions.len());
+        for result in loader.parallelism.map_items(&Vec::from_iter(0..query_count), create_query) {
+            let (query, vector, terms) = result?;
+            queries.push(query);
+            points.add_vector(&vector);
+            sample.append(&terms);
         }
-        Ok(Self { queries, points })
+        let key_bounds = estimate_key_bounds(&points, &sample, clustered.len());
+        Ok(Self {
+            queries,
+            bit_count: size,
+            matrix: PointMatrix::new(&points, &points.list_indexes()),
+            key_bounds,
+        })
     }
 
     /// Returns the possible neighbors among the rotated `vectors`, which start at `first_position`.
     pub(super) fn find_matches(&self, vectors: &[f32], first_position: u32) -> Vec<Match> {
-        let mut matches = Vec::new();
+        let (mut matches, mut position) = (Vec::new(), first_position);
         if self.queries.is_empty() {
             return matches;
         }
-        let points = Points::from_vectors(vectors, self.points.get_dimension_count());
-        let indexes = points.list_indexes();
-        for (query_index, query) in self.queries.iter().enumerate() {
-            let query_point = self.points.get_point(query_index as u32);
-            points.visit_distances(query_point, &indexes, |index, distance| {
-                let position = first_position + index;
-                let key = pack_key(distance, position);
-                if key < query.key_max && !query.term_positions.contains(&position) {
-                    matches.push((query_index, key));
+        let points = Points::from_vectors(vectors, self.bit_count);
+        self.matrix.visit_distances(
+            &points,
+            &points.list_indexes(),
+            #[inline(always)]
+            |distances| {
+                let chunks =
+                    distances.as_chunks::<64>().0.iter().zip(self.key_bounds.as_chunks::<64>().0);
+                for (chunk_index, (distances, bounds)) in chunks.enumerate() {
+                    let mut mask = 0;
+                    for lane in 0..64 {
+                        mask |=
+                            u64::from(pack_key(distances[lane], position) < bounds[lane]) << lane;
+                    }
+                    for lane in iterate_set_bits(mask).map(|lane| lane as usize) {
+                        matches
+                            .push((chunk_index * 64 + lane, pack_key(distances[lane], position)));
+                    }
                 }
-            });
-        }
+                position += 1;
+            },
+        );
         matches
     }
 
     pub(super) fn add_matches(&mut self, matches: Vec<Match>) {
         for (query_index, key) in matches {
-            let query = &mut self.queries[query_index];
-            if key < query.key_max {
+            let (query, bound) =
+                (&mut self.queries[query_index], &mut self.key_bounds[query_index]);
+            if key < *bound && !query.term_positions.contains(&(key as u32)) {
                 query.neighbor_keys.push(key);
             }
             if query.neighbor_keys.len() == 2 * NEIGHBOR_COUNT_MAX {
-                query.trim_neighbors();
+                *bound = query.trim_neighbors().unwrap_or(*bound);
             }
         }
     }
@@ -125,12 +149,13 @@ impl Calibrator {
         self,
         directory: &Directory<'_>,
         cluster_sizes: &[u32],
+        parallelism: Parallelism,
     ) -> Option<ProbeDepths> {
         if self.queries.is_empty() {
             return None;
         }
-        let measure_query = |query| measure_neighbor_depths(query, directory, cluster_sizes);
-        let depths_by_query: Vec<Vec<u32>> = self.queries.into_iter().map(measure_query).collect();
+        let measure_query = |query: &_| measure_neighbor_depths(query, directory, cluster_sizes);
+        let depths_by_query = parallelism.map_items(&self.queries, measure_query);
         let mut depth_min = DEPTH_MIN as f32;
         Some(ProbeDepths(NEIGHBOR_COUNTS.map(|neighbor_count| {
             let nearest = depths_by_query.iter().flat_map(|all| all.iter().take(neighbor_count));
@@ -147,7 +172,7 @@ impl Calibrator {
 /// Returns, for each neighbor of `query` from the nearest on, the number of rows in the clusters
 /// that rank no lower than its own.
 fn measure_neighbor_depths(
-    mut query: SampleQuery,
+    query: &SampleQuery,
     directory: &Directory<'_>,
     cluster_sizes: &[u32],
 ) -> Vec<u32> {
@@ -157,8 +182,26 @@ fn measure_neighbor_depths(
         depth += cluster_sizes[cluster_index as usize];
         cluster_depths[cluster_index as usize] = depth;
     }
-    query.trim_neighbors();
-    query.neighbor_keys.sort_unstable();
+    let mut keys = query.neighbor_keys.clone();
+    keys.sort_unstable();
     let get_depth = |&key: &u64| cluster_depths[directory.find_cluster(key as u32)];
-    query.neighbor_keys.iter().map(get_depth).collect()
+    keys.iter().take(NEIGHBOR_COUNT_MAX).map(get_depth).collect()
+}
+
+/// Bounds each query's neighbors among `row_count` rows by a quantile of its distances to `sample`,
+/// with a margin of four standard deviations. Otherwise the first rows would all be matches.
+fn estimate_key_bounds(queries: &Points, sample: &Points, row_count: usize) -> Vec<u64> {
+    let (indexes, mut bounds) = (sample.list_indexes(), Vec::new());
+    let expected_rank = (indexes.len() * NEIGHBOR_COUNT_MAX).div_ceil(row_count.max(1));
+    let rank = expected_rank + 4 * (expected_rank.isqrt() + 1) + TERMS_PER_QUERY;
+    PointMatrix::new(sample, &indexes).visit_distances(
+        queries,
+        &queries.list_indexes(),
+        |distances| {
+            let mut keys =
+                Vec::from_iter(distances.iter().map(|&distance| pack_key(distance, u32::MAX)));
+            bounds.push(*keys.select_nth_unstable(rank).1);
+        },
+    );
+    bounds
 }

@@ -90,7 +90,7 @@ impl Splitter<'_> {
         let mut clusters = self.split_points(points, &points.list_indexes(), 0);
         let (size_min, size_max) = (self.cluster_size / 3, 2 * self.cluster_size);
         refine_clusters(points, &mut clusters, size_min, size_max, self.loader.parallelism);
-        trim_clusters(points, &mut clusters);
+        trim_clusters(points, &mut clusters, self.loader.parallelism);
         clusters
     }
 

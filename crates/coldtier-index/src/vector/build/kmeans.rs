@@ -1,6 +1,7 @@
 //! Lloyd's algorithm on quantized points. A group is a list of point indexes.
 
 use super::loader::{Parallelism, select_sample};
+use super::matrix::PointMatrix;
 use super::points::{Point, Points};
 use crate::vector::directory::pack_key;
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
@@ -19,6 +20,9 @@ const VARIANCE_WEIGHT: f32 = 0.3;
 /// this fraction farther, in squared distance, from its new centroid.
 const TRIMMED_COUNT_MAX: usize = 12;
 const TRIMMED_DISTANCE_INCREASE_MAX: f32 = 0.15;
+
+/// The number of clusters of one parallel task.
+const TASK_CLUSTER_COUNT: usize = 16;
 
 /// The means of groups of points.
 pub(super) struct Centroids {
@@ -49,6 +53,17 @@ impl Centroids {
         Self { points: centroids, penalties }
     }
 
+    /// Like [`Self::compute`], for many groups.
+    fn compute_in_parallel(points: &Points, groups: &[Vec<u32>], parallelism: Parallelism) -> Self {
+        let tasks: Vec<_> = groups.chunks(TASK_CLUSTER_COUNT).collect();
+        let mut centroids = Self::compute(points, &[]);
+        for part in parallelism.map_items(&tasks, |groups| Self::compute(points, groups)) {
+            centroids.points.append(&part.points);
+            centroids.penalties.extend(part.penalties);
+        }
+        centroids
+    }
+
     /// Runs k-means on a sample of `indexes`. The result has at most `centroid_count` centroids.
     pub(super) fn train(points: &Points, indexes: &[u32], centroid_count: usize) -> Self {
         let sample = select_sample(indexes, centroid_count * TRAINING_POINTS_PER_CENTROID);
@@ -66,19 +81,28 @@ impl Centroids {
         point.compute_distance(self.points.get_point(label), simd) + self.penalties[label as usize]
     }
 
-    fn find_nearest(&self, point: Point<'_>, labels: &[u32]) -> Option<u32> {
-        let mut key_min = u64::MAX;
-        self.points.visit_distances(point, labels, |label, distance| {
-            key_min = key_min.min(pack_key(distance + self.penalties[label as usize], label));
-        });
-        (!labels.is_empty()).then_some(key_min as u32)
+    /// Returns, for each point of `indexes`, the nearest of the centroids `labels`, which is not empty.
+    fn find_nearest(&self, points: &Points, indexes: &[u32], labels: &[u32]) -> Vec<u32> {
+        let penalties = labels.iter().map(|&label| self.penalties[label as usize]);
+        let mut nearest = Vec::with_capacity(indexes.len());
+        PointMatrix::new(&self.points, labels).with_penalties(penalties).visit_distances(
+            points,
+            indexes,
+            #[inline(always)]
+            |distances| {
+                let mut key_min = u64::MAX;
+                for (&distance, &label) in distances.iter().zip(labels) {
+                    key_min = key_min.min(pack_key(distance, label));
+                }
+                nearest.push(key_min as u32);
+            },
+        );
+        nearest
     }
 
     /// Returns the index of the nearest centroid of each point of `indexes`.
     pub(super) fn label_points(&self, points: &Points, indexes: &[u32]) -> Vec<u32> {
-        let labels = self.points.list_indexes();
-        let find_label = |&index| self.find_nearest(points.get_point(index), &labels);
-        indexes.iter().filter_map(find_label).collect()
+        self.find_nearest(points, indexes, &self.points.list_indexes())
     }
 
     /// Returns the `indexes` of each centroid.
@@ -90,17 +114,26 @@ impl Centroids {
         groups
     }
 
-    /// Returns the `count` centroids that are nearest to centroid `label`, itself included.
-    fn list_neighbors(&self, label: u32, count: usize) -> Vec<u32> {
-        let (centroid, labels) = (self.points.get_point(label), self.points.list_indexes());
-        let mut keys = Vec::with_capacity(labels.len());
-        self.points.visit_distances(centroid, &labels, |other, distance| {
-            keys.push(pack_key(if other == label { f32::MIN } else { distance }, other));
+    /// Returns the [`REFINEMENT_NEIGHBOR_COUNT`] nearest centroids of each one, itself included.
+    fn list_neighbors(&self, parallelism: Parallelism) -> Vec<Vec<u32>> {
+        let labels = self.points.list_indexes();
+        let matrix = PointMatrix::new(&self.points, &labels);
+        let tasks: Vec<_> = labels.chunks(TASK_CLUSTER_COUNT).collect();
+        let parts = parallelism.map_items(&tasks, |task| {
+            let (mut neighbors, mut keys) = (Vec::<Vec<u32>>::new(), vec![0; labels.len()]);
+            matrix.visit_distances(&self.points, task, |distances| {
+                for ((key, &distance), &other) in keys.iter_mut().zip(distances).zip(&labels) {
+                    *key = pack_key(distance, other);
+                }
+                let label = task[neighbors.len()];
+                keys[label as usize] = pack_key(f32::MIN, label);
+                let count = REFINEMENT_NEIGHBOR_COUNT.min(keys.len());
+                keys.select_nth_unstable(count - 1);
+                neighbors.push(keys[..count].iter().map(|&key| key as u32).collect());
+            });
+            neighbors
         });
-        if count < keys.len() {
-            keys.select_nth_unstable(count);
-        }
-        keys.iter().take(count).map(|&key| key as u32).collect()
+        parts.into_iter().flatten().collect()
     }
 
     /// Orders the centroids along a short open path, by 2-opt moves.
@@ -141,16 +174,15 @@ pub(super) fn refine_clusters(
     parallelism: Parallelism,
 ) {
     for iteration in 0..REFINEMENT_ITERATION_COUNT {
-        let centroids = Centroids::compute(points, clusters);
-        let labels = centroids.points.list_indexes();
-        let targets = parallelism.map_items(&labels, |&label| {
-            let mut neighbors = centroids.list_neighbors(label, REFINEMENT_NEIGHBOR_COUNT);
+        let centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
+        let all_neighbors = centroids.list_neighbors(parallelism);
+        let targets = parallelism.map_items(&centroids.points.list_indexes(), |&label| {
+            let mut neighbors = all_neighbors[label as usize].clone();
             neighbors.retain(|&other| iteration > 0 || clusters[other as usize].len() >= size_min);
-            let find_target = |&index| {
-                let point = points.get_point(index);
-                centroids.find_nearest(point, &neighbors).unwrap_or(label)
-            };
-            clusters[label as usize].iter().map(find_target).collect::<Vec<u32>>()
+            if neighbors.is_empty() {
+                neighbors.push(label);
+            }
+            centroids.find_nearest(points, &clusters[label as usize], &neighbors)
         });
 
         let mut sizes: Vec<usize> = clusters.iter().map(Vec::len).collect();
@@ -171,29 +203,32 @@ pub(super) fn refine_clusters(
 
 /// Moves points that are about as near to another cluster out of a cluster's partial block of
 /// codes, whose padding is otherwise a tenth of the bytes that a search reads.
-pub(super) fn trim_clusters(points: &Points, clusters: &mut [Vec<u32>]) {
-    let (simd, centroids) = (Simd::detect(), Centroids::compute(points, clusters));
-    for label in 0..clusters.len() as u32 {
+pub(super) fn trim_clusters(points: &Points, clusters: &mut [Vec<u32>], parallelism: Parallelism) {
+    let simd = Simd::detect();
+    let centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
+    for (label, mut neighbors) in (0..).zip(centroids.list_neighbors(parallelism)) {
         let cluster = &clusters[label as usize];
         let excess_count = cluster.len() % BLOCK_ROW_COUNT;
         if !(1..=TRIMMED_COUNT_MAX).contains(&excess_count) || excess_count == cluster.len() {
             continue;
         }
         // An earlier cluster can only fill its padding.
-        let mut neighbors = centroids.list_neighbors(label, REFINEMENT_NEIGHBOR_COUNT);
         neighbors.retain(|&other| {
             let padding_count = clusters[other as usize].len().wrapping_neg() % BLOCK_ROW_COUNT;
             other > label || (other < label && padding_count >= excess_count)
         });
-        let find_move = |&index: &u32| {
+        if neighbors.is_empty() {
+            continue;
+        }
+        let targets = centroids.find_nearest(points, cluster, &neighbors);
+        let find_move = |(&index, target): (&u32, u32)| {
             let point = points.get_point(index);
-            let target = centroids.find_nearest(point, &neighbors)?;
             let [current, new] =
                 [label, target].map(|l| centroids.compute_distance(point, l, simd));
             let increase = new / current - 1.0;
             (increase <= TRIMMED_DISTANCE_INCREASE_MAX).then_some((increase, index, target))
         };
-        let mut moves: Vec<_> = cluster.iter().filter_map(find_move).collect();
+        let mut moves: Vec<_> = cluster.iter().zip(targets).filter_map(find_move).collect();
         moves.sort_by(|a, b| a.0.total_cmp(&b.0));
         for &(_, index, target) in moves.get(..excess_count).unwrap_or_default() {
             clusters[label as usize].retain(|&other| other != index);

@@ -5,6 +5,7 @@ mod clustering;
 mod encoding;
 mod kmeans;
 mod loader;
+mod matrix;
 mod points;
 mod shaping;
 
@@ -31,10 +32,6 @@ const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
 
 /// The number of clusters that are encoded, in parallel, before they are written.
 const ENCODING_BATCH_LENGTH: usize = 128;
-
-/// Until a batch has given the calibration a distance bound, it records every pair of a sample
-/// query and a row.
-const FIRST_BATCH_LENGTH: usize = 12;
 
 /// The vectors of a column. They are read several times, in any order, from several threads.
 pub(crate) trait VectorSource: Sync {
@@ -130,8 +127,7 @@ impl VectorLayout {
             Some(*end - size..*end)
         });
         let positions: Vec<_> = positions.collect();
-        let (first_batch, rest) = positions.split_at(FIRST_BATCH_LENGTH.min(positions.len()));
-        for batch in [first_batch].into_iter().chain(rest.chunks(ENCODING_BATCH_LENGTH)) {
+        for batch in positions.chunks(ENCODING_BATCH_LENGTH) {
             let results = loader.parallelism.map_items(batch, |positions| {
                 let indexes = &clustered[positions.start as usize..positions.end as usize];
                 let mut vectors = loader.load_rotated(indexes, &center)?;
@@ -151,7 +147,7 @@ impl VectorLayout {
 
         let (directory, block_count) = directory.finish();
         let view = Directory::new(&directory, self.cluster_sizes.len(), loader.bit_count);
-        let depths = calibrator.compute_depths(&view, &self.cluster_sizes);
+        let depths = calibrator.compute_depths(&view, &self.cluster_sizes, loader.parallelism);
         let header = Header {
             vector_type: self.vector_type,
             clustered_count,

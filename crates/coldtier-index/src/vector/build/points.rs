@@ -1,14 +1,14 @@
 //! Vectors at one byte per element: a quarter of the memory, and integer dot products.
 
 use crate::vector::codes::quantize_to_bytes;
-use crate::vector::simd::{PRODUCT_BATCH_LENGTH, Simd};
+use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
 
 /// A vector whose value is `step * elements`.
 #[derive(Clone, Copy)]
 pub(super) struct Point<'a> {
-    elements: &'a [[i8; 64]],
-    step: f32,
+    pub(super) elements: &'a [[i8; 64]],
+    pub(super) step: f32,
     pub(super) squared_norm: f32,
 }
 
@@ -53,34 +53,30 @@ impl Points {
         points
     }
 
+    /// Wraps consecutive quantized vectors that have the same `step`.
+    pub(super) fn from_elements(
+        elements: Vec<[i8; 64]>,
+        step: f32,
+        dimension_count: usize,
+    ) -> Self {
+        let chunks_per_point = dimension_count / 64;
+        let measure_point = |point| (step, compute_squared_norm(point, step));
+        let steps_and_squared_norms =
+            elements.chunks_exact(chunks_per_point).map(measure_point).collect();
+        Self { chunks_per_point, elements, steps_and_squared_norms }
+    }
+
     pub(super) fn add_vector(&mut self, vector: &[f32]) {
         let start = self.elements.len();
         self.elements.resize(start + self.chunks_per_point, [0; 64]);
         let elements = &mut self.elements[start..];
         let step = quantize_to_bytes(vector, elements.as_flattened_mut());
-        let product = Simd::detect().compute_byte_dot_product(elements, elements);
-        self.steps_and_squared_norms.push((step, step * step * product as f32));
+        self.steps_and_squared_norms.push((step, compute_squared_norm(elements, step)));
     }
 
     pub(super) fn append(&mut self, other: &Self) {
         self.elements.extend_from_slice(&other.elements);
         self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
-    }
-
-    /// Returns, for each of `others` in turn, its dot product with each point.
-    pub(super) fn multiply_points(&self, others: &Self) -> Vec<f32> {
-        let (point_count, other_indexes) =
-            (self.steps_and_squared_norms.len(), others.list_indexes());
-        let mut products = vec![0.0; point_count * other_indexes.len()];
-        // A batch stays in the first-level cache while the points are read once.
-        for batch in other_indexes.chunks(PRODUCT_BATCH_LENGTH) {
-            for (index, point) in self.iterate_points().enumerate() {
-                others.visit_products(point, batch, |other_index, product| {
-                    products[other_index as usize * point_count + index] = product;
-                });
-            }
-        }
-        products
     }
 
     pub(super) fn get_dimension_count(&self) -> usize {
@@ -98,39 +94,11 @@ impl Points {
         Point { elements: &self.elements[start..][..self.chunks_per_point], step, squared_norm }
     }
 
-    /// Calls `visit` with each of `indexes` and the dot product of that point with `other`.
-    #[inline]
-    fn visit_products(&self, other: Point<'_>, indexes: &[u32], mut visit: impl FnMut(u32, f32)) {
-        let simd = Simd::detect();
-        for batch in indexes.chunks(PRODUCT_BATCH_LENGTH) {
-            let get_elements =
-                |lane: usize| self.get_point(batch[lane.min(batch.len() - 1)]).elements;
-            let products =
-                simd.compute_byte_dot_products(other.elements, std::array::from_fn(get_elements));
-            for (&index, product) in batch.iter().zip(products) {
-                visit(
-                    index,
-                    self.steps_and_squared_norms[index as usize].0 * other.step * product as f32,
-                );
-            }
-        }
-    }
-
-    /// Calls `visit` with each of `indexes` and the distance of that point from `other`.
-    #[inline]
-    pub(super) fn visit_distances(
-        &self,
-        other: Point<'_>,
-        indexes: &[u32],
-        mut visit: impl FnMut(u32, f32),
-    ) {
-        self.visit_products(other, indexes, |index, product| {
-            let squared_norm = self.steps_and_squared_norms[index as usize].1;
-            visit(index, squared_norm + other.squared_norm - 2.0 * product);
-        });
-    }
-
     pub(super) fn iterate_points(&self) -> impl Iterator<Item = Point<'_>> {
         (0..self.steps_and_squared_norms.len() as u32).map(|index| self.get_point(index))
     }
+}
+
+fn compute_squared_norm(elements: &[[i8; 64]], step: f32) -> f32 {
+    step * step * Simd::detect().compute_byte_dot_product(elements, elements) as f32
 }

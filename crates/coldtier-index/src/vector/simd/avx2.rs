@@ -2,7 +2,10 @@
 
 use std::arch::x86_64::*;
 
-use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup, portable};
+use super::{
+    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
+    TableGroup, portable,
+};
 
 pub(super) fn is_supported() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c")
@@ -95,6 +98,38 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
     let sums = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
     let sums = _mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums));
     _mm_cvtsi128_si32(sums) + _mm_extract_epi32::<1>(sums)
+}
+
+#[target_feature(enable = "avx2")]
+pub(super) fn multiply_panels(
+    rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+    panels: &[PanelGroup],
+    products: &mut [[i32; PANEL_WIDTH]],
+) {
+    let rows = rows.map(|row| row.as_flattened().as_chunks::<4>().0);
+    let (group_count, panel_count) = (rows[0].len(), products.len() / PRODUCT_BATCH_LENGTH);
+    assert!(rows.iter().all(|row| row.len() == group_count));
+    for (panel_index, panel) in panels.chunks_exact(group_count).enumerate() {
+        for half in 0..2 {
+            let mut sums = [_mm256_setzero_si256(); PRODUCT_BATCH_LENGTH];
+            for (index, group) in panel.iter().enumerate() {
+                let columns = load_register(&group.0.as_chunks::<8>().0[half]);
+                let magnitudes = _mm256_abs_epi8(columns);
+                for (sums, row) in sums.iter_mut().zip(&rows) {
+                    // SAFETY: `index` is less than `group_count`, the length of every row.
+                    let word = unsafe { row.as_ptr().add(index).cast::<i32>().read_unaligned() };
+                    let factors = _mm256_sign_epi8(_mm256_set1_epi32(word), columns);
+                    let pairs = _mm256_maddubs_epi16(magnitudes, factors);
+                    *sums = _mm256_add_epi32(*sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                }
+            }
+            for (row_index, sums) in sums.into_iter().enumerate() {
+                let output = &mut products[row_index * panel_count + panel_index][half * 8..];
+                // SAFETY: `output` has at least 8 elements, and the store needs no alignment.
+                unsafe { _mm256_storeu_si256(output.as_mut_ptr().cast(), sums) };
+            }
+        }
+    }
 }
 
 #[target_feature(enable = "avx2,f16c")]

@@ -3,7 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, PRODUCT_BATCH_LENGTH, ScoreCoefficients, TableGroup, avx2, portable,
+    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
+    TableGroup, avx2, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -82,42 +83,42 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
-pub(super) fn compute_byte_dot_products(
-    left: &[[i8; 64]],
-    rights: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
-) -> [i32; PRODUCT_BATCH_LENGTH] {
-    assert!(rights.iter().all(|right| right.len() == left.len()));
+pub(super) fn multiply_panels(
+    rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+    panels: &[PanelGroup],
+    products: &mut [[i32; PANEL_WIDTH]],
+) {
     let bias = _mm512_set1_epi8(i8::MIN);
-    let mut bias_sums = _mm512_setzero_si512();
-    let mut sums = [_mm512_setzero_si512(); PRODUCT_BATCH_LENGTH];
-    for (index, left) in left.iter().enumerate() {
-        let left = load_register(left);
-        bias_sums = _mm512_dpbusd_epi32(bias_sums, bias, left);
-        for (sums, right) in sums.iter_mut().zip(&rights) {
-            let right = _mm512_xor_si512(load_register(&right[index]), bias);
-            *sums = _mm512_dpbusd_epi32(*sums, right, left);
+    let mut bias_products = [0; PRODUCT_BATCH_LENGTH];
+    for (product, row) in bias_products.iter_mut().zip(rows) {
+        let mut sums = _mm512_setzero_si512();
+        for chunk in row {
+            sums = _mm512_dpbusd_epi32(sums, bias, load_register(chunk));
+        }
+        *product = _mm512_reduce_add_epi32(sums);
+    }
+    let rows = rows.map(|row| row.as_flattened().as_chunks::<4>().0);
+    let (group_count, panel_count) = (rows[0].len(), products.len() / PRODUCT_BATCH_LENGTH);
+    assert!(rows.iter().all(|row| row.len() == group_count));
+    for (panel_index, panel) in panels.chunks_exact(group_count).enumerate() {
+        let mut sums = [_mm512_setzero_si512(); PRODUCT_BATCH_LENGTH];
+        for (index, group) in panel.iter().enumerate() {
+            let columns = _mm512_xor_si512(load_register(group), bias);
+            for (sums, row) in sums.iter_mut().zip(&rows) {
+                // SAFETY: `index` is less than `group_count`, the length of every row.
+                let word = unsafe { row.as_ptr().add(index).cast::<i32>().read_unaligned() };
+                *sums = _mm512_dpbusd_epi32(*sums, columns, _mm512_set1_epi32(word));
+            }
+        }
+        for row_index in 0..PRODUCT_BATCH_LENGTH {
+            let bias_product = _mm512_set1_epi32(bias_products[row_index]);
+            let output = products[row_index * panel_count + panel_index].as_mut_ptr();
+            // SAFETY: `output` points to 64 bytes, and the store needs no alignment.
+            unsafe {
+                _mm512_storeu_si512(output.cast(), _mm512_sub_epi32(sums[row_index], bias_product))
+            };
         }
     }
-    let add_pairs =
-        |a, b| _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
-    // Element `i` of the result is the sum of all elements of argument `i`.
-    let reduce_four = |a, b, c, d| {
-        let (first, last) = (add_pairs(a, b), add_pairs(c, d));
-        let sums = _mm512_add_epi32(
-            _mm512_unpacklo_epi64(first, last),
-            _mm512_unpackhi_epi64(first, last),
-        );
-        let sums =
-            _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
-        _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums))
-    };
-    let [a, b, c, d, e, f, g, h] = sums;
-    let products = _mm256_sub_epi32(
-        _mm256_set_m128i(reduce_four(e, f, g, h), reduce_four(a, b, c, d)),
-        _mm256_set1_epi32(_mm512_reduce_add_epi32(bias_sums)),
-    );
-    // SAFETY: both types are 32 bytes, of which any values are valid.
-    unsafe { std::mem::transmute(products) }
 }
 
 #[target_feature(enable = "avx512bw")]

@@ -16,8 +16,14 @@ use std::sync::LazyLock;
 /// The number of rows whose codes are interleaved and scanned together.
 pub(super) const BLOCK_ROW_COUNT: usize = 16;
 
-/// The number of byte dot products that are computed together.
+/// A matrix product is computed in tiles of this many rows and columns.
 pub(super) const PRODUCT_BATCH_LENGTH: usize = 8;
+pub(super) const PANEL_WIDTH: usize = 16;
+
+/// Four consecutive elements of each column of a panel.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(super) struct PanelGroup(pub(super) [[i8; 4]; PANEL_WIDTH]);
 
 /// The number of partial sums of a floating-point reduction: four AVX-512 registers.
 const LANE_COUNT: usize = 64;
@@ -125,20 +131,17 @@ impl Simd {
         dispatch!(self, compute_byte_dot_product(left, right))
     }
 
-    /// Computes [`Self::compute_byte_dot_product`] of `left` and each of `rights`, which have its
-    /// length. The products share the loads of `left` and their reduction.
+    /// Computes [`Self::compute_byte_dot_product`] of each of `rows` and each column of the
+    /// consecutive `panels`, into the row-major `products`. A column is a lane, so there is no
+    /// horizontal sum.
     #[inline]
-    pub(super) fn compute_byte_dot_products(
+    pub(super) fn multiply_panels(
         self,
-        left: &[[i8; 64]],
-        rights: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
-    ) -> [i32; PRODUCT_BATCH_LENGTH] {
-        match self.0 {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: `Simd::list_supported` detected the module's target features.
-            InstructionSet::Avx512 => unsafe { avx512::compute_byte_dot_products(left, rights) },
-            _ => rights.map(|right| self.compute_byte_dot_product(left, right)),
-        }
+        rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+        panels: &[PanelGroup],
+        products: &mut [[i32; PANEL_WIDTH]],
+    ) {
+        dispatch!(self, multiply_panels(rows, panels, products));
     }
 
     /// Converts little-endian half-precision elements.

@@ -2,7 +2,10 @@
 
 use half::f16;
 
-use super::{BLOCK_ROW_COUNT, Block, ScoreCoefficients, TableGroup};
+use super::{
+    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
+    TableGroup,
+};
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
@@ -38,6 +41,24 @@ pub(super) fn score_block(
 pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) -> i32 {
     let pairs = left.as_flattened().iter().zip(right.as_flattened());
     pairs.map(|(&x, &y)| i32::from(x) * i32::from(y)).sum()
+}
+
+pub(super) fn multiply_panels(
+    rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
+    panels: &[PanelGroup],
+    products: &mut [[i32; PANEL_WIDTH]],
+) {
+    let mut products = products.iter_mut();
+    for row in rows.map(|row| row.as_flattened().as_chunks::<4>().0) {
+        for (panel, sums) in panels.chunks_exact(row.len()).zip(&mut products) {
+            *sums = [0; PANEL_WIDTH];
+            for (group, left) in panel.iter().zip(row) {
+                for (sum, right) in sums.iter_mut().zip(group.0) {
+                    *sum += (0..4).map(|i| i32::from(left[i]) * i32::from(right[i])).sum::<i32>();
+                }
+            }
+        }
+    }
 }
 
 pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
