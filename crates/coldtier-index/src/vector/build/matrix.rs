@@ -1,0 +1,94 @@
+//! Points that are packed for products with many other points.
+
+use super::points::{Point, Points};
+use crate::vector::simd::{PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, Simd};
+
+/// A matrix whose columns are points.
+pub(super) struct PointMatrix {
+    panels: Vec<PanelGroup>,
+    steps: Vec<f32>,
+    /// The term of each column's distances that does not depend on the other point.
+    offsets: Vec<f32>,
+}
+
+impl PointMatrix {
+    /// Packs the points at `indexes`.
+    pub(super) fn new(points: &Points, indexes: &[u32]) -> Self {
+        let group_count = points.get_dimension_count() / 4;
+        let mut panels = Vec::with_capacity(indexes.len().div_ceil(PANEL_WIDTH) * group_count);
+        for batch in indexes.chunks(PANEL_WIDTH) {
+            let columns: [_; PANEL_WIDTH] = gather_elements(points, batch);
+            for chunk_index in 0..columns[0].len() {
+                let mut groups = [PanelGroup::default(); 16];
+                for (lane, column) in columns.iter().enumerate() {
+                    for (group, &word) in groups.iter_mut().zip(column[chunk_index].as_chunks().0) {
+                        group.0[lane] = word;
+                    }
+                }
+                panels.extend_from_slice(&groups);
+            }
+        }
+        let columns = indexes.iter().map(|&index| points.get_point(index));
+        let (steps, offsets) = columns.map(|point| (point.step, point.squared_norm)).unzip();
+        Self { panels, steps, offsets }
+    }
+
+    /// Adds each column's element of `penalties` to its distances.
+    pub(super) fn with_penalties(mut self, penalties: impl Iterator<Item = f32>) -> Self {
+        self.offsets.iter_mut().zip(penalties).for_each(|(offset, penalty)| *offset += penalty);
+        self
+    }
+
+    /// Calls `visit` with each point at `indexes` in turn, and the dot products of its elements
+    /// with those of the columns.
+    #[inline(always)]
+    pub(super) fn visit_products(
+        &self,
+        points: &Points,
+        indexes: &[u32],
+        mut visit: impl FnMut(Point<'_>, &[i32]),
+    ) {
+        let (simd, panel_count) = (Simd::detect(), self.steps.len().div_ceil(PANEL_WIDTH));
+        let mut products = vec![[0; PANEL_WIDTH]; PRODUCT_BATCH_LENGTH * panel_count];
+        for batch in indexes.chunks(PRODUCT_BATCH_LENGTH) {
+            simd.multiply_panels(gather_elements(points, batch), &self.panels, &mut products);
+            for (row_index, &index) in batch.iter().enumerate() {
+                let row = &products[row_index * panel_count..].as_flattened()[..self.steps.len()];
+                simd.vectorize(
+                    #[inline(always)]
+                    || visit(points.get_point(index), row),
+                );
+            }
+        }
+    }
+
+    /// Calls `visit` with the squared distances from each point at `indexes` in turn to the columns.
+    #[inline(always)]
+    pub(super) fn visit_distances(
+        &self,
+        points: &Points,
+        indexes: &[u32],
+        mut visit: impl FnMut(&[f32]),
+    ) {
+        let mut distances = vec![0.0; self.steps.len()];
+        self.visit_products(
+            points,
+            indexes,
+            #[inline(always)]
+            |Point { step, squared_norm, .. }, products| {
+                let columns = self.steps.iter().zip(&self.offsets).zip(products);
+                for (distance, ((column_step, offset), &product)) in
+                    distances.iter_mut().zip(columns)
+                {
+                    *distance = squared_norm + offset - 2.0 * (step * column_step * product as f32);
+                }
+                visit(&distances);
+            },
+        );
+    }
+}
+
+/// Returns the elements of the points at `indexes`. The last point fills the remaining lanes.
+fn gather_elements<'a, const N: usize>(points: &'a Points, indexes: &[u32]) -> [&'a [[i8; 64]]; N] {
+    std::array::from_fn(|lane| points.get_point(indexes[lane.min(indexes.len() - 1)]).elements)
+}
