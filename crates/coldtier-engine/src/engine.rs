@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compaction::Compactor;
 use crate::maintenance::MaintenanceTimers;
+use crate::query_memory::QueryMemory;
 use crate::registry::Registry;
 use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership, sweep};
 
@@ -17,6 +18,7 @@ pub struct Engine {
     pub(crate) block_cache: BlockCache,
     pub(crate) ownership: Arc<dyn Ownership>,
     pub(crate) registry: Registry,
+    pub(crate) query_memory: Arc<QueryMemory>,
     pub(crate) compactor: Compactor,
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
@@ -33,6 +35,7 @@ impl Engine {
     ) -> Arc<Self> {
         let engine = Arc::new(Self {
             registry: Registry::new(config.head_cache_bytes),
+            query_memory: Arc::new(QueryMemory::new(block_cache.get_memory_capacity())),
             compactor: Compactor::new(config.compaction_concurrency),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
@@ -50,6 +53,18 @@ impl Engine {
     pub async fn drop_caches(&self) {
         self.registry.clear();
         self.block_cache.clear().await;
+    }
+
+    /// Returns the memory of cached heads and blocks.
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.registry.get_usage().1 + self.block_cache.get_metrics().memory_bytes
+    }
+
+    /// Limits the memory of cached heads and blocks together. Heads keep up to half of
+    /// `limit_bytes`, since they have no copy on disk, and blocks get what heads do not use now.
+    pub fn resize_caches(&self, limit_bytes: u64) {
+        self.registry.set_capacity(self.config.head_cache_bytes.min(limit_bytes / 2));
+        self.block_cache.set_memory_limit(limit_bytes.saturating_sub(self.registry.get_usage().1));
     }
 
     /// Returns the current gauges and counters.

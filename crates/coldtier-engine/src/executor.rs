@@ -13,8 +13,9 @@ use futures::future::try_join_all;
 
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
+use crate::query_memory::{MemoryAccount, Reservation};
 use crate::read_budget::ReadBudget;
-use crate::{Engine, NamespaceName, Result};
+use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// The cached objects of one snapshot.
 struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
@@ -35,6 +36,8 @@ pub(crate) struct Executor {
     pool: Option<BlockingClass>,
     /// Without a budget, a request has the default cost.
     pub(crate) budget: Option<ReadBudget>,
+    /// Without an account, the caller bounds the memory of its plans.
+    pub(crate) memory_account: Option<MemoryAccount>,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -54,6 +57,7 @@ impl Engine {
             context: context.clone(),
             pool,
             budget: None,
+            memory_account: None,
             round_trip_count: 0,
         }
     }
@@ -116,6 +120,7 @@ impl Executor {
         mut plan: Plan<'static, Result<T, IndexError>>,
         mut observe_round: impl FnMut(&Round),
     ) -> Result<T> {
+        let mut reservation = self.memory_account.clone().map(Reservation::new);
         loop {
             let progress;
             (progress, plan) = match self.pool {
@@ -126,6 +131,11 @@ impl Executor {
                 Progress::Complete(output) => return Ok(output?),
                 Progress::NeedsRound(round) => {
                     observe_round(&round);
+                    if let Some(reservation) = &mut reservation {
+                        let reserve = reservation.reserve_round(count_round_bytes(&round));
+                        let result = self.runtime.run_until(self.context.deadline, reserve).await;
+                        result.map_err(|_| EngineError::DeadlineExceeded)?;
+                    }
                     self.fetch_round(&round, &mut plan).await?;
                 }
             }
@@ -135,7 +145,7 @@ impl Executor {
     async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
         let counters = &self.context.counters;
         if let Some(budget) = self.budget {
-            let needed_bytes = round.values().map(|ranges| count_distinct_bytes(ranges)).sum();
+            let needed_bytes = count_round_bytes(round);
             self.context.request_cost = budget.compute_request_cost(counters, needed_bytes);
         }
         let earlier_wait_count = counters.count_storage_waits();
@@ -153,6 +163,10 @@ impl Executor {
         }
         Ok(())
     }
+}
+
+fn count_round_bytes(round: &Round) -> u64 {
+    round.values().map(|ranges| count_distinct_bytes(ranges)).sum()
 }
 
 /// Returns the size of the union of `ranges`.

@@ -25,6 +25,7 @@ mod ownership;
 mod preload;
 mod query;
 mod query_cost;
+mod query_memory;
 mod read_budget;
 mod recall;
 mod registry;

@@ -13,6 +13,7 @@ use crate::NamespaceName;
 use crate::commit::PendingCommit;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
+use crate::query_memory::MemoryShare;
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;
@@ -38,6 +39,7 @@ pub(crate) struct Namespace {
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
+    pub(crate) memory_share: MemoryShare,
     /// The reference bit of the registry's CLOCK eviction.
     pub(crate) was_accessed: AtomicBool,
     /// The memory of all namespaces of the registry.
@@ -64,6 +66,7 @@ impl Namespace {
             pending_commits: Mutex::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
+            memory_share: MemoryShare::default(),
             was_accessed: AtomicBool::new(false),
             total_bytes,
         }

@@ -14,7 +14,7 @@ const EVICTION_STEPS_MAX: usize = 256;
 
 /// A CLOCK cache of namespaces that never evicts one with an outside reference.
 pub(crate) struct Registry {
-    capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
     total_bytes: Arc<AtomicU64>,
     entries: Mutex<Entries>,
 }
@@ -27,7 +27,11 @@ struct Entries {
 
 impl Registry {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, total_bytes: Arc::default(), entries: Mutex::default() }
+        Self {
+            capacity_bytes: capacity_bytes.into(),
+            total_bytes: Arc::default(),
+            entries: Mutex::default(),
+        }
     }
 
     /// Returns the one in-memory instance of namespace `name`.
@@ -42,14 +46,24 @@ impl Registry {
             entries.eviction_order.push_back(name.clone());
             namespace
         };
+        self.evict_namespaces(&mut entries);
+        namespace
+    }
+
+    pub(crate) fn set_capacity(&self, capacity_bytes: u64) {
+        self.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
+        self.evict_namespaces(&mut self.entries.lock());
+    }
+
+    fn evict_namespaces(&self, entries: &mut Entries) {
+        let capacity_bytes = self.capacity_bytes.load(Ordering::Relaxed);
         for _ in 0..EVICTION_STEPS_MAX {
-            if self.total_bytes.load(Ordering::Relaxed) <= self.capacity_bytes {
+            if self.total_bytes.load(Ordering::Relaxed) <= capacity_bytes {
                 break;
             }
             entries
                 .visit_oldest(|namespace| !namespace.was_accessed.swap(false, Ordering::Relaxed));
         }
-        namespace
     }
 
     /// Returns all namespaces, without marking them as accessed.

@@ -2,6 +2,7 @@
 
 pub mod api;
 mod listener;
+mod memory_governor;
 mod node;
 mod routing;
 mod serve;

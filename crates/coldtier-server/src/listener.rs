@@ -52,7 +52,7 @@ const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_millis(250);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
-const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
+pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 
 /// A connection on its way from the control thread to the request threads.
 struct ClientStream {

@@ -15,6 +15,7 @@ use futures::future::RemoteHandle;
 use serde_json::json;
 
 use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::memory_governor::read_resident_bytes;
 use crate::routing::{
     self, ClusterOwnership, Fairness, FairnessConfig, Replicas, Routing, RoutingMetrics,
 };
@@ -196,7 +197,9 @@ impl NodeMonitor for Monitor {
         } = &*self.metrics;
         let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
+        let resident_bytes = read_resident_bytes().unwrap_or(0) as f64;
         vec![
+            Metric::new_gauge("process_resident_bytes", "Resident memory", resident_bytes),
             Metric::new_counter("process_cpu_seconds", "User and system CPU time", cpu_seconds),
             Metric::new_gauge("lease_age_seconds", "Time since the last map read", lease_age),
             Metric::new_gauge("map_epoch", "Version of the routing map", map.get_epoch() as f64),

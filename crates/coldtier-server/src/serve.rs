@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
+use crate::memory_governor::start_governor;
 use crate::routing::build_control_router;
 use crate::transport::HttpTransport;
 use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
@@ -44,7 +45,8 @@ pub struct ServeArgs {
     /// Directory for the disk cache and scratch files. It holds nothing durable.
     #[arg(long, env = "COLDTIER_CACHE_DIR", value_name = "DIR")]
     pub cache_dir: PathBuf,
-    /// Memory for cached heads (a quarter) and segment blocks.
+    /// Memory for cached heads (up to a quarter) and segment blocks. The cache shrinks as needed to
+    /// keep the process within this size plus 512 MiB.
     #[arg(long, env = "COLDTIER_MEMORY_CACHE_SIZE", value_name = "SIZE", default_value = "512MiB")]
     pub memory_cache_size: ByteSize,
     /// Disk space for cached segment blocks; 0 turns the disk cache off.
@@ -108,7 +110,8 @@ pub enum ServeError {
 }
 
 /// Runs a node on the current Tokio runtime until SIGTERM or SIGINT, and then drains it.
-pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
+/// `purge_freed_memory` makes the global allocator return freed memory to the system.
+pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), ServeError> {
     let platform = SystemPlatform::start(args.get_thread_count());
     let runtime = Runtime::new(platform.map_err(ServeError::Process)?);
     let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
@@ -122,6 +125,9 @@ pub async fn serve(args: ServeArgs) -> Result<(), ServeError> {
     // Until here, connections are refused, which tells peers at once that the node is down.
     let transport = Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client)));
     let node = Node::start(config, runtime.clone(), backend, transport);
+    let engine = Arc::downgrade(node.get_engine());
+    start_governor(engine, args.memory_cache_size.as_u64(), purge_freed_memory)
+        .map_err(ServeError::Process)?;
     let socket = socket.listen(LISTEN_BACKLOG).and_then(|socket| socket.into_std());
     let control_router = build_control_router(node.get_cluster().clone());
     let mut listener = Listener::start(
@@ -175,7 +181,7 @@ impl ServeArgs {
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
         config.cache = CacheConfig {
-            memory_capacity: self.memory_cache_size.as_u64() - config.engine.head_cache_bytes,
+            memory_capacity: self.memory_cache_size.as_u64(),
             disk: (self.disk_cache_size.as_u64() > 0).then(|| DiskCacheConfig {
                 directory: self.cache_dir.join("blocks"),
                 capacity: self.disk_cache_size.as_u64(),

@@ -15,6 +15,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
 use crate::tls::{CONTROL_PROTOCOL, create_client_config};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,8 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Shorter than the listener's idle timeout, so that a request never races with a close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Bounds the descriptors that a burst leaves behind.
-const POOL_IDLE_CONNECTIONS_PER_PEER: usize = 256;
+/// Bounds the descriptors and buffers that a burst leaves behind, on both nodes.
+const POOL_IDLE_CONNECTIONS_PER_PEER: usize = 32;
 
 type PeerClient = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
@@ -62,6 +63,7 @@ fn create_client(tls: ClientConfig) -> PeerClient {
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
         .pool_max_idle_per_host(POOL_IDLE_CONNECTIONS_PER_PEER)
         .build(HttpsConnector::from((connector, tls)))
 }

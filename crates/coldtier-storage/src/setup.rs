@@ -9,6 +9,10 @@ use crate::{
     Backend, BucketRouter, S3Backend, S3Config, S3Credentials, StorageError, verify_store,
 };
 
+/// The buckets share these. An idle connection keeps a read buffer of up to 408 KiB.
+const IDLE_CONNECTIONS_MAX: usize = 256;
+const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 12;
+
 const DEFAULT_REGION: &str = "us-east-1";
 
 /// The object-store options of a node. Use with `#[command(flatten)]`.
@@ -110,6 +114,8 @@ impl StoreArgs {
             allow_http: get_variable("AWS_ALLOW_HTTP")
                 .is_some_and(|value| value == "1" || value.eq_ignore_ascii_case("true")),
             credentials,
+            max_idle_connections: (IDLE_CONNECTIONS_MAX / self.stores.len().max(1))
+                .max(IDLE_CONNECTIONS_PER_BUCKET_MIN),
         };
         let parse = |store: &String| {
             parse_store(store, defaults.clone())

@@ -1,5 +1,6 @@
 //! The `coldtier` command.
 
+mod allocator;
 mod client;
 mod dev;
 mod process;
@@ -8,9 +9,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Vector, keyword and filtered search on object storage.
 #[derive(Parser)]
@@ -62,8 +60,9 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => process::run_async(None, dev::run_cluster(args)),
         Command::Serve(args) => {
-            process::start_memory_monitor(args.memory_cache_size.as_u64());
-            process::run_async(args.threads, coldtier_server::serve(*args))
+            let thread_count = args.threads;
+            let node = coldtier_server::serve(*args, allocator::purge_freed_memory);
+            process::run_async(thread_count, node)
         }
         Command::Simstore(args) => {
             process::run_async(args.threads, coldtier_simstore::run(args.store))

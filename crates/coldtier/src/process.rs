@@ -1,14 +1,14 @@
 //! Process-wide set-up: logging, resource limits and the async runtime.
 
-use std::ffi::c_long;
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use mimalloc::sys::mi_option_arena_purge_min_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+
+/// A slow disk would start 512 threads for file I/O, each with its own allocator pages.
+const BLOCKING_THREAD_COUNT_MAX: usize = 128;
 
 /// Options of every command.
 #[derive(clap::Args)]
@@ -60,42 +60,13 @@ fn raise_descriptor_limit() {
     }
 }
 
-/// Returns freed memory to the system whenever resident memory nears its bound of `cache_bytes`
-/// plus 512 MiB. The allocator keeps it for seconds otherwise, which saves a fifth of the
-/// processor time of bulk ingest. See `journal/memory.md`.
-pub(crate) fn start_memory_monitor(cache_bytes: u64) {
-    const RETAINED_OVERHEAD_BYTES_MAX: u64 = 320 << 20;
-    const PURGE_KIB_MIN: c_long = 64;
-    const POLL_INTERVAL: Duration = Duration::from_millis(25);
-    std::thread::spawn(move || {
-        while let Some(resident_bytes) = read_resident_bytes() {
-            let is_high = resident_bytes > cache_bytes.saturating_add(RETAINED_OVERHEAD_BYTES_MAX);
-            // With the default of 0, a purge returns only whole huge pages.
-            mimalloc::option_set(
-                mi_option_arena_purge_min_size,
-                if is_high { PURGE_KIB_MIN } else { 0 },
-            );
-            if is_high {
-                mimalloc::collect(true);
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-    });
-}
-
-/// Returns `None` on a system without `/proc`.
-fn read_resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let (_, field) = status.split_once("VmRSS:")?;
-    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
 /// Runs `command` on a runtime with `thread_count` workers, by default one per core.
 pub(crate) fn run_async<E: Into<anyhow::Error>>(
     thread_count: Option<NonZeroUsize>,
     command: impl Future<Output = Result<(), E>>,
 ) -> Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.max_blocking_threads(BLOCKING_THREAD_COUNT_MAX);
     if let Some(count) = thread_count {
         builder.worker_threads(count.get());
     }

@@ -60,6 +60,8 @@ pub struct S3Config {
     pub allow_http: bool,
     /// The source of the signing keys.
     pub credentials: S3Credentials,
+    /// The most connections that stay open without a request.
+    pub max_idle_connections: usize,
 }
 
 /// A [`Backend`] for one S3 bucket.
@@ -184,6 +186,7 @@ fn build_client(
         .with_allow_http(config.allow_http)
         .with_no_system_certificates(is_plain_http)
         .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_pool_max_idle_per_host(config.max_idle_connections)
         .with_timeout_disabled();
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&config.bucket)

@@ -21,6 +21,8 @@ use crate::{BackendError, Priority, RequestContext, StorageError};
 const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
 /// An object up to this size is never read in chunks.
 const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
+/// Queries that wait for one range of this length share the cache's contiguous copy of it.
+const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
 
 /// The GETs that one round waits for.
 struct RoundReads {
@@ -42,7 +44,13 @@ impl CachedObject {
         let blocks = self.tiers.storage.get_runtime().run_until(context.deadline, load).await;
         self.object.pending_reads.lock().remove_finished();
         let blocks = index_blocks(blocks.map_err(|_| self.build_timeout_error())??);
-        Ok(ranges.iter().map(|range| assemble_range(&blocks, range)).collect())
+        let get_bytes = |range: &Range<u64>| {
+            let is_shared =
+                context.priority == Priority::Query && get_length(range) >= SHARED_COPY_LENGTH_MIN;
+            let shared = if is_shared { self.get_range(range.clone()) } else { None };
+            shared.unwrap_or_else(|| assemble_range(&blocks, range))
+        };
+        Ok(ranges.iter().map(get_bytes).collect())
     }
 
     /// Returns the parts of `ranges` that no tier holds and none of `pending` is reading.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,10 +21,6 @@ use super::pages::{Block, align_range};
 const BLOCK_OVERHEAD: u64 = 320;
 /// The bookkeeping of an object that has blocks: its key, state and first map node.
 const OBJECT_OVERHEAD: u64 = 1536;
-/// A hit across blocks copies. From this length on, the copy replaces the blocks.
-const COALESCED_LENGTH_MIN: u64 = 16 << 10;
-/// Up to this length the copy includes the whole of each block, so that no byte is cached twice.
-const COALESCED_LENGTH_MAX: u64 = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueueKind {
@@ -71,13 +67,15 @@ struct Queues {
 
 pub(super) struct MemoryCache {
     capacity: u64,
+    /// The part of `capacity` that the node can spare now.
+    limit: AtomicU64,
     /// Acquired before any object's `extents`.
     queues: Mutex<Queues>,
 }
 
 impl MemoryCache {
     pub(super) fn new(capacity: u64) -> Self {
-        Self { capacity, queues: Mutex::default() }
+        Self { capacity, limit: capacity.into(), queues: Mutex::default() }
     }
 
     pub(super) fn get_capacity(&self) -> u64 {
@@ -128,9 +126,12 @@ impl MemoryCache {
         for block in blocks {
             queues.insert_block(&token.object, block.clone(), queue);
         }
-        while queues.get_used_bytes() > self.capacity {
-            queues.advance_eviction(self.capacity);
-        }
+        queues.evict_blocks(self.limit.load(Ordering::Relaxed));
+    }
+
+    pub(super) fn set_limit(&self, limit: u64) {
+        self.limit.store(limit.min(self.capacity), Ordering::Relaxed);
+        self.queues.lock().evict_blocks(limit);
     }
 
     pub(super) fn remove_object(&self, object: &Object) {
@@ -147,23 +148,20 @@ impl MemoryCache {
         }
     }
 
-    /// Returns `range` if several blocks together cover it.
+    /// Returns `range` if several blocks together cover it, and caches a copy of its pages for the
+    /// next hit. The copy replaces the blocks that it contains.
     fn join_blocks(&self, object: &Arc<Object>, range: &Range<u64>) -> Option<Bytes> {
-        let token = FillToken::new(object);
+        if range.is_empty() {
+            return Some(Bytes::new());
+        }
+        let (token, span) = (FillToken::new(object), align_range(range, object.length));
         let mut blocks = Vec::new();
-        let uncovered = object.extents.read().subtract_from(slice::from_ref(range), |_, extent| {
+        let uncovered = object.extents.read().subtract_from(slice::from_ref(&span), |_, extent| {
             extent.value.mark_referenced();
             blocks.push(extent.value.block.clone());
         });
         if !uncovered.is_empty() {
             return None;
-        }
-        if get_length(range) < COALESCED_LENGTH_MIN {
-            return Some(concatenate_blocks(&blocks, range));
-        }
-        let mut span = blocks.first()?.start..blocks.last()?.get_range().end;
-        if get_length(&span) > COALESCED_LENGTH_MAX {
-            span = align_range(range, object.length);
         }
         let joined = Block { start: span.start, bytes: concatenate_blocks(&blocks, &span) };
         if get_length(&span) <= self.capacity / 4 {
@@ -214,9 +212,15 @@ impl Queues {
         self.select_queue(extent.value.queue).used_bytes -= get_length(&extent.range);
     }
 
+    fn evict_blocks(&mut self, limit: u64) {
+        while self.get_used_bytes() > limit {
+            self.advance_eviction(limit);
+        }
+    }
+
     /// Evicts the front block of one queue, or moves it to the protected queue if it was referenced.
-    fn advance_eviction(&mut self, capacity: u64) {
-        let is_probation_full = self.probation.used_bytes > capacity / 4;
+    fn advance_eviction(&mut self, limit: u64) {
+        let is_probation_full = self.probation.used_bytes > limit / 4;
         let queue = if is_probation_full { &mut self.probation } else { &mut self.protected };
         let Some(entry) = queue.entries.pop_front() else { return };
         queue.used_bytes -= entry.overhead;

@@ -168,6 +168,16 @@ impl BlockCache {
         }
     }
 
+    /// Returns [`CacheConfig::memory_capacity`].
+    pub fn get_memory_capacity(&self) -> u64 {
+        self.tiers.memory.get_capacity()
+    }
+
+    /// Keeps the memory tier within `limit_bytes` as well as its capacity, until the next call.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        self.tiers.memory.set_limit(limit_bytes);
+    }
+
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> CacheMetrics {
         CacheMetrics {

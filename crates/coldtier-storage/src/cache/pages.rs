@@ -11,8 +11,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub(super) const PAGE_SIZE: u64 = 4096;
 const CHECKSUM_SIZE: u64 = 8;
 const FORMAT_VERSION: u8 = 1;
-/// The allocation and eviction unit of the memory cache. Blocks end at its multiples.
-const BLOCK_SIZE: u64 = 64 * PAGE_SIZE;
+/// The allocation and eviction unit of the memory cache. Blocks end at its multiples. With the
+/// allocator's header, 64 pages would occupy 320 KiB.
+const BLOCK_SIZE: u64 = 63 * PAGE_SIZE;
 
 /// Consecutive logical bytes of an object.
 #[derive(Clone)]

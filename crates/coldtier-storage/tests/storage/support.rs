@@ -36,6 +36,7 @@ pub(crate) fn create_s3_backend(endpoint: &str, bucket: &str, secret: &str) -> A
 
 pub(crate) fn create_s3_config(endpoint: &str, bucket: &str, secret: &str) -> S3Config {
     S3Config {
+        max_idle_connections: 256,
         bucket: bucket.into(),
         prefix: format!("test/{:016x}", rand::random::<u64>()),
         endpoint: Some(endpoint.into()),

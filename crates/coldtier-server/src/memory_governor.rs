@@ -1,0 +1,111 @@
+//! Keeps resident memory within the memory cache plus 512 MiB, by resizing the caches.
+//!
+//! No budget sees allocator fragmentation or the buffers of HTTP libraries, and the worst cases of
+//! the budgets add up to more than 512 MiB. So the governor measures the resident size, and the
+//! caches get what everything else leaves. See `journal/memory.md`.
+
+use std::io;
+use std::sync::Weak;
+use std::time::Duration;
+
+use coldtier_engine::Engine;
+
+/// The resident bytes beyond the configured cache size at which memory is reclaimed. The other
+/// 192 MiB absorb the allocations between two polls.
+const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
+/// Reclaiming stops, and the caches grow, this far beyond the configured cache size.
+const LOW_WATERMARK_BYTES: u64 = 256 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts a thread that runs until `engine` is dropped, or not at all on a system without `/proc`.
+pub(crate) fn start_governor(
+    engine: Weak<Engine>,
+    configured_bytes: u64,
+    purge_freed_memory: fn(),
+) -> io::Result<()> {
+    let run_governor = move || {
+        let mut limit = CacheLimit { configured_bytes, current_bytes: configured_bytes };
+        loop {
+            let (engine, mut resident_bytes) = (engine.upgrade()?, read_resident_bytes()?);
+            if limit.is_above_high_watermark(resident_bytes) {
+                purge_freed_memory();
+                resident_bytes = read_resident_bytes()?;
+                limit.fit_to_usage(resident_bytes, engine.get_cached_bytes());
+                engine.resize_caches(limit.current_bytes);
+                purge_freed_memory();
+            } else {
+                limit.grow_into_free_memory(resident_bytes, engine.get_cached_bytes());
+                engine.resize_caches(limit.current_bytes);
+            }
+            // The kernel refills the purged parts of huge pages, which the allocator does not
+            // notice. That would displace the caches without limit.
+            #[cfg(target_os = "linux")]
+            rustix::thread::disable_transparent_huge_pages(limit.is_constrained()).ok();
+            drop(engine);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    };
+    let builder = std::thread::Builder::new().name("memory-governor".into());
+    builder.spawn::<_, Option<()>>(run_governor).map(drop)
+}
+
+/// Returns the resident memory of this process, or `None` on a system without `/proc`.
+pub(crate) fn read_resident_bytes() -> Option<u64> {
+    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}
+
+/// The bytes that heads and blocks may use together: an eighth to all of `configured_bytes`.
+struct CacheLimit {
+    configured_bytes: u64,
+    current_bytes: u64,
+}
+
+impl CacheLimit {
+    fn is_above_high_watermark(&self, resident_bytes: u64) -> bool {
+        resident_bytes.saturating_sub(HIGH_WATERMARK_BYTES) > self.configured_bytes
+    }
+
+    #[cfg(target_os = "linux")]
+    fn is_constrained(&self) -> bool {
+        self.current_bytes < self.configured_bytes / 4 * 3
+    }
+
+    /// Sets the limit at which full caches bring resident memory to the low watermark.
+    fn fit_to_usage(&mut self, resident_bytes: u64, cached_bytes: u64) {
+        let excess_bytes = resident_bytes.saturating_sub(cached_bytes + LOW_WATERMARK_BYTES);
+        self.current_bytes =
+            self.configured_bytes.saturating_sub(excess_bytes).max(self.configured_bytes / 8);
+    }
+
+    /// Never lowers the limit, since `resident_bytes` includes freed memory that was not purged.
+    fn grow_into_free_memory(&mut self, resident_bytes: u64, cached_bytes: u64) {
+        let previous_bytes = self.current_bytes;
+        self.fit_to_usage(resident_bytes, cached_bytes);
+        self.current_bytes = self.current_bytes.max(previous_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn limit_follows_the_memory_outside_the_caches() {
+        let mut limit = CacheLimit { configured_bytes: 1024 * MIB, current_bytes: 1024 * MIB };
+        assert!(!limit.is_above_high_watermark(1344 * MIB));
+        assert!(limit.is_above_high_watermark(1345 * MIB));
+
+        limit.fit_to_usage(1400 * MIB, 1000 * MIB);
+        assert_eq!(limit.current_bytes, 880 * MIB);
+        limit.grow_into_free_memory(1340 * MIB, 880 * MIB);
+        assert_eq!(limit.current_bytes, 880 * MIB);
+        limit.fit_to_usage(9000 * MIB, 880 * MIB);
+        assert_eq!(limit.current_bytes, 128 * MIB);
+        limit.grow_into_free_memory(200 * MIB, 128 * MIB);
+        assert_eq!(limit.current_bytes, 1024 * MIB);
+    }
+}
