@@ -123,10 +123,7 @@ impl Executor {
         let mut reservation = self.memory_account.clone().map(Reservation::new);
         loop {
             let progress;
-            (progress, plan) = match self.pool {
-                Some(pool) => self.runtime.run_blocking(pool, || (plan.advance(), plan)).await,
-                None => (plan.advance(), plan),
-            };
+            (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
             match progress {
                 Progress::Complete(output) => return Ok(output?),
                 Progress::NeedsRound(round) => {
@@ -136,13 +133,28 @@ impl Executor {
                         let result = self.runtime.run_until(self.context.deadline, reserve).await;
                         result.map_err(|_| EngineError::DeadlineExceeded)?;
                     }
-                    self.fetch_round(&round, &mut plan).await?;
+                    plan = self.fetch_round(&round, plan).await?;
                 }
             }
         }
     }
 
-    async fn fetch_round<T>(&mut self, round: &Round, plan: &mut Plan<'static, T>) -> Result<()> {
+    async fn run_computation<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self.pool {
+            Some(pool) => self.runtime.run_blocking(pool, compute).await,
+            None => compute(),
+        }
+    }
+
+    /// Supplies `round` to `plan`, whose deferred computations run meanwhile.
+    async fn fetch_round<T: Send + 'static>(
+        &mut self,
+        round: &Round,
+        mut plan: Plan<'static, T>,
+    ) -> Result<Plan<'static, T>> {
         let counters = &self.context.counters;
         if let Some(budget) = self.budget {
             let needed_bytes = count_round_bytes(round);
@@ -152,16 +164,26 @@ impl Executor {
         let fetches = round
             .iter()
             .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));
-        let results = try_join_all(fetches).await?;
+        let run_deferred = async {
+            if !plan.has_deferred_branch() {
+                return plan;
+            }
+            let compute = || {
+                plan.run_deferred();
+                plan
+            };
+            self.run_computation(compute).await
+        };
+        let (results, mut plan) = futures::join!(try_join_all(fetches), run_deferred);
         if counters.count_storage_waits() > earlier_wait_count {
             self.round_trip_count += 1;
         }
-        for ((&name, ranges), blocks) in round.iter().zip(results) {
+        for ((&name, ranges), blocks) in round.iter().zip(results?) {
             for (range, bytes) in ranges.iter().zip(blocks) {
                 plan.supply_range(name, range.start, bytes);
             }
         }
-        Ok(())
+        Ok(plan)
     }
 }
 

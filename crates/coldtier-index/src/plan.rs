@@ -3,18 +3,20 @@
 //! A plan is an `async` block that awaits only [`SegmentReader`] reads. [`Plan::advance`] runs it
 //! until every branch waits for uncached bytes, and returns those ranges as one round. Joined
 //! branches therefore share a storage round trip, and a fully cached plan completes in one call.
+//! A branch with time to spare defers its computation to [`Plan::run_deferred`], beside the round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::future::{Future, poll_fn};
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 pub use futures::future::try_join_all;
+use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -105,9 +107,26 @@ fn slice_range(bytes: &Bytes, range: &Range<u64>) -> Option<Bytes> {
 struct ReaderState {
     supplied: BTreeMap<SegmentName, SuppliedRanges>,
     supplied_bytes: usize,
+    /// The starts of the ranges of [`SegmentReader::request_range`], which no branch holds.
+    requested_starts: BTreeSet<(SegmentName, u64)>,
     next_round: Round,
-    round_count: u32,
+    /// The rounds that [`Plan::advance`] has returned.
+    started_round_count: u32,
+    /// Those of them whose ranges have been supplied.
+    supplied_round_count: u32,
+    /// The branches that wait in [`SegmentReader::read_preliminary_ranges`].
+    preliminary_read_count: usize,
+    has_deferred_branch: bool,
     waiting_branches: Vec<Waker>,
+}
+
+impl ReaderState {
+    fn release_supplied_ranges(&mut self) {
+        for (&name, ranges) in &mut self.supplied {
+            ranges.0.retain(|&start, _| self.requested_starts.contains(&(name, start)));
+        }
+        self.supplied_bytes = 0;
+    }
 }
 
 /// A plan's access to segment bytes.
@@ -121,6 +140,44 @@ impl Reader {
     /// Returns a reader for the data at `location`.
     pub fn open<'a>(&'a self, location: &'a DataLocation) -> SegmentReader<'a> {
         SegmentReader { reader: self, location }
+    }
+
+    /// Precedes a long computation after which the caller needs at most one round. If another branch
+    /// needs two, this waits until the first of those has started, which hides the computation.
+    pub(crate) async fn defer_computation(&self) {
+        let round_index = self.state.lock().started_round_count;
+        if round_index == 0 {
+            return;
+        }
+        // Lets the other branches reach their next read.
+        poll_fn(|context| {
+            context.waker().wake_by_ref();
+            Poll::Ready(())
+        })
+        .await;
+        futures::pending!();
+        let is_deferred = {
+            let mut state = self.state.lock();
+            let is_deferred =
+                state.preliminary_read_count > 0 && state.supplied_round_count == round_index;
+            state.has_deferred_branch |= is_deferred;
+            is_deferred
+        };
+        if is_deferred {
+            self.wait_until(|state| state.started_round_count > round_index).await;
+        }
+    }
+
+    async fn wait_until(&self, is_ready: impl Fn(&ReaderState) -> bool) {
+        poll_fn(|context| {
+            let mut state = self.state.lock();
+            if is_ready(&state) {
+                return Poll::Ready(());
+            }
+            state.waiting_branches.push(context.waker().clone());
+            Poll::Pending
+        })
+        .await;
     }
 }
 
@@ -168,7 +225,9 @@ impl SegmentReader<'_> {
         if let DataLocation::Object(name) = self.location
             && self.get_cached_ranges(std::slice::from_ref(&range))[0].is_none()
         {
-            self.reader.state.lock().next_round.entry(*name).or_default().push(range);
+            let mut state = self.reader.state.lock();
+            state.requested_starts.insert((*name, range.start));
+            state.next_round.entry(*name).or_default().push(range);
         }
     }
 
@@ -194,21 +253,24 @@ impl SegmentReader<'_> {
         Ok(results.into_iter().flatten().collect())
     }
 
+    /// Like [`Self::read_ranges`], for bytes that determine a further read of the caller.
+    pub(crate) async fn read_preliminary_ranges(
+        &self,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<Bytes>> {
+        self.reader.state.lock().preliminary_read_count += 1;
+        let result = self.read_ranges(ranges).await;
+        self.reader.state.lock().preliminary_read_count -= 1;
+        result
+    }
+
     async fn wait_for_round(&self, name: SegmentName, ranges: Vec<Range<u64>>) {
-        let requested_in_round = {
+        let round_index = {
             let mut state = self.reader.state.lock();
             state.next_round.entry(name).or_default().extend(ranges);
-            state.round_count
+            state.started_round_count
         };
-        poll_fn(|context| {
-            let mut state = self.reader.state.lock();
-            if state.round_count > requested_in_round {
-                return Poll::Ready(());
-            }
-            state.waiting_branches.push(context.waker().clone());
-            Poll::Pending
-        })
-        .await;
+        self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
     }
 }
 
@@ -233,7 +295,7 @@ impl Wake for WakeFlag {
 /// A computation that alternates between CPU work and rounds of reads.
 pub struct Plan<'a, T> {
     reader: Reader,
-    future: BoxFuture<'a, T>,
+    future: MaybeDone<BoxFuture<'a, T>>,
     wake_flag: Arc<WakeFlag>,
 }
 
@@ -244,33 +306,52 @@ impl<'a, T> Plan<'a, T> {
         create_future: impl FnOnce(Reader) -> F,
     ) -> Self {
         let reader = Reader { cache, state: Arc::default() };
-        let future = Box::pin(create_future(reader.clone()));
+        let future = maybe_done(create_future(reader.clone()).boxed());
         Self { reader, future, wake_flag: Arc::default() }
     }
 
-    /// Computes until the plan completes or every branch waits for a read.
+    /// Computes until the plan completes or every branch waits for a round.
     pub fn advance(&mut self) -> Progress<T> {
+        let mut state = self.reader.state.lock();
+        (state.supplied_round_count, state.has_deferred_branch) =
+            (state.started_round_count, false);
+        drop(state);
+        self.poll_branches();
+        if let Some(output) = Pin::new(&mut self.future).take_output() {
+            return Progress::Complete(output);
+        }
+        let mut state = self.reader.state.lock();
+        state.started_round_count += 1;
+        if state.next_round.is_empty() {
+            assert!(state.has_deferred_branch, "a plan may await only segment reads");
+            drop(state);
+            return self.advance();
+        }
+        // Every branch holds the bytes that it has read, so this cannot stall one.
+        if state.supplied_bytes > RETAINED_BYTES_MAX {
+            state.release_supplied_ranges();
+        }
+        Progress::NeedsRound(std::mem::take(&mut state.next_round))
+    }
+
+    /// Reports whether [`Self::run_deferred`] has work during the round that has just started.
+    pub fn has_deferred_branch(&self) -> bool {
+        self.reader.state.lock().has_deferred_branch
+    }
+
+    /// Runs the computations that do not need the current round. Their reads join the next one.
+    pub fn run_deferred(&mut self) {
+        self.poll_branches();
+    }
+
+    fn poll_branches(&mut self) {
         let waiting_branches = std::mem::take(&mut self.reader.state.lock().waiting_branches);
         waiting_branches.into_iter().for_each(Waker::wake);
         let waker = Waker::from(self.wake_flag.clone());
-        loop {
-            self.wake_flag.0.store(false, Ordering::Relaxed);
-            if let Poll::Ready(output) = self.future.as_mut().poll(&mut Context::from_waker(&waker))
-            {
-                return Progress::Complete(output);
-            }
-            if !self.wake_flag.0.load(Ordering::Relaxed) {
-                let mut state = self.reader.state.lock();
-                assert!(!state.next_round.is_empty(), "a plan may await only segment reads");
-                state.round_count += 1;
-                // Every branch holds the bytes that it has read, so this cannot stall one.
-                if state.supplied_bytes > RETAINED_BYTES_MAX {
-                    state.supplied.clear();
-                    state.supplied_bytes = 0;
-                }
-                return Progress::NeedsRound(std::mem::take(&mut state.next_round));
-            }
-        }
+        self.wake_flag.0.store(false, Ordering::Relaxed);
+        while self.future.poll_unpin(&mut Context::from_waker(&waker)).is_pending()
+            && self.wake_flag.0.swap(false, Ordering::Relaxed)
+        {}
     }
 
     /// Provides the bytes of segment `name` from offset `start`. The plan keeps them for later
@@ -292,6 +373,7 @@ impl<'a, T> Plan<'a, T> {
                 Progress::Complete(output) => return (output, rounds),
                 Progress::NeedsRound(round) => round,
             };
+            self.run_deferred();
             for (&name, ranges) in &round {
                 for range in ranges {
                     self.supply_range(name, range.start, read_range(name, range.clone()));
@@ -332,18 +414,46 @@ mod tests {
     }
 
     #[test]
-    fn a_scan_releases_the_bytes_of_earlier_rounds() {
+    fn a_scan_releases_the_bytes_of_earlier_rounds_except_requested_ones() {
         let block = Bytes::from(vec![0; RETAINED_BYTES_MAX + 1]);
         let length = block.len() as u64;
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let location = LOCATION;
             let segment = reader.open(&location);
+            segment.request_range(3 * length..3 * length + 1);
             segment.read_range(0..length).await?;
             segment.read_range(length..2 * length).await?;
-            Ok::<_, IndexError>(segment.get_cached_ranges(&[0..1, length..length + 1]))
+            Ok::<_, IndexError>(
+                segment.get_cached_ranges(&[0, 1, 3].map(|i| i * length..i * length + 1)),
+            )
         });
         let (retained, _) = plan.run(|_, _| block.clone());
-        assert_eq!(retained.unwrap(), [None, Some(block.slice(..1))]);
+        assert_eq!(retained.unwrap(), [None, Some(block.slice(..1)), Some(block.slice(..1))]);
+    }
+
+    #[test]
+    fn computation_is_deferred_only_where_that_adds_no_round() {
+        // The second branch needs `leading_count + 2` rounds, and the first one needs 2.
+        for (leading_count, expected_index) in [(0, 1), (1, 2)] {
+            let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+                let location = LOCATION;
+                let segment = reader.open(&location);
+                let deferring = async {
+                    segment.read_range(0..1).await?;
+                    reader.defer_computation().await;
+                    segment.read_range(1..2).await
+                };
+                let leading = async {
+                    segment.read_range(10..10 + leading_count).await?;
+                    segment.read_preliminary_ranges(&[20..21, 22..23]).await?;
+                    segment.read_range(30..31).await
+                };
+                futures::try_join!(deferring, leading)
+            });
+            let (_, rounds) = plan.run(read_offsets);
+            assert_eq!(rounds.len(), expected_index + 1);
+            assert!(rounds[expected_index].values().flatten().any(|range| *range == (1..2)));
+        }
     }
 
     #[test]

@@ -91,6 +91,7 @@ async fn find_first_hits(
             hits::request_id_ranks(context);
             let (scorer, matches) =
                 futures::try_join!(Scorer::read(context, score), read_matches(context, filter))?;
+            context.reader.defer_computation().await;
             let hits = scorer.find_best_hits(&matches, count)?;
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }

@@ -1,5 +1,7 @@
 //! How many rows of a segment a search must scan.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// The neighbor counts for which the depth is measured.
@@ -15,6 +17,11 @@ const LEADING_MATCHES_PER_NEIGHBOR: f32 = 64.0;
 const TYPICAL_ERROR_FACTOR_MAX: f32 = 0.85;
 /// A random query gets about five times the depth.
 const ATYPICAL_DEPTH_EXPONENT: i32 = 5;
+
+/// The negated logarithm of the share of the neighbors beyond the calibrated depth.
+const TAIL_EXPONENT: f64 = 4.5;
+/// Where the depth is a greater share of the rows, ranks predict too little for a [`NeighborModel`].
+const MODELED_DEPTH_SHARE_MAX: f64 = 0.7;
 
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a
 /// query finds nearly all of that many nearest neighbors.
@@ -32,6 +39,13 @@ impl ProbeDepths {
         Self(self.0.map(|depth| (depth as f32 * excess.powi(ATYPICAL_DEPTH_EXPONENT)) as u32))
     }
 
+    /// Returns the model of a segment with `row_count` clustered rows, unless it lacks structure.
+    pub(super) fn create_model(self, row_count: u32) -> Option<NeighborModel> {
+        let share = f64::from(self.0[0]) / f64::from(row_count);
+        let model = NeighborModel { row_count, calibrated_odds: share / (1.0 - share) };
+        (share <= MODELED_DEPTH_SHARE_MAX).then_some(model)
+    }
+
     /// Returns the depth for any `neighbor_count`.
     fn interpolate_depth(&self, neighbor_count: f32) -> f32 {
         let mut previous = (0.0, self.0[0] as f32);
@@ -45,6 +59,26 @@ impl ProbeDepths {
         }
         // Measured depths grow more slowly than the square root of the neighbor count.
         (previous.1 * (neighbor_count / previous.0).sqrt()).max(8.0 * neighbor_count)
+    }
+}
+
+/// Predicts at which depths the neighbors are: a Weibull distribution of shape 1/2 over the odds of
+/// the depth, fitted in `journal/cold-queries.md`.
+#[derive(Clone, Copy)]
+pub(super) struct NeighborModel {
+    row_count: u32,
+    calibrated_odds: f64,
+}
+
+impl NeighborModel {
+    /// Returns the mean share of the neighbors that a row within `depths` has.
+    pub(super) fn compute_row_weight(self, depths: Range<u32>) -> f64 {
+        let compute_tail_share = |depth: u32| {
+            let odds = f64::from(depth) / f64::from(self.row_count - depth);
+            (-TAIL_EXPONENT * (odds / self.calibrated_odds).sqrt()).exp()
+        };
+        let [start, end] = [depths.start, depths.end].map(|depth| depth.min(self.row_count));
+        (compute_tail_share(start) - compute_tail_share(end)) / f64::from((end - start).max(1))
     }
 }
 

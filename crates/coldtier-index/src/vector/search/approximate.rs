@@ -17,8 +17,9 @@ const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 
 /// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
-/// hold neighbors, so the bounds are widened.
-const DENSE_CANDIDATE_RATIO: usize = 10;
+/// hold neighbors, so the bounds are widened. Behind an opposing filter, their number rises faster.
+const DENSE_CANDIDATE_RATIO: usize = 40;
+const OPPOSED_DENSE_CANDIDATE_RATIO: usize = 10;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
@@ -70,7 +71,9 @@ pub(super) async fn search_approximately(
     let pass =
         Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
     let mut candidates = select_candidates(rows, query, &pass).await?;
-    if candidates.candidate_count / DENSE_CANDIDATE_RATIO >= neighbor_count {
+    let dense_ratio =
+        if candidates.is_opposed { OPPOSED_DENSE_CANDIDATE_RATIO } else { DENSE_CANDIDATE_RATIO };
+    if candidates.candidate_count / dense_ratio >= neighbor_count {
         let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
         candidates = select_candidates(rows, query, &pass).await?;
     }

@@ -54,7 +54,7 @@ pub(super) async fn probe_clusters(
     let depths = index.header.depths.adjust_to_query(error_factor);
     let Selection { positions, ranges, is_opposed } =
         select_clusters(rows, &directory, &tables, depths, neighbor_count)?;
-    let clusters = data.read_ranges(&ranges).await?;
+    let clusters = data.read_preliminary_ranges(&ranges).await?;
     Ok(Probe { query: rotated, tables, positions, clusters, is_opposed })
 }
 
@@ -76,24 +76,28 @@ fn select_clusters(
 ) -> Result<Selection> {
     let index = rows.column.index;
     let header = &index.header;
-    let selectivity = rows.count_clustered_matches() as f32 / header.clustered_count as f32;
+    let total_match_count = rows.count_clustered_matches();
+    let selectivity = total_match_count as f32 / header.clustered_count as f32;
     let mut progress = ProbeProgress::new(depths, neighbor_count, selectivity);
-    let mut clusters = Vec::with_capacity(256);
+    let (mut clusters, mut depth) = (Vec::with_capacity(256), 0u32);
     for cluster_index in directory.rank_clusters(tables) {
         let positions =
             directory.get_positions(cluster_index, header.clustered_count, header.block_count)?;
         let match_count = rows.count_matches(positions.clone());
         progress.add_cluster(positions.len(), match_count);
+        depth = depth.saturating_add(positions.len() as u32);
         if match_count > 0 {
             let bytes = directory.get_byte_range(cluster_index, index.data_offset);
-            clusters.push(RankedCluster { positions, bytes, match_count });
+            clusters.push(RankedCluster { positions, bytes, match_count, depth });
             if progress.is_deep_enough() {
                 break;
             }
         }
     }
-    if rows.column.is_in_large_snapshot {
-        retain_cheap_clusters(&mut clusters);
+    if rows.column.is_in_large_snapshot
+        && let Some(model) = depths.create_model(header.clustered_count)
+    {
+        retain_cheap_clusters(&mut clusters, model, neighbor_count, total_match_count);
     }
     let (positions, ranges) = clusters.into_iter().map(|c| (c.positions, c.bytes)).unzip();
     Ok(Selection { positions, ranges, is_opposed: progress.is_opposed() })

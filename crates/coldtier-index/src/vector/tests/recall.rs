@@ -145,3 +145,11 @@ fn recall_holds_without_cluster_structure_at_production_size() {
     let fixture = Fixture::build(CosineDistance, generate_uniform(1, 50_000, 768));
     assert_unfiltered_recall("no structure", &fixture, &generate_uniform(2, 30, 768), 10);
 }
+
+#[test]
+fn recall_holds_in_a_large_segment_without_cluster_structure() {
+    let widen = |vectors: Vec<Vec<f32>>| vectors.iter().map(|vector| vector.repeat(12)).collect();
+    let fixture = Fixture::build(CosineDistance, widen(generate_uniform(1, 20_000, 384)));
+    let queries: Vec<_> = widen(generate_uniform(2, 20, 384));
+    assert_unfiltered_recall("no structure", &fixture, &queries, 10);
+}
