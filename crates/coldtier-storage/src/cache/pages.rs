@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 pub(super) const PAGE_SIZE: u64 = 4096;
 const CHECKSUM_SIZE: u64 = 8;
@@ -60,7 +60,7 @@ impl PageCodec {
     }
 
     fn new(identity: &[u8]) -> Self {
-        Self { seed: xxh3_64(&[&[FORMAT_VERSION], identity].concat()) }
+        Self { seed: XxHash3_64::oneshot(&[&[FORMAT_VERSION], identity].concat()) }
     }
 
     /// Encodes consecutive `blocks` that start at page boundaries.
@@ -95,7 +95,8 @@ impl PageCodec {
     }
 
     fn compute_checksum(self, page: &[u8], offset: u64) -> [u8; CHECKSUM_SIZE as usize] {
-        xxh3_64_with_seed(page, self.seed ^ offset).to_le_bytes()
+        // Unlike `xxhash_rust`, this implementation selects AVX2 at run time.
+        XxHash3_64::oneshot_with_seed(self.seed ^ offset, page).to_le_bytes()
     }
 }
 

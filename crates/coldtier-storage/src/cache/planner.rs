@@ -13,7 +13,7 @@ use crate::scheduler::Pressure;
 const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
 const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
 /// A round that needs more full-length GETs than this lengthens them instead.
-const LARGE_ROUND_REQUEST_COUNT: u64 = 6;
+const LARGE_ROUND_REQUEST_COUNT: u64 = 20;
 /// 47 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTH_MAX: u64 = 4 << 20;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.

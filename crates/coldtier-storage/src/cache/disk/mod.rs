@@ -43,6 +43,9 @@ pub(super) struct DiskCache {
     index_file: File,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
+    /// Held during a queued write. The kernel serializes the writes to a file, so concurrent ones
+    /// would only take cores from the query that fetched their blocks.
+    queued_writer: Semaphore,
     /// Held while records are moved.
     retention: Arc<Semaphore>,
     read_bytes: AtomicU64,
@@ -74,6 +77,7 @@ impl DiskCache {
             index_file,
             index: Mutex::new(DiskIndex::recover(geometry, &slots)),
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
+            queued_writer: Semaphore::new(1),
             retention: Arc::new(Semaphore::new(1)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
@@ -135,9 +139,10 @@ impl DiskCache {
     pub(super) fn queue_write(self: &Arc<Self>, token: FillToken, blocks: Vec<Block>) {
         let length = blocks.iter().map(|block| block.bytes.len() as u32).sum();
         if let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length) {
-            let write = self.clone().write_blocks(token, blocks);
+            let disk = self.clone();
             self.runtime.spawn(async move {
-                write.await;
+                let _writer = disk.queued_writer.acquire().await;
+                disk.clone().write_blocks(token, blocks).await;
                 drop(backlog);
             });
         }
