@@ -3,9 +3,10 @@
 import re
 import zlib
 from pathlib import Path
+from unittest.mock import Mock, call
 
 import pytest
-from code_search import checkout, index
+from code_search import checkout, embedding_cache, index
 from turbopuffer.lib.namespace import Namespace
 
 
@@ -24,9 +25,13 @@ def sync_checkout(namespace: Namespace, root: Path) -> tuple[list[str], list[str
     return [file.path for file in changes.changed_files], sorted(changes.deleted_paths)
 
 
+def find_matches(namespace: Namespace, question: str, path: str | None = None) -> list[index.Match]:
+    return index.search_chunks(namespace, question, embed_texts([question])[0], 100, path).matches
+
+
 def list_locations(namespace: Namespace, question: str, path: str | None = None) -> list[str]:
-    answer = index.search_chunks(namespace, question, embed_texts([question])[0], 100, path)
-    return [f"{path}:{chunk.start_line}" for path, chunk in answer.matches]
+    matches = find_matches(namespace, question, path)
+    return [f"{match.path}:{match.chunk.start_line}" for match in matches]
 
 
 def test_sync_uploads_only_changes(
@@ -46,8 +51,9 @@ def test_sync_uploads_only_changes(
         (tmp_path / path).write_text(text)
     (tmp_path / "link.py").symlink_to("http.py")
     checkout.run_git(tmp_path, "init")
-    checkout.run_git(tmp_path, "add", ".")
-    (tmp_path / "untracked.py").write_text("import sys\n")
+    checkout.run_git(tmp_path, "add", "http.py", "link.py", "removed.py")
+    (tmp_path / ".gitignore").write_text(".gitignore\nignored.py\n")
+    (tmp_path / "ignored.py").write_text("import sys\n")
     uploaded_paths = ["emptied.py", "http.py", "removed.py", "src/größe.py"]
     assert sync_checkout(namespace, tmp_path) == (uploaded_paths, [])
     assert sync_checkout(namespace, tmp_path) == ([], [])
@@ -56,10 +62,31 @@ def test_sync_uploads_only_changes(
     (tmp_path / "emptied.py").write_text("")
     (tmp_path / "http.py").write_text("def parse_response(body)\n")
     (tmp_path / "removed.py").unlink()
+    matches = find_matches(namespace, "def")
+    assert [match.path for match in matches if match.is_current(tmp_path)] == ["src/größe.py"]
     assert sync_checkout(namespace, tmp_path) == (["http.py"], ["emptied.py", "removed.py"])
     assert list_locations(namespace, "parse the response") == ["http.py:1", "src/größe.py:1"]
-    for path in ["src", "src/", "src/größe.py", "*e.py"]:
+    for path in ["src", "src/größe.py", "*e.py"]:
         assert list_locations(namespace, "parse the response", path) == ["src/größe.py:1"]
+
+
+def test_path_starts_at_the_working_directory(tmp_path: Path) -> None:
+    root = tmp_path.resolve()
+    for path, expected in [("a/", "src/a"), (".", "src"), ("../*.py", "*.py"), ("..", None)]:
+        assert checkout.resolve_path(root, root / "src", path) == expected
+    with pytest.raises(checkout.CheckoutError, match="outside the checkout"):
+        checkout.resolve_path(root, root, "..")
+
+
+def test_cache_embeds_only_new_and_evicted_texts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(embedding_cache, "ENTRY_COUNT_MAX", 2)
+    model = Mock(side_effect=embed_texts)
+    for texts in [["a", "b", "a"], ["b", "a"], ["b", "c"], ["a", "b", "c"]]:
+        cache = embedding_cache.EmbeddingCache(tmp_path / "cache/vectors.sqlite", model)
+        assert cache.embed_texts(texts) == embed_texts(texts)
+    assert model.mock_calls == [call(["a", "b"]), call(["c"]), call(["a"])]
 
 
 @pytest.mark.parametrize("newline", ["\n", "\r\n"])

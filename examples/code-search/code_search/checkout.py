@@ -17,7 +17,7 @@ CHUNK_CHARACTERS_MIN = 400
 
 
 class CheckoutError(Exception):
-    """A git command failed."""
+    """A git command failed, or a path is outside the checkout."""
 
 
 @dataclass(frozen=True)
@@ -67,15 +67,30 @@ def find_checkout_root(directory: Path) -> Path:
     return Path(run_git(directory, "rev-parse", "--show-toplevel").rstrip("\n"))
 
 
+def resolve_path(root: Path, directory: Path, path: str) -> str | None:
+    """Converts `path`, which starts at `directory`, to start at `root`. `root` itself is `None`."""
+    resolved_path = (directory / path).resolve()
+    if not resolved_path.is_relative_to(root):
+        raise CheckoutError(f"path {resolved_path} is outside the checkout {root}")
+    return None if resolved_path == root else resolved_path.relative_to(root).as_posix()
+
+
 def read_source_files(root: Path) -> Iterator[SourceFile]:
-    """Yields the tracked text files as they are on disk, with uncommitted edits."""
-    for path in run_git(root, "ls-files", "-z", "--deduplicate").split("\0"):
-        file = root / path
-        if file.is_symlink() or not file.is_file() or file.stat().st_size > FILE_BYTES_MAX:
-            continue
-        text = file.read_bytes().decode("utf-8-sig", errors="replace")
-        if text.strip() and "\0" not in text:
-            yield SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
+    """Yields the text files that git does not ignore, as they are on disk."""
+    options = ["-z", "--deduplicate", "--cached", "--others", "--exclude-standard"]
+    paths = sorted(run_git(root, "ls-files", *options).split("\0"))
+    return filter(None, (read_source_file(root, path) for path in paths))
+
+
+def read_source_file(root: Path, path: str) -> SourceFile | None:
+    """Returns `None` if `path` is absent, a link, too large, blank or binary."""
+    file = root / path
+    if file.is_symlink() or not file.is_file() or file.stat().st_size > FILE_BYTES_MAX:
+        return None
+    text = file.read_bytes().decode("utf-8-sig", errors="replace")
+    if not text.strip() or "\0" in text:
+        return None
+    return SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
 
 
 def run_git(directory: Path, *arguments: str) -> str:

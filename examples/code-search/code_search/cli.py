@@ -9,39 +9,56 @@ import textwrap
 import time
 from pathlib import Path
 
+from platformdirs import user_cache_path
 from tqdm import tqdm
 from turbopuffer import APIConnectionError, APIStatusError, NotFoundError, Turbopuffer
 from turbopuffer.lib.namespace import Namespace
 
-from code_search import checkout, index, model
+from code_search import checkout, index
+from code_search.embedding_cache import EmbeddingCache
 
 DEFAULT_URL = "http://127.0.0.1:8080"
+CACHE_FILE_NAME = "all-MiniLM-L6-v2.sqlite"
 EXCERPT_LINE_COUNT = 3
 EXCERPT_WIDTH = 110
 
 
 def parse_arguments() -> argparse.Namespace:
-    common = argparse.ArgumentParser(add_help=False)
-    common.add_argument(
-        "-C", dest="directory", type=Path, default=Path(), help="the git checkout [default: .]"
-    )
-    common.add_argument(
-        "--url",
-        default=os.environ.get("COLDTIER_URL") or DEFAULT_URL,
-        help="any node [default: %(default)s]",
-    )
+    # These options may precede or follow the command, so neither parser sets their defaults.
+    common = argparse.ArgumentParser(add_help=False, argument_default=argparse.SUPPRESS)
+    common.add_argument("-C", dest="directory", type=Path, help="the git checkout [default: .]")
+    common.add_argument("--url", help=f"any node [default: $COLDTIER_URL or {DEFAULT_URL}]")
     common.add_argument("--namespace", help="[default: derived from the checkout's path]")
-    parser = argparse.ArgumentParser(description="Hybrid search over a git checkout.")
+    url = os.environ.get("COLDTIER_URL") or DEFAULT_URL
+    defaults = argparse.Namespace(directory=Path(), url=url, namespace=None)
+
+    description = "Hybrid search over a git checkout."
+    parser = argparse.ArgumentParser(description=description, parents=[common])
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("sync", parents=[common], help="upload changed files, remove deleted ones")
     ask = commands.add_parser("ask", parents=[common], help="find the code for a question")
     ask.add_argument("question", nargs="+")
     ask.add_argument("--top-k", type=int, default=5, help="number of results [default: 5]")
-    ask.add_argument("--path", help="a file, directory or glob, from the checkout's root")
-    arguments = parser.parse_args()
+    ask.add_argument("--path", help="search only this file, directory or glob")
+    arguments = parser.parse_args(namespace=defaults)
     if not arguments.url.startswith(("http://", "https://")):
         parser.error(f"--url is {arguments.url!r}, expected a URL such as {DEFAULT_URL}")
+    if arguments.command == "ask" and arguments.top_k < 1:
+        parser.error(f"--top-k is {arguments.top_k}, expected at least 1")
+    if arguments.command == "ask" and not "".join(arguments.question).strip():
+        parser.error("question is empty")
     return arguments
+
+
+def embed_texts(texts: list[str]) -> list[list[float]]:
+    # The model's libraries are slow to import, and a sync of cached chunks does not need them.
+    from code_search import model
+
+    return model.embed_texts(texts)
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count} {noun}{'' if count == 1 else 's'}"
 
 
 def derive_namespace_name(root: Path) -> str:
@@ -54,31 +71,35 @@ def sync_checkout(namespace: Namespace, root: Path) -> None:
     start_time = time.perf_counter()
     changes = index.find_changes(namespace, checkout.read_source_files(root))
     changed_count = len(changes.changed_files)
+    cache = EmbeddingCache(user_cache_path("code-search") / CACHE_FILE_NAME, embed_texts)
     with tqdm(total=changed_count, unit="file", leave=False, disable=None) as progress_bar:
-        index.apply_changes(namespace, changes, model.embed_texts, progress_bar.update)
+        index.apply_changes(namespace, changes, cache.embed_texts, progress_bar.update)
     print(
-        f"{changed_count} files uploaded, {len(changes.deleted_paths)} deleted, "
+        f"{format_count(changed_count, 'file')} uploaded, {len(changes.deleted_paths)} deleted, "
         f"{changes.unchanged_count} unchanged, in {time.perf_counter() - start_time:.1f} s"
     )
 
 
 def answer_question(namespace: Namespace, root: Path, arguments: argparse.Namespace) -> None:
     question = " ".join(arguments.question)
+    path = arguments.path and checkout.resolve_path(root, arguments.directory, arguments.path)
     # The cluster loads the namespace while this process loads the model.
     namespace.hint_cache_warm()
-    model.load_model()
+    embed_texts([])
     start_time = time.perf_counter()
-    [vector] = model.embed_texts([question])
+    [vector] = embed_texts([question])
     embedding_seconds = time.perf_counter() - start_time
-    answer = index.search_chunks(namespace, question, vector, arguments.top_k, arguments.path)
-    for path, chunk in answer.matches:
-        excerpt = chunk.select_excerpt(question, EXCERPT_LINE_COUNT)
-        print(f"{os.path.relpath(root / path)}:{excerpt.start_line}")
+    answer = index.search_chunks(namespace, question, vector, arguments.top_k, path)
+    for match in answer.matches:
+        excerpt = match.chunk.select_excerpt(question, EXCERPT_LINE_COUNT)
+        note = "" if match.is_current(root) else " (changed since the last sync)"
+        print(f"{os.path.relpath(root / match.path)}:{excerpt.start_line}{note}")
         for line in textwrap.dedent(excerpt.text).split("\n"):
             print(f"    {line[:EXCERPT_WIDTH]}".rstrip())
         print()
     print(
-        f"{len(answer.matches)} results: embedding {embedding_seconds * 1000:.0f} ms, "
+        f"{format_count(len(answer.matches), 'result')}: "
+        f"embedding {embedding_seconds * 1000:.0f} ms, "
         f"search {answer.search_seconds * 1000:.0f} ms ({answer.cache_temperature} cache)"
     )
 

@@ -4,14 +4,14 @@ import hashlib
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from turbopuffer import NotFoundError
 from turbopuffer.lib.namespace import Namespace
 
-from code_search.checkout import Chunk, SourceFile
-
-EmbedTexts = Callable[[list[str]], list[list[float]]]
+from code_search.checkout import Chunk, SourceFile, read_source_file
+from code_search.embedding_cache import EmbedTexts
 
 PAGE_ROW_COUNT = 10_000
 # A few seconds of embedding for each write, so that progress is visible and kept.
@@ -33,8 +33,20 @@ class Changes:
 
 
 @dataclass(frozen=True)
+class Match:
+    path: str
+    file_hash: str
+    chunk: Chunk
+
+    def is_current(self, root: Path) -> bool:
+        """Reports whether the file in the checkout at `root` is the one that was synced."""
+        file = read_source_file(root, self.path)
+        return file is not None and file.compute_hash() == self.file_hash
+
+
+@dataclass(frozen=True)
 class Answer:
-    matches: list[tuple[str, Chunk]]
+    matches: list[Match]
     search_seconds: float
     cache_temperature: str
 
@@ -56,17 +68,18 @@ def read_file_hashes(namespace: Namespace) -> Iterator[tuple[str, str]]:
     while True:
         filters: Any = ("And", [("chunk_index", "Eq", 0), ("id", "Gt", last_id)])
         try:
-            rows = namespace.query(
+            response = namespace.query(
                 rank_by=("id", "asc"),
                 filters=filters,
                 top_k=PAGE_ROW_COUNT,
                 include_attributes=["path", "file_hash"],
-            ).rows
+            )
         except NotFoundError:
             return
-        if not rows:
-            return
+        rows = response.rows or []
         yield from ((str(row["path"]), str(row["file_hash"])) for row in rows)
+        if len(rows) < PAGE_ROW_COUNT:
+            return
         last_id = str(rows[-1].id)
 
 
@@ -131,11 +144,11 @@ def search_chunks(
 
     `path` is a glob that must match a file's path or one of its directories.
     """
-    patterns = [path, f"{path.rstrip('/')}/*"] if path else []
+    patterns = [path, f"{path}/*"] if path else []
     options: Any = {
         "top_k": max(top_k, CANDIDATE_COUNT),
         "filters": ("Or", [("path", "Glob", pattern) for pattern in patterns]) if path else None,
-        "include_attributes": ["path", "start_line", "text"],
+        "include_attributes": ["path", "file_hash", "start_line", "text"],
     }
     rankings = [("vector", "ANN", vector), ("text", "BM25", question)]
     queries: Any = [options | {"rank_by": ranking} for ranking in rankings]
@@ -143,5 +156,7 @@ def search_chunks(
     response = namespace.multi_query(queries=queries, rerank_by=("RRF",), limit=top_k)
     search_seconds = time.perf_counter() - start_time
     rows: list[Any] = response.results[0].rows or []
-    matches = [(row["path"], Chunk(row["start_line"], row["text"])) for row in rows]
+    matches = [
+        Match(row["path"], row["file_hash"], Chunk(row["start_line"], row["text"])) for row in rows
+    ]
     return Answer(matches, search_seconds, response.performance.cache_temperature)
