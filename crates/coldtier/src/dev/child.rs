@@ -49,11 +49,11 @@ impl ChildProcess {
         Ok(Self { name: name.to_owned(), process_id, _stdin: child.stdin.take(), child, log_path })
     }
 
-    /// Returns the first line of standard output.
-    pub(super) async fn read_first_line(&mut self) -> Result<String> {
+    /// Returns the URL that the process prints once it listens.
+    pub(super) async fn read_url(&mut self) -> Result<String> {
         let stdout = self.child.stdout.as_mut().context("standard output is not piped")?;
         match BufReader::new(stdout).lines().next_line().await? {
-            Some(line) => Ok(line),
+            Some(line) => Ok(line.trim_start_matches("listening on ").to_owned()),
             None => Err(self.wait_for_exit().await),
         }
     }

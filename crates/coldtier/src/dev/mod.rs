@@ -2,7 +2,7 @@
 
 mod child;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -68,24 +68,26 @@ impl DevCluster {
         std::fs::create_dir_all(&args.data_dir)
             .with_context(|| format!("cannot create {}", args.data_dir.display()))?;
         let store = self.store.insert(spawn_store(args)?);
-        let line = store.read_first_line().await?;
-        let store_url = line.trim_start_matches("listening on ");
+        let store_url = store.read_url().await?;
         for (index, &address) in addresses.iter().enumerate() {
-            self.nodes.push(spawn_node(args, &format!("node-{index}"), address, store_url)?);
+            self.nodes.push(spawn_node(args, &format!("node-{index}"), address, &store_url)?);
         }
-        for (node, &address) in self.nodes.iter_mut().zip(&addresses) {
+        let mut node_urls = Vec::new();
+        for node in &mut self.nodes {
+            let url = node.read_url().await?;
             tokio::select! {
-                result = wait_until_ready(address) => result?,
+                result = wait_until_ready(&url) => result?,
                 error = node.wait_for_exit() => return Err(error),
             }
+            node_urls.push(url);
         }
 
-        println!("store  {store_url}  pid {}", store.process_id);
-        for (node, address) in self.nodes.iter().zip(&addresses) {
-            println!("{}  http://{address}  pid {}", node.name, node.process_id);
+        println!("store   {store_url}  pid {}", store.process_id);
+        for (node, url) in self.nodes.iter().zip(&node_urls) {
+            println!("{}  {url}  pid {}", node.name, node.process_id);
         }
         println!("\nData and logs are in {}. Try:\n", args.data_dir.display());
-        println!("{}", FIRST_REQUESTS.replace(DEFAULT_ADDRESS, &addresses[0].to_string()));
+        println!("{}", FIRST_REQUESTS.replace(&format!("http://{DEFAULT_ADDRESS}"), &node_urls[0]));
         println!("The cluster is ready. Press Ctrl-C to stop it.");
 
         let node_exits: FuturesUnordered<_> =
@@ -114,7 +116,8 @@ fn spawn_node(
 ) -> Result<ChildProcess> {
     let mut command = build_command("serve")?;
     command.args(["--listen", &address.to_string(), "--store", "s3://coldtier"]);
-    command.arg("--cache-dir").arg(args.data_dir.join(name)).args(&args.serve_options);
+    command.args(["--node-name", name, "--cache-dir"]).arg(args.data_dir.join(name));
+    command.args(&args.serve_options);
     command.envs([
         ("AWS_ENDPOINT_URL", store_url),
         ("AWS_ACCESS_KEY_ID", name),
@@ -125,24 +128,27 @@ fn spawn_node(
     ChildProcess::spawn_command(name, &mut command, args.data_dir.join(format!("{name}.log")))
 }
 
-/// Prefers consecutive ports, because a node's address is its identity across restarts.
+/// Returns consecutive ports where those are free, and otherwise port 0. The node then binds a free
+/// port itself, because any outgoing connection could take an ephemeral port that was chosen here.
 fn choose_addresses(listen: &str, node_count: NonZeroU16) -> Result<Vec<SocketAddr>> {
-    let first = TcpListener::bind(listen).with_context(|| {
+    let resolve_address = || {
+        let address = listen.to_socket_addrs()?.next().context("the host has no address")?;
+        TcpListener::bind(address)?;
+        anyhow::Ok(address)
+    };
+    let first = resolve_address().with_context(|| {
         format!("cannot listen on {listen}; choose another address with --listen")
     })?;
-    let first_address = first.local_addr()?;
-    let bind_port = |port| TcpListener::bind((first_address.ip(), port));
-    let mut listeners = vec![first];
-    for offset in 1..node_count.get() {
-        let port = first_address.port().saturating_add(offset);
-        listeners.push(bind_port(port).or_else(|_| bind_port(0))?);
-    }
-    listeners.iter().map(|listener| Ok(listener.local_addr()?)).collect()
+    let is_free = |port: &u16| first.port() != 0 && TcpListener::bind((first.ip(), *port)).is_ok();
+    let choose_port = |offset| first.port().checked_add(offset).filter(is_free).unwrap_or(0);
+    Ok((0..node_count.get())
+        .map(|offset| SocketAddr::new(first.ip(), choose_port(offset)))
+        .collect())
 }
 
-async fn wait_until_ready(address: SocketAddr) -> Result<()> {
+async fn wait_until_ready(node_url: &str) -> Result<()> {
     let http = reqwest::Client::builder().no_proxy().build()?;
-    let url = format!("http://{address}/readyz");
+    let url = format!("{node_url}/readyz");
     let poll_readiness = async {
         while !http.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
