@@ -4,6 +4,7 @@ pub mod api;
 mod listener;
 mod memory_governor;
 mod node;
+mod reload;
 mod routing;
 mod serve;
 mod tls;

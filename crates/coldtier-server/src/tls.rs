@@ -4,13 +4,22 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{
-    ClientConfig, ConfigBuilder, ConfigSide, RootCertStore, ServerConfig, WantsVerifier,
-    WantsVersions,
+use coldtier_runtime::Runtime;
+use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    ClientConfig, ConfigBuilder, ConfigSide, DigitallySignedStruct, RootCertStore, ServerConfig,
+    SignatureScheme, WantsVerifier, WantsVersions,
 };
+use tokio_rustls::rustls;
+
+use crate::reload::load_periodically;
 
 /// The ALPN name of a connection that carries membership messages, whose path is encrypted.
 pub(crate) const CONTROL_PROTOCOL: &[u8] = b"coldtier-control";
@@ -19,7 +28,8 @@ const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 /// The command-line arguments for TLS. Either every node of a cluster has them, or none.
 #[derive(Clone, Debug, clap::Args)]
 pub struct TlsArgs {
-    /// PEM certificate chain, valid for the advertised host. The node then accepts only TLS.
+    /// PEM certificate chain, valid for the advertised host. The node then accepts only TLS, and
+    /// reloads the three TLS files every 2 s.
     #[arg(long, env = "COLDTIER_TLS_CERTIFICATE_FILE", value_name = "FILE")]
     #[arg(requires_all = ["tls_key_file", "tls_ca_file"])]
     pub tls_certificate_file: Option<PathBuf>,
@@ -54,24 +64,110 @@ pub(crate) struct TlsConfig {
 }
 
 impl TlsArgs {
-    /// Returns `None` if TLS is off.
-    pub(crate) fn load_config(&self) -> Result<Option<TlsConfig>, TlsError> {
-        let (Some(certificate_path), Some(key_path), Some(ca_path)) =
-            (&self.tls_certificate_file, &self.tls_key_file, &self.tls_ca_file)
+    /// Returns `None` if TLS is off. New connections use the files' current contents.
+    pub(crate) fn load_config(&self, runtime: &Runtime) -> Result<Option<TlsConfig>, TlsError> {
+        let Self {
+            tls_certificate_file: Some(certificate_path),
+            tls_key_file: Some(key_path),
+            tls_ca_file: Some(ca_path),
+        } = self.clone()
         else {
             return Ok(None);
         };
+        let load = move || Credentials::read_files(&certificate_path, &key_path, &ca_path);
+        let credentials = load_periodically(runtime, "TLS certificates", load)?;
+        let credentials = Arc::new(CurrentCredentials(credentials));
         let mut server = select_versions(ServerConfig::builder_with_provider)
             .with_no_client_auth()
-            .with_single_cert(read_certificates(certificate_path)?, read_private_key(key_path)?)
-            .map_err(|error| TlsError::new(key_path, error))?;
+            .with_cert_resolver(credentials.clone());
         server.alpn_protocols = vec![HTTP_PROTOCOL.to_vec(), CONTROL_PROTOCOL.to_vec()];
+        let client = select_versions(ClientConfig::builder_with_provider)
+            .dangerous()
+            .with_custom_certificate_verifier(credentials)
+            .with_no_client_auth();
+        Ok(Some(TlsConfig { server: Arc::new(server), client }))
+    }
+}
 
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(ca_path)? {
-            roots.add(certificate).map_err(|error| TlsError::new(ca_path, error))?;
+/// The contents of the three files.
+#[derive(Debug)]
+struct Credentials {
+    identity: Arc<CertifiedKey>,
+    authorities: Vec<CertificateDer<'static>>,
+    verifier: Arc<WebPkiServerVerifier>,
+}
+
+/// A certificate determines its key, and the authorities determine the verifier.
+impl PartialEq for Credentials {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity.cert == other.identity.cert && self.authorities == other.authorities
+    }
+}
+
+impl Credentials {
+    /// Fails if the key does not match the certificate, as when only one file has been replaced.
+    fn read_files(
+        certificate_path: &Path,
+        key_path: &Path,
+        ca_path: &Path,
+    ) -> Result<Self, TlsError> {
+        let (chain, key) = (read_certificates(certificate_path)?, read_private_key(key_path)?);
+        let identity = CertifiedKey::from_der(chain, key, &create_provider())
+            .map_err(|error| TlsError::new(key_path, error))?;
+        let (authorities, mut roots) = (read_certificates(ca_path)?, RootCertStore::empty());
+        for certificate in &authorities {
+            roots.add(certificate.clone()).map_err(|error| TlsError::new(ca_path, error))?;
         }
-        Ok(Some(TlsConfig { server: Arc::new(server), client: create_client_config(roots) }))
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), create_provider())
+            .build()
+            .map_err(|error| TlsError::new(ca_path, error))?;
+        Ok(Self { identity: identity.into(), authorities, verifier })
+    }
+}
+
+/// Delegates each handshake to the latest [`Credentials`].
+#[derive(Debug)]
+struct CurrentCredentials(Arc<RwLock<Credentials>>);
+
+impl ResolvesServerCert for CurrentCredentials {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().identity.clone())
+    }
+}
+
+impl ServerCertVerifier for CurrentCredentials {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let verifier = &self.0.read().verifier;
+        verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.read().verifier.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.read().verifier.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.read().verifier.supported_verify_schemes()
     }
 }
 
@@ -80,11 +176,15 @@ pub(crate) fn create_client_config(roots: RootCertStore) -> ClientConfig {
     builder.with_root_certificates(roots).with_no_client_auth()
 }
 
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
 /// Starts a configuration for TLS 1.2 and 1.3.
 fn select_versions<S: ConfigSide>(
     create_builder: fn(Arc<CryptoProvider>) -> ConfigBuilder<S, WantsVersions>,
 ) -> ConfigBuilder<S, WantsVerifier> {
-    create_builder(Arc::new(aws_lc_rs::default_provider()))
+    create_builder(create_provider())
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions")
 }

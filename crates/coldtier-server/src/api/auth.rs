@@ -1,12 +1,11 @@
-//! API keys: the key file, its reloading, and authorization.
+//! API keys: the key file and authorization.
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use coldtier_engine::NamespaceName;
-use coldtier_runtime::{BlockingClass, Runtime};
+use coldtier_runtime::Runtime;
 use http::{HeaderMap, header};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -14,8 +13,7 @@ use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use super::error::{ApiError, ErrorKind, Result};
-
-const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+use crate::reload::load_periodically;
 
 /// The command-line arguments for API keys.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,8 +52,8 @@ impl ApiKeyArgs {
                 false => Err(ApiKeyError::FileRequired(listen_address)),
             };
         };
-        let keys = Arc::new(RwLock::new(read_key_file(path)?));
-        runtime.spawn(reload_keys(Arc::downgrade(&keys), path.clone(), runtime.clone()));
+        let path = path.clone();
+        let keys = load_periodically(runtime, "API keys", move || read_key_file(&path))?;
         Ok(ApiKeys(KeySource::File(keys)))
     }
 }
@@ -213,22 +211,4 @@ fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
         return Err(reject(format!("keys {first:?} and {second:?} have the same sha256")));
     }
     Ok(keys)
-}
-
-/// Runs until the keys are dropped. An invalid file leaves the previous keys in use.
-async fn reload_keys(keys: Weak<RwLock<Vec<StoredKey>>>, path: PathBuf, runtime: Runtime) {
-    loop {
-        runtime.sleep(RELOAD_INTERVAL).await;
-        let path = path.clone();
-        let loaded = runtime.run_blocking(BlockingClass::Disk, move || read_key_file(&path)).await;
-        let Some(keys) = keys.upgrade() else { return };
-        match loaded {
-            Ok(loaded) if loaded == *keys.read() => {}
-            Ok(loaded) => {
-                tracing::info!(key_count = loaded.len(), "reloaded the API keys");
-                *keys.write() = loaded;
-            }
-            Err(error) => tracing::warn!(%error, "the previous API keys stay in use"),
-        }
-    }
 }

@@ -1,7 +1,7 @@
 //! Two nodes on loopback with TLS, API keys and trace-level logs.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use coldtier_bench::LocalCluster;
@@ -29,10 +29,7 @@ pub(crate) struct SecureCluster {
 impl SecureCluster {
     pub(crate) async fn start() -> Self {
         let store = LocalCluster::start(create_config(0, &[])).await.unwrap();
-        let CertifiedKey { cert, signing_key } =
-            generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        let roots = [Certificate::from_der(cert.der()).unwrap()];
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only(roots).build().unwrap();
+        let http = issue_certificate(store.get_data_directory());
         let mut cluster = Self { nodes: Vec::new(), urls: Vec::new(), store, http };
         let describe_key = |name, key, prefix, permissions: &[&str]| {
             let sha256 = hex::encode(Sha256::digest(key));
@@ -43,25 +40,37 @@ impl SecureCluster {
             describe_key("tenant", TENANT_KEY, "acme-", &["read", "write"]),
         ];
         fs::write(cluster.get_path("keys.json"), json!({"keys": keys}).to_string()).unwrap();
-        fs::write(cluster.get_path("certificate.pem"), cert.pem()).unwrap();
-        fs::write(cluster.get_path("key.pem"), signing_key.serialize_pem()).unwrap();
         for node_index in 0..NODE_COUNT {
             cluster.start_node(node_index).await;
         }
-        for node_index in 0..NODE_COUNT {
-            wait_until("both nodes own their share", async || {
+        cluster.wait_until_balanced().await;
+        cluster
+    }
+
+    /// Replaces the certificate, which is also the authority, and waits until every node uses it.
+    pub(crate) async fn replace_certificate(&mut self) {
+        self.http = issue_certificate(self.store.get_data_directory());
+        for node_index in 0..self.nodes.len() {
+            let is_trusted =
+                async || self.build_request(node_index, "GET /healthz").send().await.is_ok();
+            wait_until("the node presents the new certificate", is_trusted).await;
+        }
+    }
+
+    pub(crate) async fn wait_until_balanced(&self) {
+        for node_index in 0..self.nodes.len() {
+            wait_until("all nodes own their share", async || {
                 let (_, status) =
-                    cluster.send_as(node_index, ADMIN_KEY, "GET /admin/status", json!({})).await;
+                    self.send_as(node_index, ADMIN_KEY, "GET /admin/status", json!({})).await;
                 let node = &serde_json::from_str::<Value>(&status).unwrap()["node"];
-                let has_all_members = node["members"].as_array().unwrap().len() == NODE_COUNT;
+                let has_all_members = node["members"].as_array().unwrap().len() == self.nodes.len();
                 has_all_members && node["is_ready"] == true && node["is_balanced"] == true
             })
             .await;
         }
-        cluster
     }
 
-    async fn start_node(&mut self, node_index: usize) {
+    pub(crate) async fn start_node(&mut self, node_index: usize) {
         let log = File::create(self.get_path(&format!("node-{node_index}.log"))).unwrap();
         let mut command = Command::new(EXECUTABLE);
         command.current_dir(self.store.get_data_directory()).env_clear().envs([
@@ -120,6 +129,16 @@ impl SecureCluster {
         let is_written = async || self.send_as(0, ADMIN_KEY, &route, body.clone()).await.0 == 200;
         wait_until("the row is written", is_written).await;
     }
+}
+
+/// Writes a self-signed certificate and its key, and returns a client that trusts only it.
+fn issue_certificate(output_directory: &Path) -> reqwest::Client {
+    let CertifiedKey { cert, signing_key } =
+        generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(output_directory.join("certificate.pem"), cert.pem()).unwrap();
+    fs::write(output_directory.join("key.pem"), signing_key.serialize_pem()).unwrap();
+    let roots = [Certificate::from_der(cert.der()).unwrap()];
+    reqwest::Client::builder().no_proxy().tls_certs_only(roots).build().unwrap()
 }
 
 impl Drop for SecureCluster {

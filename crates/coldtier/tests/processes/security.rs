@@ -74,6 +74,21 @@ async fn peers_and_commands_use_tls_and_verify_the_certificate() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn running_nodes_reload_a_valid_certificate_and_authority() {
+    let mut cluster = SecureCluster::start().await;
+    let unrelated_key = rcgen::KeyPair::generate().unwrap();
+    fs::write(cluster.get_path("key.pem"), unrelated_key.serialize_pem()).unwrap();
+    let is_refused = async || cluster.read_log(0).contains("KeyMismatch");
+    wait_until("the node refuses the key", is_refused).await;
+    assert!(!cluster.read_log(0).contains("reloaded the TLS certificates"));
+
+    cluster.replace_certificate().await;
+    // The new node knows only the new certificate, and joining needs a connection in each direction.
+    cluster.start_node(NODE_COUNT).await;
+    cluster.wait_until_balanced().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_route_reveals_another_tenant() {
     let cluster = start_with_tenants().await;
     let (_, document) = cluster.send_as(0, "", "GET /openapi.json", json!({})).await;
