@@ -1,6 +1,7 @@
 //! Deleting, copying and listing namespaces.
 
 use coldtier_engine::{Consistency, EngineError};
+use coldtier_storage::keys;
 
 use crate::harness::*;
 
@@ -67,4 +68,22 @@ async fn listing_pages_through_a_prefix_in_order() {
     }
     expected.sort();
     assert_eq!((names, cursor), (expected, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_is_complete_when_a_page_is_in_one_shard() {
+    let node = TestNode::start_owner().await;
+    let names = (0..).map(|number| format!("a-{number:05}"));
+    let first_shard = keys::get_marker_prefix(0);
+    let names = names.filter(|name| keys::get_marker_key(name, "").starts_with(&first_shard));
+    let names =
+        Vec::from_iter(names.take(120).chain((100..220).map(|number| format!("b-{number}"))));
+    for name in &names {
+        node.select_namespace(name).write_rows(create_upsert(0..1)).await.unwrap();
+    }
+    for page_size in [1, 100, 239, 240] {
+        let page = node.engine.list_namespaces("", None, page_size).await.unwrap();
+        assert_eq!(page.names, names[..page_size]);
+        assert_eq!(page.next_cursor.is_some(), page_size < names.len());
+    }
 }
