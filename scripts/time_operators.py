@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Times every filter operator, ordering, score expression and aggregate on cached namespaces.
+"""Measures every filter operator, ordering, score expression and aggregate, warm and cold.
 
-It loads one synthetic namespace for each row count into the node at URL, and prints the node's
-CPU time per query in microseconds as a Markdown table. The node must be otherwise idle.
+It loads one synthetic namespace for each row count into the node at URL. It prints a Markdown
+table of the node's CPU time per cached query, and of the storage round trips and latency of a
+query after the node's caches were dropped. The node must be otherwise idle.
 """
 
 import argparse
@@ -167,6 +168,8 @@ class Node:
     def wait_until_settled(self, name: str) -> None:
         while b"up-to-date" not in self.send_request("GET", f"/v2/namespaces/{name}/metadata"):
             time.sleep(0.5)
+
+    def warm_cache(self, name: str) -> None:
         self.send_request("GET", f"/v1/namespaces/{name}/hint_cache_warm")
         while self.get_metric("active_prefetches") > 0:
             time.sleep(0.5)
@@ -189,6 +192,12 @@ class Node:
             query_count += 1
         return (self.get_cpu_seconds() - start_cpu_seconds) / query_count
 
+    def measure_cold_query(self, name: str, query: Json) -> Json:
+        """Returns the `performance` of a query after all caches were dropped."""
+        self.send_request("POST", "/admin/drop-caches")
+        response = self.send_request("POST", f"/v2/namespaces/{name}/query", query)
+        return json.loads(response)["performance"]
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -204,12 +213,21 @@ def main() -> None:
         if not arguments.skip_load:
             node.load_namespace(name, row_count)
         node.wait_until_settled(name)
-    print("| Query |", " | ".join(f"{row_count:,} rows" for row_count in arguments.rows), "|")
-    print("|---|" + "--:|" * len(namespaces))
-    for label, query in list_queries().items():
-        if re.search(arguments.match, label):
-            cells = [f"{node.measure_query(name, query) * 1e6:,.0f}" for name in namespaces]
-            print(f"| {label} |", " | ".join(cells), "|", flush=True)
+    queries = {k: query for k, query in list_queries().items() if re.search(arguments.match, k)}
+    columns = {"Query": list(queries)}
+    for name, row_count in namespaces.items():
+        node.warm_cache(name)
+        cpu_seconds = [node.measure_query(name, query) for query in queries.values()]
+        cold_results = [node.measure_cold_query(name, query) for query in queries.values()]
+        for title, cells in {
+            "CPU ms": [f"{seconds * 1000:,.2f}" for seconds in cpu_seconds],
+            "round trips": [str(result["storage_round_trips"]) for result in cold_results],
+            "cold ms": [f"{result['server_total_ms']:,}" for result in cold_results],
+        }.items():
+            columns[f"{title}, {row_count:,} rows"] = cells
+    alignments = ["---"] + ["--:"] * (len(columns) - 1)
+    for row in [list(columns), alignments, *map(list, zip(*columns.values(), strict=True))]:
+        print("|", " | ".join(row), "|")
 
 
 if __name__ == "__main__":
