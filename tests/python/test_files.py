@@ -1,7 +1,9 @@
 """Parquet files exchanged with PyArrow, and the README's first requests."""
 
 import json
+import re
 import subprocess
+import sys
 import uuid
 from datetime import datetime
 from pathlib import Path
@@ -11,19 +13,23 @@ import pyarrow.parquet
 import pytest
 from conftest import REPOSITORY_ROOT, Cluster
 
+DEFAULT_URL = "http://127.0.0.1:8080"
 
-def test_parquet_round_trip(cluster: Cluster, namespace_name: str, tmp_path: Path) -> None:
+
+@pytest.mark.parametrize("element_type", ["f32", "f16", "i8"])
+def test_parquet_round_trip(
+    cluster: Cluster, namespace_name: str, tmp_path: Path, element_type: str
+) -> None:
     columns = {
         "id": [1, 2, 3],
-        "vector": pyarrow.array([[0.5, 1], [1, 0], [2, 3]], pyarrow.list_(pyarrow.float32(), 2)),
+        "vector": pyarrow.array([[-5, 1], [1, 0], [2, 3]], pyarrow.list_(pyarrow.float32(), 2)),
         "tags": [["a", "b"], [], None],
         "time": [datetime(2024, 1, 2, 3, 4, 5), None, None],
     }
     table = pyarrow.table(columns)
     pyarrow.parquet.write_table(table, tmp_path / "input.parquet", compression="zstd")
-    cluster.run_command(
-        "import", namespace_name, tmp_path / "input.parquet", '--schema={"time": "datetime"}'
-    )
+    schema = json.dumps({"time": "datetime", "vector": f"[2]{element_type}"})
+    cluster.run_command("import", namespace_name, tmp_path / "input.parquet", f"--schema={schema}")
     cluster.run_command("export", namespace_name, tmp_path / "output.parquet")
     expected = table.to_pydict() | {"time": ["2024-01-02T03:04:05.000000000Z", None, None]}
     assert pyarrow.parquet.read_table(tmp_path / "output.parquet").to_pydict() == expected
@@ -67,11 +73,17 @@ def test_parquet_time_of_day_is_refused(
 
 def test_readme_requests_work_as_written(cluster: Cluster) -> None:
     script = (REPOSITORY_ROOT / "crates/coldtier/src/dev/first_requests.sh").read_text()
-    assert script in (REPOSITORY_ROOT / "README.md").read_text()
-    script = script.replace("http://127.0.0.1:8080", cluster.node_urls[0])
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    assert script in readme
+    script = script.replace(DEFAULT_URL, cluster.node_urls[0])
     output = subprocess.run(
         ["sh", "-ec", script], check=True, capture_output=True, text=True
     ).stdout
     write_response, offset = json.JSONDecoder().raw_decode(output)
     assert write_response["rows_affected"] == 2
     assert [row["path"] for row in json.loads(output[offset:])["rows"]] == ["users.py"]
+
+    [program] = re.findall(r"```python\n(.*?)```", readme, re.DOTALL)
+    assert DEFAULT_URL in program
+    program = program.replace(DEFAULT_URL, cluster.node_urls[0])
+    assert "id=1" in subprocess.check_output([sys.executable, "-c", program], text=True)

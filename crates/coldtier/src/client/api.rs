@@ -1,13 +1,14 @@
 //! HTTP requests to one node, with retries.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
-use serde::de::DeserializeOwned;
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use serde::Deserialize;
 use serde_json::Value;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,6 +47,7 @@ pub(super) struct ApiError {
 pub(super) struct ApiClient {
     http: reqwest::Client,
     connection: ConnectionArgs,
+    has_connected: Cell<bool>,
 }
 
 impl ApiClient {
@@ -56,29 +58,26 @@ impl ApiClient {
                 .with_context(|| format!("cannot load --tls-ca-file {}", path.display()))?;
             builder = builder.tls_certs_only(certificates);
         }
-        Ok(Self { http: builder.timeout(REQUEST_TIMEOUT).build()?, connection })
+        let http = builder.timeout(REQUEST_TIMEOUT).build()?;
+        Ok(Self { http, connection, has_connected: Cell::new(false) })
     }
 
     pub(super) async fn get_document(&self, path: &[&str]) -> Result<Value> {
-        self.send_request(self.build_request(Method::GET, path)?).await
+        parse_response(&self.send_request(self.build_request(Method::GET, path)?).await?)
     }
 
     pub(super) async fn get_metadata(&self, namespace: &str) -> Result<Value> {
         self.get_document(&["v2", "namespaces", namespace, "metadata"]).await
     }
 
-    pub(super) async fn send_query<T: DeserializeOwned>(
-        &self,
-        namespace: &str,
-        query: &Value,
-    ) -> Result<T> {
+    pub(super) async fn send_query(&self, namespace: &str, query: &Value) -> Result<Bytes> {
         let request =
             self.build_request(Method::POST, &["v2", "namespaces", namespace, "query"])?;
         self.send_request(request.json(query)).await
     }
 
     /// The idempotency key makes a retry safe after an unknown outcome.
-    pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Value> {
+    pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Bytes> {
         let request = self
             .build_request(Method::POST, &["v2", "namespaces", namespace])?
             .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
@@ -99,30 +98,52 @@ impl ApiClient {
         })
     }
 
-    async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+    /// Returns the body of a successful response.
+    async fn send_request(&self, request: RequestBuilder) -> Result<Bytes> {
         let mut retry_count = 0;
-        let response = loop {
-            let result =
-                request.try_clone().context("the request cannot be repeated")?.send().await;
-            match get_retry_delay(&result, retry_count) {
-                Some(delay) => tokio::time::sleep(delay).await,
-                None => {
-                    break result
-                        .with_context(|| format!("no response from {}", self.connection.url))?;
-                }
+        let result = loop {
+            let attempt = request.try_clone().context("the request cannot be repeated")?;
+            let result = receive_response(attempt).await;
+            let Some(delay) = get_retry_delay(&result, retry_count) else { break result };
+            // Before any response, a refused connection is most likely a wrong URL.
+            if result.as_ref().is_err_and(reqwest::Error::is_connect) && !self.has_connected.get() {
+                break result;
             }
+            self.has_connected.set(true);
+            tokio::time::sleep(delay).await;
             retry_count += 1;
         };
-        let status = response.status();
-        let body = response.bytes().await?;
+        let Response { status, body, .. } =
+            result.with_context(|| format!("no response from {}", self.connection.url))?;
+        self.has_connected.set(true);
         if status.is_success() {
-            return serde_json::from_slice(&body).context("the response is not the expected JSON");
+            return Ok(body);
         }
         let document: Value = serde_json::from_slice(&body).unwrap_or_default();
         let message = document["error"].as_str().map(str::to_owned);
         let message = message.unwrap_or_else(|| String::from_utf8_lossy(&body).into_owned());
         Err(ApiError { status, message }.into())
     }
+}
+
+struct Response {
+    status: StatusCode,
+    retry_after_seconds: Option<u64>,
+    body: Bytes,
+}
+
+async fn receive_response(request: RequestBuilder) -> reqwest::Result<Response> {
+    let response = request.send().await?;
+    let retry_after = response.headers().get(RETRY_AFTER);
+    Ok(Response {
+        status: response.status(),
+        retry_after_seconds: retry_after.and_then(|value| value.to_str().ok()?.parse().ok()),
+        body: response.bytes().await?,
+    })
+}
+
+pub(super) fn parse_response<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    serde_json::from_slice(body).context("the response is not the expected JSON")
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
@@ -133,11 +154,9 @@ fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
 
 fn get_retry_delay(result: &reqwest::Result<Response>, retry_count: u32) -> Option<Duration> {
     let requested_seconds = match result {
-        // A refused first connection is most likely a wrong URL, so it is reported at once.
-        Err(error) if error.is_connect() && retry_count == 0 => return None,
         Err(_) => None,
-        Ok(response) if matches!(response.status().as_u16(), 429 | 502..=504) => {
-            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok())
+        Ok(response) if matches!(response.status.as_u16(), 408 | 409 | 429 | 502..=504) => {
+            response.retry_after_seconds
         }
         Ok(_) => return None,
     };

@@ -5,14 +5,17 @@ use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::api::{ApiClient, ConnectionArgs};
-use super::create_progress_bar;
+use super::api::{ApiClient, ConnectionArgs, parse_response};
 use super::format::{FileFormat, STANDARD_STREAM};
 use super::parquet_writer::ParquetWriter;
+use super::{create_progress_bar, parse_json};
 
 const PAGE_ROW_COUNT: usize = 2000;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// Part of the error for a response above its size limit.
 const RESULT_SIZE_MESSAGE: &str = "the returned attributes exceed";
@@ -35,8 +38,9 @@ pub(crate) struct ExportArgs {
 }
 
 #[derive(serde::Deserialize)]
-struct Page {
-    rows: Vec<Value>,
+struct Page<'a> {
+    #[serde(borrow)]
+    rows: Vec<&'a RawValue>,
     snapshot_version: u64,
 }
 
@@ -53,25 +57,26 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
         let file = File::create(&args.file);
         Box::new(file.with_context(|| format!("cannot create {}", args.file.display()))?)
     };
-    let mut output = BufWriter::new(output);
+    let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
     match args.format.unwrap_or(FileFormat::infer_from_path(&args.file)) {
         FileFormat::Jsonl => {
-            let write_page =
-                |rows: &[Value]| Ok(rows.iter().try_for_each(|row| writeln!(output, "{row}"))?);
-            scan_pages(&client, &args.namespace, &metadata, write_page).await?;
+            let write_page = |rows: &[&RawValue]| {
+                Ok(rows.iter().try_for_each(|row| writeln!(output, "{row}"))?)
+            };
+            scan_pages(&client, &args.namespace, &metadata, "float", write_page).await?;
             Ok(output.flush()?)
         }
         FileFormat::Parquet => {
             let mut writer = ParquetWriter::new(output, &metadata["schema"])?;
-            scan_pages(&client, &args.namespace, &metadata, |rows| writer.write_row_group(rows))
-                .await?;
+            let write_page = |rows: &[&RawValue]| writer.write_row_group(rows);
+            scan_pages(&client, &args.namespace, &metadata, "base64", write_page).await?;
             writer.finish_file()
         }
     }
 }
 
 /// Sends `query`, and halves its `top_k` while the page exceeds the size limit of a response.
-async fn fetch_page(client: &ApiClient, namespace: &str, query: &mut Value) -> Result<Page> {
+async fn fetch_page(client: &ApiClient, namespace: &str, query: &mut Value) -> Result<Bytes> {
     loop {
         let row_count = query["top_k"].as_u64().unwrap_or_default();
         match client.send_query(namespace, query).await {
@@ -88,31 +93,36 @@ async fn scan_pages(
     client: &ApiClient,
     namespace: &str,
     metadata: &Value,
-    mut write_page: impl FnMut(&[Value]) -> Result<()>,
+    vector_encoding: &str,
+    mut write_page: impl FnMut(&[&RawValue]) -> Result<()>,
 ) -> Result<()> {
     let progress_bar = create_progress_bar(metadata["approx_row_count"].as_u64())?;
-    let mut query =
-        json!({"rank_by": ["id", "asc"], "top_k": PAGE_ROW_COUNT, "include_attributes": true});
-    let mut page = fetch_page(client, namespace, &mut query).await?;
-    let first_version = page.snapshot_version;
-    while let Some(last_row) = page.rows.last() {
-        query["filters"] = json!(["id", "Gt", last_row["id"]]);
-        write_page(&page.rows)?;
-        progress_bar.inc(page.rows.len() as u64);
+    let mut query = json!({
+        "rank_by": ["id", "asc"],
+        "top_k": PAGE_ROW_COUNT,
+        "include_attributes": true,
+        "vector_encoding": vector_encoding,
+    });
+    let mut first_version = None;
+    let (first_version, last_version) = loop {
+        let body = fetch_page(client, namespace, &mut query).await?;
+        let Page { rows, snapshot_version } = parse_response(&body)?;
+        let first_version = *first_version.get_or_insert(snapshot_version);
+        write_page(&rows)?;
+        progress_bar.inc(rows.len() as u64);
         progress_bar.set_message(format!("{} rows", progress_bar.position()));
-        if query["top_k"] != page.rows.len() {
-            break;
-        }
-        page = fetch_page(client, namespace, &mut query).await?;
-    }
+        let Some(last_row) = rows.last().filter(|_| query["top_k"] == rows.len()) else {
+            break (first_version, snapshot_version);
+        };
+        query["filters"] = json!(["id", "Gt", parse_json(last_row.get())?["id"]]);
+    };
     let row_count = progress_bar.position();
     progress_bar.finish_and_clear();
     eprintln!("Exported {row_count} rows of {namespace} at snapshot_version {first_version}.");
-    if page.snapshot_version != first_version {
+    if last_version != first_version {
         eprintln!(
-            "warning: snapshot_version rose to {} during the export, so the file mixes snapshots; \
-             to avoid that, export a copy made with copy_from_namespace",
-            page.snapshot_version
+            "warning: snapshot_version rose to {last_version} during the export, so the file mixes \
+             snapshots; to avoid that, export a copy made with copy_from_namespace"
         );
     }
     Ok(())

@@ -3,12 +3,24 @@
 use std::path::Path;
 
 use anyhow::Result;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
 
 /// The path that stands for standard input or output.
 pub(super) const STANDARD_STREAM: &str = "-";
 /// The Parquet metadata key under which `export` stores the namespace's schema.
 pub(super) const SCHEMA_METADATA_KEY: &str = "coldtier.schema";
+/// The attribute that is a vector in every schema.
+pub(super) const VECTOR_ATTRIBUTE: &str = "vector";
+
+/// Returns the base64 form of a vector, which is a quarter as long as its decimal form, or `None`
+/// unless every element is a finite number.
+pub(super) fn encode_vector(elements: impl Iterator<Item = Option<f32>>) -> Option<String> {
+    let elements = elements.map(|element| element.filter(|element| element.is_finite()));
+    let bytes: Option<Vec<_>> = elements.map(|element| Some(element?.to_le_bytes())).collect();
+    Some(BASE64_STANDARD.encode(bytes?.as_flattened()))
+}
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum FileFormat {

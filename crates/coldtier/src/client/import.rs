@@ -11,8 +11,7 @@ use tokio::sync::mpsc;
 
 use super::api::{ApiClient, ApiError, ConnectionArgs};
 use super::format::{FileFormat, SourceRow};
-use super::query::parse_json;
-use super::{create_progress_bar, json_lines, parquet_reader};
+use super::{create_progress_bar, json_lines, parquet_reader, parse_json};
 
 #[derive(clap::Args)]
 pub(crate) struct ImportArgs {
@@ -42,10 +41,12 @@ pub(crate) struct ImportArgs {
 /// The rows of one write request.
 #[derive(Default)]
 struct Batch {
-    /// The rows' JSON, separated by commas.
-    json: String,
-    numbers: Vec<u64>,
-    numbers_by_id: HashMap<Value, u64>,
+    /// The last row of each id, since a request may not name an id twice.
+    rows: Vec<SourceRow>,
+    indexes_by_id: HashMap<Value, usize>,
+    /// Includes the replaced rows, as does `byte_count`.
+    row_count: usize,
+    byte_count: usize,
     progress: u64,
 }
 
@@ -75,12 +76,11 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         let describe_progress =
             || format!("import of {} stopped after {row_count} rows", file.display());
         let batch = batch.with_context(describe_progress)?;
-        let body = format!(r#"{{{options}"upsert_rows":[{}]}}"#, batch.json);
-        if let Err(error) = client.send_write(&namespace, body.into()).await {
+        if let Err(error) = client.send_write(&namespace, batch.build_body(&options).into()).await {
             let location = batch.locate_error(&error, format.get_row_noun());
             return Err(error.context(location).context(describe_progress()));
         }
-        row_count += batch.numbers.len();
+        row_count += batch.row_count;
         progress_bar.set_position(batch.progress);
         progress_bar.set_message(format!("{row_count} rows"));
     }
@@ -129,7 +129,6 @@ fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
     error.downcast_ref()
 }
 
-/// A request may not name an id twice, so a repeated id starts a new batch and its last row wins.
 /// The rows before an invalid one are returned before its error.
 fn group_rows(
     rows: impl Iterator<Item = Result<SourceRow>>,
@@ -152,18 +151,23 @@ fn group_rows(
 
 impl Batch {
     fn can_add_row(&self, row: &SourceRow, batch_bytes: u64) -> bool {
-        ((self.json.len() + row.json.len()) as u64) < batch_bytes
-            && !self.numbers_by_id.contains_key(&row.id)
+        ((self.byte_count + row.json.len()) as u64) < batch_bytes
     }
 
     fn add_row(&mut self, row: SourceRow) {
-        if !self.json.is_empty() {
-            self.json.push(',');
-        }
-        self.json.push_str(&row.json);
-        self.numbers.push(row.number);
-        self.numbers_by_id.insert(row.id, row.number);
+        self.row_count += 1;
+        self.byte_count += row.json.len() + 1;
         self.progress = row.progress;
+        let index = *self.indexes_by_id.entry(row.id.clone()).or_insert(self.rows.len());
+        match self.rows.get_mut(index) {
+            Some(previous_row) => *previous_row = row,
+            None => self.rows.push(row),
+        }
+    }
+
+    fn build_body(&self, options: &str) -> String {
+        let rows = Vec::from_iter(self.rows.iter().map(|row| row.json.as_str()));
+        format!(r#"{{{options}"upsert_rows":[{}]}}"#, rows.join(","))
     }
 
     /// Names the row that the API's message refers to, by index or by id, or else the whole batch.
@@ -171,7 +175,7 @@ impl Batch {
         let message = get_api_error(error).map_or("", |error| &error.message);
         let find_by_index = || {
             let (index, _) = message.strip_prefix("upsert_rows[")?.split_once(']')?;
-            self.numbers.get(index.parse::<usize>().ok()?)
+            self.rows.get(index.parse::<usize>().ok()?)
         };
         let find_by_id = || {
             let names_id = |id: &Value| {
@@ -182,13 +186,13 @@ impl Batch {
                 ];
                 prefixes.iter().any(|prefix| message.starts_with(prefix))
             };
-            self.numbers_by_id.iter().find_map(|(id, number)| names_id(id).then_some(number))
+            self.rows.iter().find(|row| names_id(&row.id))
         };
-        let number = find_by_index().or_else(find_by_id);
-        match (number, &self.numbers[..]) {
-            (Some(number), _) | (None, [number]) => format!("{row_noun} {number}"),
-            (None, [first, .., last]) => format!("{row_noun}s {first} to {last}"),
-            (None, []) => "empty batch".to_owned(),
+        let rows = find_by_index().or_else(find_by_id).map_or(&self.rows[..], std::slice::from_ref);
+        let numbers = rows.iter().map(|row| row.number);
+        match (numbers.clone().min().unwrap_or(0), numbers.max().unwrap_or(0)) {
+            (first, last) if first == last => format!("{row_noun} {first}"),
+            (first, last) => format!("{row_noun}s {first} to {last}"),
         }
     }
 }

@@ -6,16 +6,20 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
-use super::format::{RowSource, STANDARD_STREAM, SourceRow};
+use super::format::{RowSource, STANDARD_STREAM, SourceRow, encode_vector};
 
 /// Twice the largest document, so that a file without line breaks is not read into memory.
 const LINE_LENGTH_MAX: u64 = 128 << 20;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// Parsing into this checks the whole line's syntax without building its values.
 #[derive(serde::Deserialize)]
-struct RowKey {
+struct RowFields<'a> {
     id: Value,
+    #[serde(borrow)]
+    vector: Option<&'a RawValue>,
 }
 
 pub(super) fn open_source(path: &Path) -> Result<RowSource> {
@@ -27,7 +31,7 @@ pub(super) fn open_source(path: &Path) -> Result<RowSource> {
         (Box::new(file), (length > 0).then_some(length))
     };
     Ok(RowSource {
-        rows: Box::new(read_rows(BufReader::new(input))),
+        rows: Box::new(read_rows(BufReader::with_capacity(READ_BUFFER_BYTES, input))),
         progress_length,
         schema: None,
     })
@@ -47,21 +51,31 @@ fn read_rows(mut input: impl BufRead) -> impl Iterator<Item = Result<SourceRow>>
         progress += length;
         let json = line.trim_start_matches('\u{feff}').trim_end();
         if !json.is_empty() {
-            let id = parse_id(json, number)?;
-            return Ok(Some(SourceRow { number, progress, id, json: json.to_owned() }));
+            let (id, json) = parse_line(json, number)?;
+            return Ok(Some(SourceRow { number, progress, id, json }));
         }
     };
     std::iter::from_fn(move || read_row().transpose())
 }
 
-fn parse_id(json: &str, line_number: u64) -> Result<Value> {
+/// Returns the id, and the row with its vector in base64. An invalid vector is left to the node.
+fn parse_line(json: &str, line_number: u64) -> Result<(Value, String)> {
     ensure!(json.trim_start().starts_with('{'), "line {line_number}: expected a JSON object");
-    let key: RowKey = serde_json::from_str(json).map_err(|error| {
+    let RowFields { id, vector } = serde_json::from_str(json).map_err(|error| {
         let message = error.to_string();
         let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
         anyhow!("line {line_number}, column {}: {cause}", error.column())
     })?;
-    Ok(key.id)
+    let compact_json = vector.and_then(|vector| replace_vector(json, vector.get()));
+    Ok((id, compact_json.unwrap_or_else(|| json.to_owned())))
+}
+
+/// `vector` is a slice of `json`.
+fn replace_vector(json: &str, vector: &str) -> Option<String> {
+    let elements = vector.strip_prefix('[')?.strip_suffix(']')?.split(',');
+    let encoded = encode_vector(elements.map(|element| element.trim_ascii().parse().ok()))?;
+    let start = vector.as_ptr().addr() - json.as_ptr().addr();
+    Some([&json[..start], "\"", &encoded, "\"", &json[start + vector.len()..]].concat())
 }
 
 #[cfg(test)]
@@ -76,6 +90,16 @@ mod tests {
     fn accepts_byte_order_mark_crlf_blank_lines_and_no_final_newline() {
         let rows = parse_bytes("\u{feff}{\"id\":1}\r\n\r\n \n{\"id\":2}".as_bytes()).unwrap();
         assert_eq!(rows, [(1, r#"{"id":1}"#.into()), (4, r#"{"id":2}"#.into())]);
+    }
+
+    #[test]
+    fn only_a_valid_vector_is_encoded() {
+        let (_, json) = parse_line(r#"{"a":[1, -2e0],"vector": [1, -2e0] ,"id":1}"#, 1).unwrap();
+        assert_eq!(json, r#"{"a":[1, -2e0],"vector": "AACAPwAAAMA=" ,"id":1}"#);
+        for vector in ["[]", "[[1,2]]", r#"["1"]"#, "[1,null]", "[1e39]", "null", r#""[1]""#] {
+            let json = format!(r#"{{"id":1,"vector":{vector}}}"#);
+            assert_eq!(parse_line(&json, 1).unwrap().1, json);
+        }
     }
 
     #[test]

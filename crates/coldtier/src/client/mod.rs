@@ -42,6 +42,10 @@ pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
     }
 }
 
+fn parse_json(text: &str) -> serde_json::Result<serde_json::Value> {
+    serde_json::from_str(text)
+}
+
 /// Returns a progress bar on standard error, which is hidden unless that is a terminal.
 fn create_progress_bar(length: Option<u64>) -> Result<indicatif::ProgressBar> {
     let template = match length {

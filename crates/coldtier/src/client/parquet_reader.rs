@@ -12,7 +12,9 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::{Field, Row};
 use serde_json::{Map, Value};
 
-use super::format::{RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow};
+use super::format::{
+    RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow, VECTOR_ATTRIBUTE, encode_vector,
+};
 
 /// The logical type of each column's values. A [`Field`] does not carry it, and presents nanosecond
 /// timestamps as integers and UUIDs as bytes.
@@ -44,14 +46,24 @@ pub(super) fn open_source(path: &Path) -> Result<RowSource> {
 fn convert_row(number: u64, row: &Row, logical_types: &LogicalTypes) -> Result<SourceRow> {
     let mut object = Map::new();
     for (name, field) in row.get_column_iter().filter(|(_, field)| **field != Field::Null) {
-        object.insert(
-            name.clone(),
-            convert_field(field, logical_types.get(name))
-                .with_context(|| format!("column {name:?}"))?,
-        );
+        let vector = (name == VECTOR_ATTRIBUTE).then(|| convert_vector(field)).flatten();
+        let value = vector.map_or_else(|| convert_field(field, logical_types.get(name)), Ok);
+        object.insert(name.clone(), value.with_context(|| format!("column {name:?}"))?);
     }
     let id = object.get("id").context("column \"id\" is absent or null")?.clone();
     Ok(SourceRow { number, progress: number, id, json: Value::Object(object).to_string() })
+}
+
+/// Returns `None` unless `field` is a list of finite floats.
+fn convert_vector(field: &Field) -> Option<Value> {
+    let Field::ListInternal(list) = field else { return None };
+    let elements = list.elements().iter().map(|element| match *element {
+        Field::Float16(value) => Some(value.to_f32()),
+        Field::Float(value) => Some(value),
+        Field::Double(value) => Some(value as f32),
+        _ => None,
+    });
+    encode_vector(elements).map(Value::String)
 }
 
 fn convert_field(field: &Field, logical_type: Option<&LogicalType>) -> Result<Value> {

@@ -4,6 +4,9 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use half::f16;
 use parquet::basic::{Compression, ConvertedType, Repetition, Type as PhysicalType};
 use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, FloatType, Int64Type};
 use parquet::file::metadata::KeyValue;
@@ -11,17 +14,23 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::Type;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::format::SCHEMA_METADATA_KEY;
+use super::parse_json;
 
 pub(super) struct ParquetWriter<W: Write + Send> {
     writer: SerializedFileWriter<W>,
     columns: Vec<Column>,
 }
 
+type DecodeVector = fn(&[u8]) -> Vec<Value>;
+
 struct Column {
     name: String,
     is_list: bool,
+    /// Present if the column is a vector.
+    decode_vector: Option<DecodeVector>,
     physical_type: PhysicalType,
     converted_type: ConvertedType,
 }
@@ -47,12 +56,18 @@ impl<W: Write + Send> ParquetWriter<W> {
         })
     }
 
-    pub(super) fn write_row_group(&mut self, rows: &[Value]) -> Result<()> {
+    /// The vectors of `rows` are in base64.
+    pub(super) fn write_row_group(&mut self, rows: &[&RawValue]) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let rows: Vec<_> =
+            rows.iter().map(|row| parse_json(row.get())).collect::<Result<_, _>>()?;
         let mut row_group = self.writer.next_row_group()?;
         for column in &self.columns {
             let writer = row_group.next_column()?.context("the file has too few columns")?;
             column
-                .write_rows(writer, rows)
+                .write_rows(writer, &rows)
                 .with_context(|| format!("attribute {:?}", column.name))?;
         }
         row_group.close()?;
@@ -78,7 +93,16 @@ impl Column {
             // UUIDs, datetimes and bytes keep the text form that the API gives them.
             _ => (PhysicalType::BYTE_ARRAY, ConvertedType::UTF8),
         };
+        let decode_vector: Option<DecodeVector> = match list_element {
+            Some("f32") => Some(|bytes| decode_elements(bytes, f32::from_le_bytes)),
+            Some("f16") => {
+                Some(|bytes| decode_elements(bytes, |pair| f16::from_le_bytes(pair).to_f32()))
+            }
+            Some("i8") => Some(|bytes| decode_elements(bytes, i8::from_le_bytes)),
+            _ => None,
+        };
         Self {
+            decode_vector,
             name: name.to_owned(),
             is_list: list_element.is_some(),
             physical_type,
@@ -129,7 +153,12 @@ impl Column {
     ) -> Result<()> {
         let (mut values, mut definitions, mut repetitions) = (Vec::new(), Vec::new(), Vec::new());
         for row in rows {
+            let vector: Vec<Value>;
             let (elements, definition) = match &row[&self.name] {
+                Value::String(text) if let Some(decode_vector) = self.decode_vector => {
+                    vector = decode_vector(&BASE64_STANDARD.decode(text)?);
+                    (&vector[..], 2)
+                }
                 Value::Null => (&[][..], 0),
                 Value::Array(elements) => (&elements[..], if elements.is_empty() { 1 } else { 2 }),
                 scalar => (std::slice::from_ref(scalar), 1),
@@ -147,4 +176,11 @@ impl Column {
         writer.typed::<T>().write_batch(&values, Some(&definitions), repetitions)?;
         Ok(writer.close()?)
     }
+}
+
+fn decode_elements<const N: usize, T: Into<Value>>(
+    bytes: &[u8],
+    decode: impl Fn([u8; N]) -> T,
+) -> Vec<Value> {
+    bytes.as_chunks().0.iter().map(|&element| decode(element).into()).collect()
 }

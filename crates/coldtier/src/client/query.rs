@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::api::{ApiClient, ConnectionArgs};
-use super::table;
+use super::api::{ApiClient, ConnectionArgs, parse_response};
+use super::{parse_json, table};
 
 #[derive(clap::Args)]
 pub(crate) struct QueryArgs {
@@ -43,14 +43,10 @@ pub(crate) struct QueryArgs {
     connection: ConnectionArgs,
 }
 
-pub(super) fn parse_json(text: &str) -> serde_json::Result<Value> {
-    serde_json::from_str(text)
-}
-
 pub(super) async fn run_query(args: QueryArgs) -> Result<()> {
     let body = args.body.clone().unwrap_or_else(|| args.build_body());
-    let response: Value =
-        ApiClient::new(args.connection)?.send_query(&args.namespace, &body).await?;
+    let client = ApiClient::new(args.connection)?;
+    let response: Value = parse_response(&client.send_query(&args.namespace, &body).await?)?;
     let text = if args.json { format!("{response:#}\n") } else { format_response(&response) };
     Ok(io::stdout().write_all(text.as_bytes())?)
 }

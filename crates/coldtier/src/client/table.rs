@@ -11,6 +11,10 @@ const LEADING_COLUMNS: [&str; 3] = ["id", "name", "$dist"];
 
 /// Formats objects as rows under a header.
 pub(super) fn format_table(objects: &[Value]) -> String {
+    format_objects(objects, format_cell)
+}
+
+fn format_objects(objects: &[Value], format_cell: fn(&str, &Value) -> String) -> String {
     let names: BTreeSet<_> =
         objects.iter().filter_map(Value::as_object).flat_map(|object| object.keys()).collect();
     if names.is_empty() {
@@ -48,19 +52,30 @@ fn collect_fields(path: &str, value: &Value, lines: &mut Vec<Vec<String>>, table
             }
         }
         Value::Array(objects) if objects.iter().any(Value::is_object) => {
-            tables.push_str(&format!("\n{path}:\n{}", format_table(objects)));
+            tables.push_str(&format!("\n{path}:\n{}", format_objects(objects, format_quantity)));
         }
         Value::Null => {}
-        _ => lines.push(vec![path.to_owned(), format_cell(path, value)]),
+        _ => lines.push(vec![path.to_owned(), format_quantity(path, value)]),
+    }
+}
+
+/// Formats a field of a report by the unit in its name. The name of an attribute implies no unit.
+fn format_quantity(name: &str, value: &Value) -> String {
+    let time = value.as_i64().and_then(chrono::DateTime::from_timestamp_millis);
+    match (value.as_u64(), time) {
+        (Some(count), _) if name.contains("byte") && !name.starts_with("schema.") => {
+            ByteSize(count).to_string()
+        }
+        (_, Some(time)) if name.ends_with("_at_ms") => format!("{value} ({time})"),
+        _ => format_cell(name, value),
     }
 }
 
 fn format_cell(name: &str, value: &Value) -> String {
-    match (value, value.as_u64(), value.as_f64()) {
-        (Value::Null, ..) => String::new(),
-        (Value::String(text), ..) => sanitize_text(text),
-        (_, Some(count), _) if name.ends_with("_bytes") => ByteSize(count).to_string(),
-        (_, _, Some(score)) if name == "$dist" => format!("{score:.4}"),
+    match (value, value.as_f64()) {
+        (Value::Null, _) => String::new(),
+        (Value::String(text), _) => sanitize_text(text),
+        (_, Some(score)) if name == "$dist" => format!("{score:.4}"),
         _ => sanitize_text(&value.to_string()),
     }
 }
@@ -102,5 +117,6 @@ mod tests {
         let expected =
             "cache.memory_bytes  2.0 KiB\n\nrows:\nid  $dist   body\n10  0.1235  a b\n2\n";
         assert_eq!(format_document(&document), expected);
+        assert_eq!(format_table(&[json!({"file_bytes": 2049})]), "file_bytes\n2049\n");
     }
 }
