@@ -60,6 +60,10 @@ fn read_rows(mut input: impl BufRead) -> impl Iterator<Item = Result<SourceRow>>
 
 /// Returns the id, and the row with its vector in base64. An invalid vector is left to the node.
 fn parse_line(json: &str, line_number: u64) -> Result<(Value, String)> {
+    ensure!(
+        line_number > 1 || !json.starts_with('['),
+        "line 1: expected one JSON object per line; convert an array with `jq -c '.[]'`"
+    );
     ensure!(json.trim_start().starts_with('{'), "line {line_number}: expected a JSON object");
     let RowFields { id, vector } = serde_json::from_str(json).map_err(|error| {
         let message = error.to_string();

@@ -11,7 +11,7 @@ use crate::model::{
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
     match id {
-        Value::Int(_) | Value::Uint(_) => Ok(ScalarType::Uint),
+        Value::Int(_) | Value::Uint(_) | Value::Float(_) => Ok(ScalarType::Uint),
         Value::String(_) => Ok(ScalarType::String),
         Value::Uuid(_) => Ok(ScalarType::Uuid),
         _ => reject!("id is {id}, expected an unsigned integer or a string"),

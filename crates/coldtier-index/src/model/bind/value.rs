@@ -29,6 +29,9 @@ pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
 pub(super) fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Value> {
     match convert_scalar(value, scalar_type) {
         Some(value) => Ok(value),
+        None if scalar_type == ScalarType::Datetime => {
+            reject!("value is {value}, expected type datetime, such as \"2024-12-31T23:59:00Z\"")
+        }
         None => reject!("value is {value}, expected type {scalar_type}"),
     }
 }
