@@ -94,6 +94,21 @@ was evicted, and no member or slot changed in the 10 s after each step.
 | 68 | 2.5 s | 5.2 s | 7.2 s |
 | 110 | 3.9 s | 5.9 s | 7.1 s |
 
+## 300 processes on one machine
+
+An idle machine (32 cores, AMD EPYC) ran 300 nodes with one thread and 32 MiB of memory cache each, the store and the
+load generator. `bench load --nodes 300 --rows 2 --namespaces 2000000 --profile instant` took 595 s. Then
+`bench run node-loss --nodes 300 --rows 2 --namespaces 40000 --skip-load --profile brief --warmup 3s --duration 0s --record-rate 300`
+sent 20,100 queries a second to 2% of those namespaces, six times, each after a restart of all nodes.
+
+| Fault | Failed queries through live nodes | Slowest query | Writes resumed after |
+|---|--:|--:|--:|
+| One node killed | 0 of 1.8M | 87 to 179 ms | 1.9 s |
+| One node paused | 0 of 1.8M | 838 to 934 ms | 2.0 to 3.8 s |
+
+No answer was stale or wrong, and only the paused node ever saw its own eviction. The write figures are optimistic: they
+come from 64 recorded namespaces, of which one node in 300 usually owns none. The one run with 3.8 s matches the table above.
+
 ## Known limits
 
 - A cluster of two has no majority after one failure, so it fails over by takeover in about 11 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Merge the reports of the shards of one `steady` or `cache-loss` run.
+"""Merge the reports of the shards of one `steady`, `cache-loss` or `scenario` run.
 
     scripts/merge_reports.py shard-*.json > merged.json
 
@@ -54,6 +54,22 @@ def merge_latencies(shards: list[dict[str, Any]]) -> dict[str, Any]:
     return merged
 
 
+def merge_errors(shards: list[list[tuple[str, int]]]) -> list[tuple[str, int]]:
+    errors: Counter[str] = Counter()
+    for shard in shards:
+        errors.update(dict(shard))
+    return errors.most_common(10)
+
+
+def compute_headline(workload: str, results: dict[str, Any]) -> float | None:
+    if workload == "scenario":
+        values = [phase["live_node_queries"] for phase in results["phases"]]
+    else:
+        values = [results[HEADLINE_SOURCES[workload]]]
+    percentiles = [value["p99_ms"] for value in values if value["count"] > 0]
+    return None if None in percentiles else max(percentiles, default=None)
+
+
 def merge_values(shards: list[Any]) -> Any:
     """Merge every latency summary inside `shards`, and keep the first shard's other values."""
     match shards[0]:
@@ -61,7 +77,11 @@ def merge_values(shards: list[Any]) -> Any:
             return merge_latencies(shards)
         case dict():
             keys = dict.fromkeys(key for shard in shards for key in shard)
-            return {key: merge_values([s[key] for s in shards if key in s]) for key in keys}
+            columns = {key: [shard[key] for shard in shards if key in shard] for key in keys}
+            return {
+                key: merge_errors(values) if key == "errors" else merge_values(values)
+                for key, values in columns.items()
+            }
         case list():
             return [merge_values(list(items)) for items in zip(*shards, strict=True)]
         case value:
@@ -76,21 +96,19 @@ def merge_reports(reports: list[dict[str, Any]]) -> dict[str, Any]:
     if results.get("storage_reads_per_query") is not None:
         read_count = results["store_usage"]["read_count"]
         results["storage_reads_per_query"] = read_count / results["all_queries"]["count"]
-    errors: Counter[str] = Counter()
     check = {key: type(value)() for key, value in first["check"].items()}
     for report in reports:
-        errors.update(dict(report["errors"]))
         check = {key: value + report["check"][key] for key, value in check.items()}
-    headline_source = results[HEADLINE_SOURCES[first["arguments"]["workload"]]]
+    workload = first["arguments"]["workload"]
     return {
-        "workload": first["arguments"]["workload"],
+        "workload": workload,
         "traffic": first["arguments"]["traffic"],
         "node_count": first["node_count"],
         "shard_count": len(reports),
         "profile": first["profile"],
-        "headline": first["headline"] | {"value": headline_source["p99_ms"]},
+        "headline": first["headline"] | {"value": compute_headline(workload, results)},
         "check": check,
-        "errors": errors.most_common(10),
+        "errors": merge_errors([report["errors"] for report in reports]),
         "results": results,
     }
 

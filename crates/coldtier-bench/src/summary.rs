@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::client::Performance;
 use crate::driver::FILE_SAVE_ROWS_MAX;
-use crate::history::{History, QueryRecord, WriteOutcome, WriteRecord};
+use crate::history::{QueryRecord, WriteOutcome, WriteRecord};
 
 /// Each histogram bucket's upper bound is this factor above the previous one's.
 const BUCKET_FACTOR: f64 = 1.02;
@@ -55,6 +55,13 @@ impl Latency {
             histogram,
         }
     }
+}
+
+/// Summarizes the time by which the load generator sent `queries` late.
+pub fn summarize_send_delays(queries: &[&QueryRecord]) -> Latency {
+    let delays =
+        queries.iter().map(|query| query.timing.sent.saturating_sub(query.timing.scheduled));
+    Latency::new(delays.map(|delay| delay.as_secs_f64() * 1e3))
 }
 
 /// Returns the mean, or NaN if there are no values.
@@ -180,9 +187,12 @@ impl WriteSummary {
 }
 
 /// Returns the most frequent error texts and their counts.
-pub fn count_errors(history: &History) -> Vec<(String, usize)> {
-    let query_errors = history.queries.iter().filter_map(|query| query.outcome.as_ref().err());
-    let write_errors = history.writes.iter().filter_map(|write| match &write.outcome {
+pub fn count_errors<'a>(
+    queries: impl IntoIterator<Item = &'a QueryRecord>,
+    writes: impl IntoIterator<Item = &'a WriteRecord>,
+) -> Vec<(String, usize)> {
+    let query_errors = queries.into_iter().filter_map(|query| query.outcome.as_ref().err());
+    let write_errors = writes.into_iter().filter_map(|write| match &write.outcome {
         WriteOutcome::Acknowledged(_) => None,
         WriteOutcome::Refused(error) | WriteOutcome::Unknown(error) => Some(error),
     });

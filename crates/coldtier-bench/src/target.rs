@@ -112,9 +112,14 @@ impl Target {
         self.local_cluster.is_some() && self.arguments.data_dir.is_none()
     }
 
-    /// Sets `--profile` on the store, scaled to the cluster's node count.
+    /// Sets `--profile` on the store.
     pub(crate) async fn apply_profile(&self) -> Result<()> {
         let Some(profile) = self.arguments.profile else { return Ok(()) };
+        self.set_profile(profile).await
+    }
+
+    /// Sets `profile` on the store, scaled to the cluster's node count.
+    pub(crate) async fn set_profile(&self, profile: Profile) -> Result<()> {
         let node_count = NonZeroU32::try_from(u32::try_from(self.client.get_node_count())?)?;
         self.stores.set_profile(profile, node_count).await
     }

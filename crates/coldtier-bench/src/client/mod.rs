@@ -2,6 +2,7 @@
 
 mod wire;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
@@ -21,7 +23,7 @@ use crate::random::Random;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const CPU_METRIC: &str = "coldtier_process_cpu_seconds_total";
 
 /// A failed request.
@@ -65,6 +67,8 @@ pub struct Client {
     node_urls: Arc<[String]>,
     /// By node: whether it failed its last health check.
     is_excluded: Arc<[AtomicBool]>,
+    /// The nodes that failed a health check since [`Self::take_unready_nodes`].
+    unready_nodes: Arc<Mutex<BTreeSet<usize>>>,
     api_key: Option<Arc<str>>,
     choice_count: Arc<AtomicU64>,
 }
@@ -76,6 +80,7 @@ impl Client {
             http: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
             node_urls: node_urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             is_excluded: node_urls.iter().map(|_| AtomicBool::new(false)).collect(),
+            unready_nodes: Arc::default(),
             api_key: api_key.map(Arc::from),
             choice_count: Arc::default(),
         })
@@ -100,14 +105,27 @@ impl Client {
     }
 
     /// Acts as a load balancer's health check: excludes each node while it is not ready.
-    pub async fn monitor_readiness(&self) -> Infallible {
-        let check_node = async |(index, is_excluded): (usize, &AtomicBool)| {
-            is_excluded.store(!self.is_ready(index).await, Ordering::Relaxed);
+    pub async fn monitor_readiness(&self, interval: Duration) -> Infallible {
+        let monitor_node = async |index: usize| {
+            // The checks are spread over the interval, so that they delay no timed request.
+            tokio::time::sleep(interval * index as u32 / self.node_urls.len() as u32).await;
+            loop {
+                let check = tokio::time::timeout(HEALTH_CHECK_TIMEOUT, self.is_ready(index));
+                let is_ready = check.await.unwrap_or(false);
+                self.is_excluded[index].store(!is_ready, Ordering::Relaxed);
+                if !is_ready {
+                    self.unready_nodes.lock().insert(index);
+                }
+                tokio::time::sleep(interval).await;
+            }
         };
-        loop {
-            join_all(self.is_excluded.iter().enumerate().map(&check_node)).await;
-            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
-        }
+        let results: Vec<Infallible> = join_all((0..self.node_urls.len()).map(&monitor_node)).await;
+        results[0]
+    }
+
+    /// Returns the indexes of the nodes that failed a health check since the last call.
+    pub fn take_unready_nodes(&self) -> BTreeSet<usize> {
+        std::mem::take(&mut self.unready_nodes.lock())
     }
 
     /// Sends a query once.

@@ -4,7 +4,7 @@ mod popularity;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
@@ -97,6 +97,8 @@ pub struct Traffic {
     event_stream: Mutex<(Popularity, Random)>,
     active_namespaces: Vec<usize>,
     shard_query_rate: f64,
+    /// The share of `shard_query_rate` that the open loop sends.
+    rate_percent: AtomicU32,
     /// Every response whose index is a multiple of this is a sample.
     sample_interval: AtomicU64,
     response_count: AtomicU64,
@@ -134,12 +136,13 @@ impl Traffic {
             shard_query_rate: arguments.rate.unwrap_or(default_rate) * popularity.get_shard_share(),
             event_stream: Mutex::new((popularity, random)),
             driver,
+            rate_percent: AtomicU32::new(100),
             sample_interval: AtomicU64::new(1),
             response_count: AtomicU64::new(0),
             cache_miss_count: AtomicU64::new(0),
             stop_signal: CancellationToken::new(),
         };
-        traffic.plan_samples(traffic.shard_query_rate);
+        traffic.plan_samples(traffic.shard_query_rate, arguments.warmup + arguments.duration);
         Arc::new(traffic)
     }
 
@@ -174,6 +177,13 @@ impl Traffic {
         tasks.wait().await;
     }
 
+    /// Scales the open loop's rate, and takes `--check-count` new samples in the next `duration`.
+    pub fn start_phase(&self, rate_percent: u32, duration: Duration) {
+        self.rate_percent.store(rate_percent, Ordering::Relaxed);
+        self.cache_miss_count.store(0, Ordering::Relaxed);
+        self.plan_samples(self.get_query_rate(), duration);
+    }
+
     /// Makes [`Self::run_open_loop`] send no further events.
     pub fn stop(&self) {
         self.stop_signal.cancel();
@@ -187,7 +197,7 @@ impl Traffic {
         expected_query_rate: f64,
         end: Duration,
     ) {
-        self.plan_samples(expected_query_rate);
+        self.plan_samples(expected_query_rate, self.arguments.warmup + self.arguments.duration);
         let tasks = TaskTracker::new();
         for _ in 0..connection_count {
             let (traffic, write_tasks) = (Arc::clone(self), tasks.clone());
@@ -209,10 +219,13 @@ impl Traffic {
         }
     }
 
-    fn plan_samples(&self, query_rate: f64) {
-        let TrafficArgs { warmup, duration, check_count, .. } = self.arguments;
-        let interval = query_rate * (warmup + duration).as_secs_f64() / check_count as f64;
+    fn plan_samples(&self, query_rate: f64, duration: Duration) {
+        let interval = query_rate * duration.as_secs_f64() / self.arguments.check_count as f64;
         self.sample_interval.store((interval as u64).max(1), Ordering::Relaxed);
+    }
+
+    fn get_query_rate(&self) -> f64 {
+        self.shard_query_rate * (f64::from(self.rate_percent.load(Ordering::Relaxed)) / 100.0)
     }
 
     /// Returns the events per query: one for each write and each query outside a burst.
@@ -227,10 +240,10 @@ impl Traffic {
     ) -> TaskTracker {
         let progress =
             create_progress_bar("traffic, seconds", (window.end - window.start).as_secs());
-        let event_rate = self.shard_query_rate * self.get_event_ratio();
         let (tasks, runtime) = (TaskTracker::new(), Handle::current());
         let mut scheduled = window.start;
         loop {
+            let event_rate = self.get_query_rate() * self.get_event_ratio();
             let gap_seconds = self.event_stream.lock().1.sample_exponential() / event_rate;
             let gap = Duration::try_from_secs_f64(gap_seconds).unwrap_or(Duration::MAX);
             scheduled = scheduled.saturating_add(gap);

@@ -7,17 +7,16 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 
+use super::time_series::UsageSeries;
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::history::{QueryRecord, select_first_queries};
-use crate::stores::StoreUsage;
-use crate::summary::{Latency, QuerySummary, WriteSummary, summarize_by_class, summarize_by_size};
+use crate::history::{History, QueryRecord, select_first_queries};
+use crate::summary::{QuerySummary, WriteSummary, summarize_by_class, summarize_by_size};
 use crate::table;
 use crate::traffic::TrafficArgs;
 
-const SECOND: Duration = Duration::from_secs(1);
 /// The time that the admin call may take to reach every node. A cache hit within it is assumed to
 /// precede the loss, and so is not a first query.
-const DROP_SKEW: Duration = SECOND;
+pub(super) const DROP_SKEW: Duration = Duration::from_secs(1);
 
 /// How the caches are lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -40,19 +39,6 @@ pub(crate) struct CacheLossArgs {
     traffic: TrafficArgs,
 }
 
-/// One second of the time series.
-#[derive(Serialize)]
-struct Interval {
-    /// The start, in seconds after the loss.
-    second: f64,
-    queries: Latency,
-    first_queries: Latency,
-    store_usage: Option<StoreUsage>,
-}
-
-/// The store's usage in each second of a phase, by the second's start.
-type UsageSeries = Vec<(Duration, Option<StoreUsage>)>;
-
 pub(super) async fn measure_cache_loss(
     run: &mut Run,
     arguments: &CacheLossArgs,
@@ -62,30 +48,35 @@ pub(super) async fn measure_cache_loss(
     let TrafficArgs { warmup, duration, .. } = arguments.traffic;
     let start = traffic.wait_for_start().await?;
     let before = start..start + warmup;
-    let mut after = before.end..before.end + duration;
-    let series = match arguments.method {
+    let (before, after) = match arguments.method {
         Method::Drop => {
+            let after = before.end..before.end + duration;
+            let record_usage = async {
+                let series = UsageSeries::record_usage(run, before).await;
+                run.driver.sleep_until(after.start).await;
+                (series, UsageSeries::record_usage(run, after.clone()).await)
+            };
             let ((), series, dropped) = tokio::join!(
                 traffic.run_open_loop(start..after.end),
-                sample_usage(run, start..after.end),
+                record_usage,
                 drop_caches_at(run, after.start),
             );
-            dropped.and(series)?
+            dropped.map(|()| series)?
         }
         Method::Restart => {
             let run_phase = async |run: &Run, window: Range<Duration>| {
-                tokio::join!(traffic.run_open_loop(window.clone()), sample_usage(run, window)).1
+                let record_usage = UsageSeries::record_usage(run, window.clone());
+                tokio::join!(traffic.run_open_loop(window), record_usage).1
             };
-            let series = run_phase(run, before.clone()).await?;
+            let series = run_phase(run, before).await;
             run.target.restart_with_empty_disks().await?;
             let ready_time = run.driver.get_time();
-            after = ready_time..ready_time + duration;
-            [series, run_phase(run, after.clone()).await?].concat()
+            (series, run_phase(run, ready_time..ready_time + duration).await)
         }
     };
     run.check_answers().await;
     let skew = if arguments.method == Method::Drop { DROP_SKEW } else { Duration::ZERO };
-    Ok(report_cache_loss(run, &before, &after, skew, &series))
+    Ok(report_cache_loss(run, &before, &after, skew))
 }
 
 /// Only the first shard makes the call.
@@ -97,31 +88,26 @@ async fn drop_caches_at(run: &Run, time: Duration) -> Result<()> {
     Ok(())
 }
 
-async fn sample_usage(run: &Run, window: Range<Duration>) -> Result<UsageSeries> {
-    let mut series = Vec::new();
-    let mut previous = run.target.stores.get_usage().await?;
-    let mut start = window.start;
-    while start < window.end {
-        run.driver.sleep_until(start + SECOND).await;
-        let current = run.target.stores.get_usage().await?;
-        series
-            .push((start, current.zip(previous).map(|(now, earlier)| now.subtract_usage(earlier))));
-        (previous, start) = (current, start + SECOND);
-    }
-    Ok(series)
+/// Returns the first queries of a `window` that starts with a cache loss.
+pub(super) fn select_first_queries_after_loss<'a>(
+    history: &'a History,
+    window: &Range<Duration>,
+    skew: Duration,
+) -> Vec<&'a QueryRecord> {
+    let mut queries = history.get_queries(window);
+    queries.retain(|query| !query.is_cache_hit() || query.timing.sent >= window.start + skew);
+    select_first_queries(queries, &history.get_writes(window))
 }
 
 fn report_cache_loss(
     run: &Run,
-    before: &Range<Duration>,
-    after: &Range<Duration>,
+    series_before: &UsageSeries,
+    series_after: &UsageSeries,
     skew: Duration,
-    series: &UsageSeries,
 ) -> Measurement {
+    let (before, after) = (&series_before.window, &series_after.window);
     let (queries, writes) = (run.history.get_queries(after), run.history.get_writes(after));
-    let follows_loss =
-        |query: &&QueryRecord| !query.is_cache_hit() || query.timing.sent >= after.start + skew;
-    let first_queries = select_first_queries(queries.iter().copied().filter(follows_loss), &writes);
+    let first_queries = select_first_queries_after_loss(&run.history, after, skew);
 
     let queries_before = QuerySummary::new(&run.history.get_queries(before));
     let (queries_after, first) = (QuerySummary::new(&queries), QuerySummary::new(&first_queries));
@@ -136,13 +122,13 @@ fn report_cache_loss(
     table::print_queries("all first queries", &first);
     table::print_writes("", &writes_after);
 
-    let usages = series.iter().filter(|(start, _)| *start >= after.start).flat_map(|item| item.1);
-    let cost_dollars: f64 = usages.clone().map(|usage| usage.cost_dollars).sum();
-    let read_count: u64 = usages.clone().map(|usage| usage.read_count).sum();
-    let throttled_count: u64 = usages.map(|usage| usage.throttled_count).sum();
+    let cost_dollars = series_after.sum_counter(|usage| usage.cost_dollars);
+    let read_count = series_after.sum_counter(|usage| usage.read_count);
+    let throttled_count = series_after.sum_counter(|usage| usage.throttled_count);
     println!("after the loss: {read_count} reads, {throttled_count} throttled, ${cost_dollars:.4}");
 
-    let all_queries = run.history.get_queries(&(before.start..after.end));
+    let mut time_series = series_before.build_intervals(run, &[], after.start);
+    time_series.extend(series_after.build_intervals(run, &first_queries, after.start));
     let results = json!({
         "downtime_seconds": (after.start - before.end).as_secs_f64(),
         "queries_before": queries_before,
@@ -154,30 +140,8 @@ fn report_cache_loss(
         "read_count": read_count,
         "throttled_count": throttled_count,
         "cost_dollars": cost_dollars,
-        "time_series": build_time_series(all_queries, first_queries, series, after.start),
+        "time_series": time_series,
     });
     let headline = Headline { name: "first query p99", value: first.latency.p99_ms, unit: "ms" };
     Measurement { results, headline }
-}
-
-fn build_time_series(
-    mut queries: Vec<&QueryRecord>,
-    mut first_queries: Vec<&QueryRecord>,
-    series: &UsageSeries,
-    loss_time: Duration,
-) -> Vec<Interval> {
-    queries.sort_by_key(|query| query.timing.scheduled);
-    first_queries.sort_by_key(|query| query.timing.scheduled);
-    let summarize_second = |sorted: &[&QueryRecord], start: Duration| {
-        let find_index = |time| sorted.partition_point(|query| query.timing.scheduled < time);
-        let queries = &sorted[find_index(start)..find_index(start + SECOND)];
-        Latency::new(queries.iter().map(|query| query.get_latency_ms()))
-    };
-    let build_interval = |&(start, store_usage): &(Duration, _)| Interval {
-        second: (start.as_millis() as f64 - loss_time.as_millis() as f64) / 1e3,
-        queries: summarize_second(&queries, start),
-        first_queries: summarize_second(&first_queries, start),
-        store_usage,
-    };
-    series.iter().map(build_interval).collect()
 }

@@ -16,6 +16,7 @@ use crate::traffic::TrafficArgs;
 
 /// The time from a node's readiness to the next node's SIGTERM.
 const NODE_INTERVAL: Duration = Duration::from_secs(1);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Ends the traffic if a deploy hangs.
 const TRAFFIC_DURATION_MAX: Duration = Duration::from_secs(3600);
 /// The objective for the p99.
@@ -58,7 +59,7 @@ pub(super) async fn measure_deploy(run: &mut Run, arguments: &DeployArgs) -> Res
     let run_deploys_and_stop = async {
         let deploys = tokio::select! {
             deploys = run_deploys => deploys,
-            never = driver.client.monitor_readiness() => match never {},
+            never = driver.client.monitor_readiness(HEALTH_CHECK_INTERVAL) => match never {},
         };
         traffic.stop();
         deploys

@@ -6,7 +6,9 @@ mod deploy;
 mod hot_tenant;
 mod ingest;
 mod node_loss;
+mod scenario;
 mod steady;
+mod time_series;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -47,6 +49,8 @@ pub(crate) enum Workload {
     HotTenant(hot_tenant::HotTenantArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
+    /// The mix through a list of phases: cache losses, store faults and changes of rate.
+    Scenario(scenario::ScenarioArgs),
 }
 
 /// Options of every workload.
@@ -137,6 +141,7 @@ impl Workload {
             Self::Deploy(arguments) => ("deploy", &arguments.common),
             Self::HotTenant(arguments) => ("hot-tenant", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
+            Self::Scenario(arguments) => ("scenario", &arguments.common),
         }
     }
 }
@@ -167,16 +172,21 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
             hot_tenant::measure_hot_tenant(&mut run, arguments).await?
         }
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
+        Workload::Scenario(arguments) => scenario::measure_scenario(&mut run, arguments).await?,
     };
 
-    let read_back = read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await?;
-    run.check = run.check.merge_report(read_back);
+    // The report is also the evidence of a cluster that did not recover.
+    let read_back = read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await;
+    match read_back {
+        Ok(report) => run.check = run.check.merge_report(report),
+        Err(error) => run.check.add_violation(format!("{error:#}")),
+    }
 
-    let errors = count_errors(&run.history);
+    let errors = count_errors(&run.history.queries, &run.history.writes);
     let report = json!({
         "arguments": workload,
         "node_count": run.target.client.get_node_count(),
-        "profile": run.target.stores.get_profile().await?,
+        "profile": run.target.stores.get_profile().await.ok().flatten(),
         "headline": headline,
         "check": run.check,
         "errors": errors,

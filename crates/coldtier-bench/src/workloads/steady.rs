@@ -11,7 +11,8 @@ use serde_json::json;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::select_first_queries;
 use crate::summary::{
-    Latency, QuerySummary, WriteSummary, summarize_by_class, summarize_by_size, summarize_seconds,
+    QuerySummary, WriteSummary, summarize_by_class, summarize_by_size, summarize_seconds,
+    summarize_send_delays,
 };
 use crate::table;
 use crate::target::Resources;
@@ -94,9 +95,7 @@ fn report_steady(
     let query_rate = answer_count / (window.end - window.start).as_secs_f64();
     let query_rate_per_core = answer_count / resources.node_cpu_seconds;
     let reads_per_query = resources.store_usage.map(|usage| usage.read_count as f64 / answer_count);
-    let send_delays =
-        queries.iter().map(|query| query.timing.sent.saturating_sub(query.timing.scheduled));
-    let send_delay = Latency::new(send_delays.map(|delay| delay.as_secs_f64() * 1e3));
+    let send_delay = summarize_send_delays(&queries);
     println!(
         "{query_rate:.0} queries/s; {:.3} storage reads per query; send delay p99 {:.2} ms",
         reads_per_query.unwrap_or(f64::NAN),

@@ -44,6 +44,27 @@ async fn workloads_leave_the_corpus_as_loaded() {
 }
 
 #[tokio::test]
+async fn scenario_workload_applies_and_reports_each_phase() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let phases = serde_json::json!([
+        {"name": "steady", "seconds": 2},
+        {"name": "cache loss", "seconds": 4, "rate_percent": 300, "drop_caches": true},
+    ]);
+    std::fs::write(&file, phases.to_string()).unwrap();
+    let options = "--nodes 1 --rows 50 --namespaces 4 --warmup 0s --rate 50 --write-ratio 0";
+    let report =
+        run_workload(&format!("scenario --phases-file {} {options}", file.path().display())).await;
+
+    let [steady, loss] = [0, 1].map(|index| &report["results"]["phases"][index]);
+    let count_queries = |phase: &Value| phase["queries"]["count"].as_u64().unwrap();
+    assert!(count_queries(loss) > 3 * count_queries(steady));
+    assert_eq!(steady["first_queries"]["count"], 0);
+    assert_eq!(loss["first_queries"]["count"], 4);
+    assert_eq!(loss["time_series"].as_array().unwrap().len(), 4);
+    assert!(loss["queries"]["cache_hit_count"].as_u64() < Some(count_queries(loss)));
+}
+
+#[tokio::test]
 async fn node_loss_workload_writes_a_record_that_check_accepts() {
     let cluster = start_cluster(2, "instant").await;
     let directory = tempfile::tempdir().unwrap();

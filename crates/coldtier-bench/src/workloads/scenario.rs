@@ -1,0 +1,214 @@
+//! The `scenario` workload: the mix runs without a pause through a list of phases.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coldtier_simstore::{Fault, Profile};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::cache_loss::{DROP_SKEW, select_first_queries_after_loss};
+use super::time_series::{Interval, UsageSeries};
+use super::{CommonArgs, Headline, Measurement, Run};
+use crate::history::select_first_queries;
+use crate::summary::{
+    Latency, QuerySummary, WriteSummary, count_errors, summarize_by_size, summarize_send_delays,
+};
+use crate::table;
+use crate::traffic::{Traffic, TrafficArgs};
+
+/// The interval that the manual recommends for a load balancer.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Serialize, clap::Args)]
+pub(crate) struct ScenarioArgs {
+    /// JSON file with the list of phases.
+    #[arg(long, env = "COLDTIER_PHASES_FILE", conflicts_with = "duration")]
+    phases_file: PathBuf,
+    #[command(flatten)]
+    pub common: CommonArgs,
+    #[command(flatten)]
+    traffic: TrafficArgs,
+}
+
+/// A period of traffic, and what changes at its start. A profile and faults stay until replaced.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct Phase {
+    name: String,
+    seconds: NonZeroU32,
+    /// The phase's share of `--rate`; 100 if absent.
+    rate_percent: Option<NonZeroU32>,
+    profile: Option<Profile>,
+    store_faults: Option<Vec<Fault>>,
+    #[serde(default)]
+    drop_caches: bool,
+}
+
+impl Phase {
+    fn get_duration(&self) -> Duration {
+        Duration::from_secs(self.seconds.get().into())
+    }
+}
+
+/// What was observed beside a phase's requests.
+struct PhaseRecord {
+    phase: Phase,
+    series: UsageSeries,
+    /// The indexes of the nodes that failed a health check.
+    unready_nodes: BTreeSet<usize>,
+    /// Why the phase's changes were not all applied. The later phases still run.
+    setup_error: Option<String>,
+}
+
+#[derive(Serialize)]
+struct PhaseReport {
+    #[serde(flatten)]
+    phase: Phase,
+    setup_error: Option<String>,
+    unready_node_count: usize,
+    queries: QuerySummary,
+    /// The queries sent to nodes that were ready throughout the phase.
+    live_node_queries: QuerySummary,
+    active_queries: QuerySummary,
+    active_by_size: BTreeMap<u64, QuerySummary>,
+    /// After `drop_caches`, those of all namespaces; otherwise those of never-touched ones.
+    first_queries: QuerySummary,
+    first_by_size: BTreeMap<u64, QuerySummary>,
+    writes: WriteSummary,
+    send_delay: Latency,
+    errors: Vec<(String, usize)>,
+    read_count: u64,
+    read_bytes: u64,
+    throttled_count: u64,
+    cost_dollars: f64,
+    time_series: Vec<Interval>,
+}
+
+pub(super) async fn measure_scenario(
+    run: &mut Run,
+    arguments: &ScenarioArgs,
+) -> Result<Measurement> {
+    let path = &arguments.phases_file;
+    let phases = read_phases(run, path).with_context(|| format!("reading {}", path.display()))?;
+    run.prepare_corpus(&arguments.common).await?;
+    let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let start = traffic.wait_for_start().await?;
+    let phases_start = start + arguments.traffic.warmup;
+    let end = phases_start + phases.iter().map(Phase::get_duration).sum();
+    let record_phases = async {
+        tokio::select! {
+            records = run_phases(run, &traffic, phases, phases_start) => records,
+            never = run.driver.client.monitor_readiness(HEALTH_CHECK_INTERVAL) => match never {},
+        }
+    };
+    let ((), records) = tokio::join!(traffic.run_open_loop(start..end), record_phases);
+    run.check_answers().await;
+
+    let reports = Vec::from_iter(records.into_iter().map(|r| report_phase(run, &traffic, r)));
+    table::print_header();
+    reports.iter().for_each(print_phase);
+    let value = reports.iter().map(|r| r.live_node_queries.latency.p99_ms).fold(0.0, f64::max);
+    let headline = Headline { name: "query p99 in the worst phase", value, unit: "ms" };
+    Ok(Measurement { results: json!({"phases": reports}), headline })
+}
+
+fn read_phases(run: &Run, path: &Path) -> Result<Vec<Phase>> {
+    let phases: Vec<Phase> = serde_json::from_slice(&std::fs::read(path)?)?;
+    ensure!(!phases.is_empty(), "the list of phases is empty");
+    let changes_store = |phase: &Phase| phase.profile.is_some() || phase.store_faults.is_some();
+    ensure!(
+        !(run.target.stores.shards.is_empty() && phases.iter().any(changes_store)),
+        "`profile` and `store_faults` need --store-url"
+    );
+    Ok(phases)
+}
+
+async fn run_phases(
+    run: &Run,
+    traffic: &Traffic,
+    phases: Vec<Phase>,
+    mut start: Duration,
+) -> Vec<PhaseRecord> {
+    run.driver.sleep_until(start).await;
+    let mut records = Vec::new();
+    for phase in phases {
+        let duration = phase.get_duration();
+        traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
+        let record_usage = UsageSeries::record_usage(run, start..start + duration);
+        let (setup, series) = tokio::join!(apply_changes(run, &phase), record_usage);
+        let setup_error = setup.err().map(|error| format!("{error:#}"));
+        let unready_nodes = run.driver.client.take_unready_nodes();
+        records.push(PhaseRecord { phase, series, unready_nodes, setup_error });
+        start += duration;
+    }
+    records
+}
+
+/// Only the first shard makes the calls.
+async fn apply_changes(run: &Run, phase: &Phase) -> Result<()> {
+    if run.corpus.get_arguments().shard.index > 0 {
+        return Ok(());
+    }
+    if let Some(profile) = phase.profile {
+        run.target.set_profile(profile).await.context("setting the profile")?;
+    }
+    if let Some(faults) = &phase.store_faults {
+        let calls = run.target.stores.shards.iter().map(|shard| shard.set_faults(faults));
+        try_join_all(calls).await.context("setting the store's faults")?;
+    }
+    if phase.drop_caches {
+        run.target.client.drop_caches().await.context("dropping caches")?;
+    }
+    Ok(())
+}
+
+fn report_phase(run: &Run, traffic: &Traffic, record: PhaseRecord) -> PhaseReport {
+    let PhaseRecord { phase, series, unready_nodes, setup_error } = record;
+    let (window, row_counts) = (&series.window, run.corpus.get_row_counts());
+    let (queries, writes) = (run.history.get_queries(window), run.history.get_writes(window));
+    let mut live_node_queries = queries.clone();
+    live_node_queries.retain(|query| !unready_nodes.contains(&query.node_index));
+    let (active_queries, untouched_queries): (Vec<_>, Vec<_>) =
+        queries.iter().partition(|query| traffic.is_active(query.namespace_index));
+    let first_queries = if phase.drop_caches {
+        select_first_queries_after_loss(&run.history, window, DROP_SKEW)
+    } else {
+        select_first_queries(untouched_queries, &Vec::from_iter(&run.history.writes))
+    };
+    PhaseReport {
+        phase,
+        setup_error,
+        unready_node_count: unready_nodes.len(),
+        queries: QuerySummary::new(&queries),
+        live_node_queries: QuerySummary::new(&live_node_queries),
+        active_queries: QuerySummary::new(&active_queries),
+        active_by_size: summarize_by_size(&active_queries, row_counts),
+        first_queries: QuerySummary::new(&first_queries),
+        first_by_size: summarize_by_size(&first_queries, row_counts),
+        writes: WriteSummary::new(&writes),
+        send_delay: summarize_send_delays(&queries),
+        errors: count_errors(queries, writes),
+        read_count: series.sum_counter(|usage| usage.read_count),
+        read_bytes: series.sum_counter(|usage| usage.read_bytes),
+        throttled_count: series.sum_counter(|usage| usage.throttled_count),
+        cost_dollars: series.sum_counter(|usage| usage.cost_dollars),
+        time_series: series.build_intervals(run, &first_queries, window.start),
+    }
+}
+
+fn print_phase(report: &PhaseReport) {
+    table::print_queries(&report.phase.name, &report.queries);
+    if report.unready_node_count > 0 {
+        table::print_queries("  through live nodes", &report.live_node_queries);
+    }
+    table::print_queries("  first queries", &report.first_queries);
+    table::print_writes("  ", &report.writes);
+    if let Some(error) = &report.setup_error {
+        println!("  error: {error}");
+    }
+}
