@@ -42,6 +42,13 @@ pub(crate) struct TargetArgs {
     /// Argument for each local node, such as --node-arg=--threads=2; may repeat.
     #[arg(long, env = "COLDTIER_NODE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
     pub node_arg: Vec<String>,
+    /// Argument for the local store, such as --store-arg=--bucket-bandwidth=300; may repeat.
+    #[arg(long, env = "COLDTIER_STORE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
+    pub store_arg: Vec<String>,
+    /// Buckets of the local cluster, comma-separated.
+    #[arg(long, env = "COLDTIER_BUCKETS", value_delimiter = ',', conflicts_with = "url")]
+    #[arg(default_value = "coldtier")]
+    pub buckets: Vec<String>,
     /// Confines each local node to this many cores of its own; needs `taskset`.
     #[arg(long, env = "COLDTIER_CORES_PER_NODE", conflicts_with = "url")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
@@ -83,6 +90,8 @@ impl Target {
             let executable = arguments.executable.clone().map_or_else(std::env::current_exe, Ok)?;
             let config = LocalClusterConfig {
                 data_directory: arguments.data_dir.clone(),
+                store_arguments: arguments.store_arg.clone(),
+                stores: arguments.buckets.iter().map(|name| format!("s3://{name}")).collect(),
                 node_arguments: arguments.node_arg.clone(),
                 cores_per_node: arguments.cores_per_node.map(usize::from),
                 ..LocalClusterConfig::new(executable, arguments.nodes.into())

@@ -16,3 +16,4 @@ pub use admin::{
     Profile, Settings, Usage, count_round_trips,
 };
 pub use server::{SimstoreArgs, SimulatedStore, StartError, run};
+pub use simulation::SharedLink;

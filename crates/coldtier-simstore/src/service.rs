@@ -55,8 +55,12 @@ impl Service {
             trace.entry.key = request.get_accounting_key();
         }
         let access_key_id = request.get_access_key_id();
-        let admission =
-            self.simulation.lock().admit_request(operation, &trace.entry.key, access_key_id);
+        let admission = self.simulation.lock().admit_request(
+            operation,
+            &request.bucket,
+            &trace.entry.key,
+            access_key_id,
+        );
         let Admission { profile, latency, fault, .. } = admission;
         trace.entry.request_bytes = request.body.len() as u64;
         trace.entry.fault = fault;
@@ -78,8 +82,9 @@ impl Service {
             headers.insert(header::CONTENT_LENGTH, HeaderValue::from(content.length));
         }
         let body_fault = fault.filter(|_| status.is_success());
-        let mut response =
-            Response::new(build_paced_body(content, profile, first_byte_time, body_fault, trace));
+        let body =
+            build_paced_body(content, profile, admission.links, first_byte_time, body_fault, trace);
+        let mut response = Response::new(body);
         *response.status_mut() = status;
         *response.headers_mut() = headers;
         Ok(response)

@@ -40,6 +40,12 @@ pub struct Settings {
     /// Store processes that share the `throttled` limits equally.
     #[arg(long, env = "COLDTIER_SHARD_COUNT", default_value_t = NonZeroU32::MIN)]
     pub shard_count: NonZeroU32,
+    /// Megabytes per second that the responses of one bucket share [default: unlimited].
+    #[arg(long, env = "COLDTIER_BUCKET_BANDWIDTH", value_name = "MB/S")]
+    pub bucket_bandwidth: Option<NonZeroU32>,
+    /// Megabytes per second that the responses to one access key id share [default: unlimited].
+    #[arg(long, env = "COLDTIER_CLIENT_BANDWIDTH", value_name = "MB/S")]
+    pub client_bandwidth: Option<NonZeroU32>,
 }
 
 impl Default for Settings {
@@ -49,6 +55,8 @@ impl Default for Settings {
             partition_root: String::new(),
             node_count: REFERENCE_NODE_COUNT,
             shard_count: NonZeroU32::MIN,
+            bucket_bandwidth: None,
+            client_bandwidth: None,
         }
     }
 }

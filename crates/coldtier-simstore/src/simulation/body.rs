@@ -1,6 +1,7 @@
 //! Response bodies that are paced to the profile's bandwidth, and truncated or corrupted on demand.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -8,7 +9,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use tokio::time::Instant;
 
-use super::{RequestTrace, wait_until};
+use super::{RequestTrace, SharedLink, wait_until};
 use crate::store::ContentReader;
 use crate::{FaultKind, Profile};
 
@@ -17,7 +18,9 @@ pub(crate) type ResponseBody = UnsyncBoxBody<Bytes, io::Error>;
 struct Transfer {
     content: ContentReader,
     profile: Profile,
-    first_byte_time: Instant,
+    links: Vec<Arc<SharedLink>>,
+    /// When the bytes sent so far have arrived.
+    arrival_time: Instant,
     /// Below the content's length if the body is truncated.
     end_offset: u64,
     corrupt_offset: Option<u64>,
@@ -28,6 +31,7 @@ struct Transfer {
 pub(crate) fn build_paced_body(
     content: ContentReader,
     profile: Profile,
+    links: Vec<Arc<SharedLink>>,
     first_byte_time: Instant,
     fault: Option<FaultKind>,
     trace: RequestTrace,
@@ -39,8 +43,15 @@ pub(crate) fn build_paced_body(
     let end_offset = if fault == Some(FaultKind::TruncateBody) { length / 2 } else { length };
     let corrupt_offset =
         (fault == Some(FaultKind::CorruptBody)).then(|| rand::random_range(0..length));
-    let transfer =
-        Transfer { content, profile, first_byte_time, end_offset, corrupt_offset, trace };
+    let transfer = Transfer {
+        content,
+        profile,
+        links,
+        arrival_time: first_byte_time,
+        end_offset,
+        corrupt_offset,
+        trace,
+    };
     let frames = futures::stream::try_unfold(Some(transfer), |transfer| async {
         let Some(mut transfer) = transfer else { return Ok(None) };
         let chunk = transfer.read_paced_chunk().await?;
@@ -67,7 +78,11 @@ impl Transfer {
             copy[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
             chunk = copy.freeze();
         }
-        wait_until(self.first_byte_time + self.profile.get_transfer_time(end)).await;
+        let (length, ready_time) = (end - start, self.arrival_time);
+        self.arrival_time = (self.links.iter())
+            .map(|link| link.reserve_transfer(length, ready_time))
+            .fold(ready_time + self.profile.get_transfer_time(length), Instant::max);
+        wait_until(self.arrival_time).await;
         self.trace.entry.response_bytes = end;
         Ok(chunk)
     }

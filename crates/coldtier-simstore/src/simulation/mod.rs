@@ -2,16 +2,21 @@
 
 mod accounting;
 mod body;
+mod link;
 mod throttle;
 mod timing;
 
+use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::{Fault, FaultKind, Operation, Profile, Settings};
 pub(crate) use accounting::{Accounting, RequestTrace};
 pub(crate) use body::{ResponseBody, build_paced_body};
+pub use link::SharedLink;
 use throttle::Throttle;
 pub(crate) use timing::wait_until;
 
@@ -22,22 +27,32 @@ pub(crate) struct Admission {
     pub(crate) partition: String,
     pub(crate) is_throttled: bool,
     pub(crate) fault: Option<FaultKind>,
+    /// The links that the response shares with others.
+    pub(crate) links: Vec<Arc<SharedLink>>,
 }
 
 pub(crate) struct Simulation {
     pub(crate) settings: Settings,
     pub(crate) faults: Vec<Fault>,
     throttle: Throttle,
+    /// The links of the buckets and of the access key ids, by name and bandwidth.
+    links: [FxHashMap<(String, NonZeroU32), Arc<SharedLink>>; 2],
 }
 
 impl Simulation {
     pub(crate) fn new(settings: Settings) -> Self {
-        Self { settings, faults: Vec::new(), throttle: Throttle::default() }
+        Self {
+            settings,
+            faults: Vec::new(),
+            throttle: Throttle::default(),
+            links: Default::default(),
+        }
     }
 
     pub(crate) fn admit_request(
         &mut self,
         operation: Operation,
+        bucket: &str,
         key: &str,
         access_key_id: Option<&str>,
     ) -> Admission {
@@ -55,7 +70,17 @@ impl Simulation {
         if let Some(FaultKind::Delay { delay_ms }) = fault {
             latency += Duration::from_millis(delay_ms);
         }
-        Admission { profile, latency, partition: partition.to_owned(), is_throttled, fault }
+        let limits = [
+            (bucket, self.settings.bucket_bandwidth),
+            (access_key_id.unwrap_or_default(), self.settings.client_bandwidth),
+        ];
+        let links = limits.into_iter().zip(&mut self.links).filter_map(|((name, limit), links)| {
+            let bandwidth = limit?;
+            let entry = links.entry((name.to_owned(), bandwidth));
+            Some(entry.or_insert_with(|| SharedLink::new(bandwidth.get())).clone())
+        });
+        let links = links.collect();
+        Admission { profile, latency, partition: partition.to_owned(), is_throttled, fault, links }
     }
 }
 

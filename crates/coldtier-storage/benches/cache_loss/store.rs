@@ -1,4 +1,4 @@
-//! A store with a request limit per partition, behind a network link per node, on Tokio's clock.
+//! A store with a request limit per partition, a link per bucket and a link per node, on Tokio's clock.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coldtier_simstore::SharedLink;
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{Backend, BackendError, ETag};
 use parking_lot::Mutex;
@@ -16,13 +17,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 const LATENCY: Duration = Duration::from_millis(80);
 const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
 /// Connections take turns on a link in units of this length.
-const TRANSFER_UNIT_LENGTH: usize = 256 << 10;
+const TRANSFER_UNIT_LENGTH: usize = 64 << 10;
+/// The work of one response, as the bytes that its links could carry instead.
+const RESPONSE_OVERHEAD_BYTES: u64 = 16 << 10;
 const HEAD_LENGTH: usize = 200_000;
 pub(crate) const PARTITION_COUNT: usize = 16;
 
-/// Every key has the same contents, so that thousands of objects need the memory of one.
+/// Segments of one size have the same contents, so that thousands of objects need the memory of one.
 pub(crate) struct Store {
-    contents: Bytes,
+    contents: [Bytes; 3],
     partition_reads_per_second: usize,
     has_latency_tail: bool,
     admission_times: Mutex<[VecDeque<Instant>; PARTITION_COUNT]>,
@@ -31,7 +34,7 @@ pub(crate) struct Store {
 
 impl Store {
     pub(crate) fn new(
-        contents: Bytes,
+        contents: [Bytes; 3],
         partition_reads_per_second: usize,
         has_latency_tail: bool,
     ) -> Arc<Self> {
@@ -62,38 +65,26 @@ impl Store {
     }
 }
 
-/// The connection of one node to the store.
-pub(crate) struct Link {
-    store: Arc<Store>,
-    bytes_per_second: f64,
-    busy_until: Mutex<Instant>,
+/// The path from one bucket to one node.
+pub(crate) struct Path {
+    pub(crate) store: Arc<Store>,
+    pub(crate) links: [Arc<SharedLink>; 2],
 }
 
-impl Link {
-    pub(crate) fn new(store: Arc<Store>, bytes_per_second: u64) -> Arc<Self> {
-        let busy_until = Mutex::new(Instant::now());
-        Arc::new(Self { store, bytes_per_second: bytes_per_second as f64, busy_until })
-    }
-
-    async fn transfer_body(&self, body: &[u8]) {
-        let mut connection_time = Instant::now();
-        for unit in body.chunks(TRANSFER_UNIT_LENGTH) {
-            let compute_duration = |rate| Duration::from_secs_f64(unit.len() as f64 / rate);
-            let link_time = {
-                let mut busy_until = self.busy_until.lock();
-                *busy_until =
-                    connection_time.max(*busy_until) + compute_duration(self.bytes_per_second);
-                *busy_until
-            };
-            connection_time =
-                link_time.max(connection_time + compute_duration(CONNECTION_BYTES_PER_SECOND));
-            sleep_until(connection_time).await;
-        }
+impl Path {
+    /// Sends `byte_count` bytes from `ready_time` on, and returns their arrival time.
+    async fn transfer_bytes(&self, byte_count: u64, ready_time: Instant) -> Instant {
+        let duration = Duration::from_secs_f64(byte_count as f64 / CONNECTION_BYTES_PER_SECOND);
+        let link_times =
+            self.links.iter().map(|link| link.reserve_transfer(byte_count, ready_time));
+        let arrival_time = link_times.fold(ready_time + duration, Instant::max);
+        sleep_until(arrival_time).await;
+        arrival_time
     }
 }
 
 #[async_trait]
-impl Backend for Link {
+impl Backend for Path {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
         let Operation::Get { range, .. } = request.operation else {
             return Err(BackendError::Refused("expected a GET".into()));
@@ -104,8 +95,12 @@ impl Backend for Link {
             return Err(BackendError::Throttled);
         }
         let range = range.map_or(0..HEAD_LENGTH, |range| range.start as usize..range.end as usize);
-        let bytes = self.store.contents.slice(range);
-        self.transfer_body(&bytes).await;
+        let size_index = request.key.rsplit('/').next().unwrap().parse::<usize>();
+        let bytes = self.store.contents[size_index.or(Err(BackendError::NotFound))?].slice(range);
+        let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
+        for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
+            time = self.transfer_bytes(unit.len() as u64, time).await;
+        }
         Ok(Response::Object { bytes, etag: ETag::new("1".to_owned()) })
     }
 }

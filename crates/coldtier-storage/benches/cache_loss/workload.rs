@@ -9,14 +9,33 @@ use coldtier_runtime::Runtime;
 use coldtier_storage::{BlockCache, Priority, RequestContext, Storage, StorageError};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use tokio::sync::OnceCell;
 
-/// The sections of a segment of 50,000 rows.
-pub(crate) const SEGMENT_LENGTH: u64 = 100_000_000;
-const ROWS: Range<u64> = 0..89_000_000;
-const TERMS: Range<u64> = ROWS.end..94_800_000;
-const CODES: Range<u64> = TERMS.end..SEGMENT_LENGTH;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The size of a namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Size {
+    /// Its rows are in its head.
+    Small,
+    /// 50,000 rows.
+    Medium,
+    /// 1M rows.
+    Large,
+}
+
+impl Size {
+    pub(crate) fn get_segment_length(self) -> u64 {
+        [0, 100_000_000, 2_000_000_000][self as usize]
+    }
+
+    /// Returns the sections of the rows, the posting lists and the vector codes.
+    fn list_sections(self) -> [Range<u64>; 3] {
+        let unit = self.get_segment_length() / 1000;
+        [0..890 * unit, 890 * unit..948 * unit, 948 * unit..1000 * unit]
+    }
+}
 
 pub(crate) struct Node {
     pub(crate) runtime: Runtime,
@@ -26,54 +45,61 @@ pub(crate) struct Node {
 
 pub(crate) struct Namespace {
     pub(crate) id: u64,
-    pub(crate) owner: Arc<Node>,
-    /// Otherwise its rows are in its head.
-    pub(crate) has_segment: bool,
+    pub(crate) size: Size,
+    /// The nodes that answer its queries, each with its copy of the head.
+    pub(crate) replicas: Vec<(Arc<Node>, OnceCell<()>)>,
     pub(crate) is_queried: AtomicBool,
-    pub(crate) head: OnceCell<()>,
 }
 
 impl Namespace {
+    pub(crate) fn get_key(&self) -> String {
+        format!("{:016x}/{}", self.id, self.size as usize)
+    }
+
     /// Reads what the engine reads for one query, and prefetches after a miss as the engine does.
     pub(crate) async fn execute_query(&self, mut random: SmallRng) -> Result<(), StorageError> {
-        let Node { runtime, storage, cache } = &*self.owner;
+        let (node, head) = self.replicas.choose(&mut random).unwrap();
+        let Node { runtime, storage, cache } = &**node;
         let context = RequestContext::new(Priority::Query, self.id, runtime.now() + QUERY_TIMEOUT);
-        let key = format!("{:016x}/object", self.id);
-        self.head
-            .get_or_try_init(async || storage.get(&key, None, &context).await.map(drop))
-            .await?;
-        if !self.has_segment {
+        let key = self.get_key();
+        head.get_or_try_init(async || storage.get(&key, None, &context).await.map(drop)).await?;
+        if self.size == Size::Small {
             return Ok(());
         }
-        let object = cache.open(&key, SEGMENT_LENGTH);
-        for mut ranges in generate_rounds(&mut random) {
+        let object = cache.open(&key, self.size.get_segment_length());
+        for mut ranges in generate_rounds(self.size, &mut random) {
             ranges.retain(|range| object.get_range(range.clone()).is_none());
             object.fetch_ranges(&ranges, &context).await?;
         }
         if context.counters.count_storage_waits() > 0 {
-            object.prefetch_after_miss(&[ROWS.end..SEGMENT_LENGTH, ROWS]);
+            let [rows, _, codes] = self.size.list_sections();
+            object.prefetch_after_miss(&[rows.end..codes.end, rows]);
         }
         Ok(())
     }
 }
 
 /// Returns the index and row ranges of a vector (60%), keyword (20%) or hybrid (20%) query.
-fn generate_rounds(random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
+fn generate_rounds(size: Size, random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
+    let [row_section, terms, codes] = size.list_sections();
+    let factor = if size == Size::Large { 8 } else { 1 };
     let kind = random.random_range(0..5);
-    let mut generate_ranges = |count, length, section: Range<u64>| {
+    let mut generate_ranges = |count, length, section: &Range<u64>| {
         let starts = (0..count).map(|_| random.random_range(section.start..section.end - length));
         starts.map(|start| start..start + length).collect::<Vec<_>>()
     };
     let (mut index, mut rows) = (Vec::new(), Vec::new());
     if kind != 0 {
-        index.extend(generate_ranges(30, 30_000, CODES));
-        for neighborhood in generate_ranges(10, 400_000, ROWS) {
-            rows.extend(generate_ranges(3, 2000, neighborhood));
+        // A filter makes the search read most of the codes.
+        let cluster_length = if kind == 4 { 200_000 } else { 50_000 };
+        index.extend(generate_ranges(30, factor * cluster_length, &codes));
+        for neighborhood in generate_ranges(10, 400_000, &row_section) {
+            rows.extend(generate_ranges(3, 2000, &neighborhood));
         }
     }
     if kind <= 1 {
-        index.extend(generate_ranges(20, 8000, TERMS));
-        rows.extend(generate_ranges(8, 2000, ROWS));
+        index.extend(generate_ranges(20, factor * 8000, &terms));
+        rows.extend(generate_ranges(8, 2000, &row_section));
     }
     [index, rows]
 }
