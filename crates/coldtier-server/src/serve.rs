@@ -22,8 +22,6 @@ use crate::transport::HttpTransport;
 use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// Catches a value without a unit.
-const STORAGE_BANDWIDTH_MIN: ByteSize = ByteSize::mb(1);
 
 /// The options of `coldtier serve`.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,11 +50,6 @@ pub struct ServeArgs {
     /// Disk space for cached segment blocks; 0 turns the disk cache off.
     #[arg(long, env = "COLDTIER_DISK_CACHE_SIZE", value_name = "SIZE", default_value = "4GiB")]
     pub disk_cache_size: ByteSize,
-    /// Bytes per second that this node can receive from the store. Prefetch and large reads stay
-    /// within it, so that first queries are not delayed.
-    #[arg(long, env = "COLDTIER_STORAGE_BANDWIDTH", value_name = "SIZE", default_value = "1250MB")]
-    #[arg(value_parser = parse_bandwidth)]
-    pub storage_bandwidth: ByteSize,
     /// Threads for requests, and for each pool of computation [default: one per core].
     #[arg(long, env = "COLDTIER_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -175,7 +168,6 @@ impl ServeArgs {
             config.engine.garbage_grace_period = period.into();
         }
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
-        config.storage.bytes_per_second = self.storage_bandwidth.as_u64();
         config.fairness = FairnessConfig::new(self.get_thread_count());
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
@@ -207,17 +199,6 @@ fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
         Ok(interval) if interval < Duration::from_secs(1) => Err("expected at least 1s".into()),
         result => result.map_err(|error| error.to_string()),
     }
-}
-
-fn parse_bandwidth(text: &str) -> Result<ByteSize, String> {
-    let size: ByteSize = text.parse()?;
-    if size < STORAGE_BANDWIDTH_MIN {
-        return Err(format!(
-            "expected at least {} per second",
-            STORAGE_BANDWIDTH_MIN.display().si()
-        ));
-    }
-    Ok(size)
 }
 
 async fn bind_socket(listen: &str) -> io::Result<TcpSocket> {

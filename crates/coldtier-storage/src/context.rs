@@ -16,6 +16,8 @@ pub enum Priority {
     Query,
     /// A read or write that a commit waits for.
     Commit,
+    /// A query's read of an object that an earlier query is still loading. The cache assigns it.
+    LaterQuery,
     /// A read that fills the cache.
     Prefetch,
     /// Compaction and garbage collection. Reads do not fill the cache.
@@ -26,7 +28,7 @@ impl Priority {
     pub(crate) fn get_name(self) -> &'static str {
         match self {
             Self::Lease => "lease",
-            Self::Query => "query",
+            Self::Query | Self::LaterQuery => "query",
             Self::Commit => "commit",
             Self::Prefetch => "prefetch",
             Self::Compaction => "compaction",

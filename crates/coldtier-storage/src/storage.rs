@@ -201,19 +201,9 @@ impl Storage {
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 
-    /// Returns whether and why requests for `key` are scarce now.
+    /// Returns which resources are scarce for reads of `key` now.
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         self.scheduler.get_pressure(key)
-    }
-
-    /// Returns the bytes of the promoted reads that are queued or in flight.
-    pub(crate) fn sum_promoted_bytes(&self) -> u64 {
-        self.scheduler.sum_promoted_bytes()
-    }
-
-    /// Returns the rate at which this node can receive from the store.
-    pub(crate) fn get_bandwidth(&self) -> u64 {
-        self.scheduler.get_config().bytes_per_second
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {

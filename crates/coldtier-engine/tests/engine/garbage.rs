@@ -81,8 +81,12 @@ async fn missing_segment_is_an_error_that_names_it() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..300)).await.unwrap();
     let key = node.store.list_segment_keys().remove(0);
-    let request =
-        Request { key: key.clone(), operation: Operation::Delete, priority: Priority::Commit };
+    let request = Request {
+        key: key.clone(),
+        operation: Operation::Delete,
+        priority: Priority::Commit,
+        observer: None,
+    };
     node.store.objects.apply_request(request).unwrap();
     let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();
     assert!(error.to_string().contains(&key), "{error}");

@@ -53,6 +53,8 @@ struct Scenario {
     /// Whether the hottest of them has 1M rows.
     has_large_namespace: bool,
     scope: Scope,
+    /// `--floor` sends only first queries and prefetches nothing, which gives the floor of their latency.
+    is_floor: bool,
     is_throttled: bool,
     has_latency_tail: bool,
     /// In MB/s.
@@ -69,6 +71,7 @@ const SCALED: Scenario = Scenario {
     segment_namespaces: (2.7, 0.3),
     has_large_namespace: false,
     scope: Scope::All,
+    is_floor: false,
     is_throttled: false,
     has_latency_tail: false,
     node_bandwidth: 1250,
@@ -88,6 +91,7 @@ const PRODUCTION: Scenario = Scenario {
 /// Small machines: nodes of three cores, and one server for each bucket.
 const SHARDED_12: Scenario = Scenario {
     node_count: 12,
+    seed_count: 3,
     bucket_count: 3,
     node_bandwidth: 180,
     bucket_bandwidth: 300,
@@ -100,7 +104,7 @@ const SHARDED_300: Scenario = Scenario {
     seed_count: 4,
     segment_namespaces: SCALED.segment_namespaces,
     scope: Scope::Bucket,
-    duration: Duration::from_secs(60),
+    duration: Duration::from_secs(30),
     ..SHARDED_12
 };
 const SCENARIOS: [(&str, Scenario); 16] = [
@@ -121,7 +125,13 @@ const SCENARIOS: [(&str, Scenario); 16] = [
     ("sharded-300-large", Scenario { has_large_namespace: true, seed_count: 1, ..SHARDED_300 }),
     (
         "sharded-300-dense",
-        Scenario { node_count: 300, bucket_count: 48, scope: Scope::Bucket, ..SHARDED_12 },
+        Scenario {
+            node_count: 300,
+            bucket_count: 48,
+            seed_count: 1,
+            scope: Scope::Bucket,
+            ..SHARDED_12
+        },
     ),
 ];
 
@@ -135,6 +145,7 @@ struct Sample {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let filters: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
+    let is_floor = std::env::args().any(|argument| argument == "--floor");
     let medium = encode_segment(Size::Medium).await;
     println!("p50/p99 in ms: first queries | first to 50,000 rows | all to segments; per run");
     for (name, scenario) in SCENARIOS {
@@ -143,8 +154,9 @@ async fn main() {
                 true => encode_segment(Size::Large).await,
                 false => Bytes::new(),
             };
-            let result = measure_scenario(scenario, [medium.clone(), medium.clone(), large]).await;
-            println!("{name:27}{result}");
+            let contents = [medium.clone(), medium.clone(), large];
+            let scenario = Scenario { is_floor, ..scenario };
+            println!("{name:27}{}", measure_scenario(scenario, &contents).await);
         }
     }
 }
@@ -161,7 +173,7 @@ async fn encode_segment(size: Size) -> Bytes {
     backend.get_object("0/segment").unwrap()
 }
 
-async fn measure_scenario(scenario: Scenario, contents: [Bytes; 3]) -> String {
+async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
     let (mut samples, mut totals) = (Vec::new(), [0; 4]);
     for seed in 0..scenario.seed_count {
         let (nodes, router) = create_nodes(scenario, contents.clone());
@@ -215,11 +227,8 @@ fn create_nodes(scenario: Scenario, contents: [Bytes; 3]) -> (Vec<Arc<Node>>, Bu
     };
     let runtime = Runtime::new(VirtualPlatform::new(1));
     let create_node = |_| {
-        let config = StorageConfig {
-            bytes_per_second: u64::from(scenario.node_bandwidth) * 1_000_000,
-            ..Default::default()
-        };
-        let storage = Storage::new(Arc::new(create_router()), runtime.clone(), config);
+        let storage =
+            Storage::new(Arc::new(create_router()), runtime.clone(), StorageConfig::default());
         let config = CacheConfig { memory_capacity: scenario.cache_capacity, disk: None };
         let cache = BlockCache::new(storage.clone(), config);
         Arc::new(Node { runtime: runtime.clone(), storage, cache })
@@ -255,7 +264,14 @@ async fn send_queries(
         let replica_count = if size == Size::Large { LARGE_REPLICA_COUNT } else { 1 };
         let replicas = nodes.choose_multiple(&mut random, replica_count);
         let replicas = replicas.map(|node| (node.clone(), Default::default())).collect();
-        Arc::new(Namespace { id: random.random(), size, replicas, is_queried: false.into() })
+        let is_prefetched = !scenario.is_floor;
+        Arc::new(Namespace {
+            id: random.random(),
+            size,
+            replicas,
+            is_prefetched,
+            is_queried: false.into(),
+        })
     };
     let namespaces: Vec<_> = weights.iter().map(create_namespace).collect();
     let select_subset = |namespace: &Namespace| match scenario.scope {
@@ -272,8 +288,11 @@ async fn send_queries(
         let query_count = if random.random_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 1 };
         for _ in (0..query_count).filter(|_| select_subset(namespace) == sent_subset) {
             sleep_until(start + offset).await;
-            let query = time_query(namespace.clone(), SmallRng::from_rng(&mut random));
-            queries.push(tokio::spawn(query));
+            let is_first = !namespace.is_queried.swap(true, Ordering::Relaxed);
+            let (namespace, random) = (namespace.clone(), SmallRng::from_rng(&mut random));
+            if is_first || !scenario.is_floor {
+                queries.push(tokio::spawn(time_query(namespace, is_first, random)));
+            }
         }
         let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * nodes.len() as f64);
         offset += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * mean_gap);
@@ -281,8 +300,8 @@ async fn send_queries(
     try_join_all(queries).await.unwrap()
 }
 
-async fn time_query(namespace: Arc<Namespace>, random: SmallRng) -> Sample {
-    let (start, is_first) = (Instant::now(), !namespace.is_queried.swap(true, Ordering::Relaxed));
+async fn time_query(namespace: Arc<Namespace>, is_first: bool, random: SmallRng) -> Sample {
+    let start = Instant::now();
     let result = namespace.execute_query(random).await;
     let latency_ms = result.map_or(f64::INFINITY, |()| start.elapsed().as_secs_f64() * 1e3);
     Sample { latency_ms, is_first, size: namespace.size }

@@ -98,8 +98,11 @@ impl Backend for Path {
         let size_index = request.key.rsplit('/').next().unwrap().parse::<usize>();
         let bytes = self.store.contents[size_index.or(Err(BackendError::NotFound))?].slice(range);
         let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
+        let observer = request.observer.as_deref();
+        observer.inspect(|observer| observer.record_progress(0));
         for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
             time = self.transfer_bytes(unit.len() as u64, time).await;
+            observer.inspect(|observer| observer.record_progress(unit.len() as u64));
         }
         Ok(Response::Object { bytes, etag: ETag::new("1".to_owned()) })
     }

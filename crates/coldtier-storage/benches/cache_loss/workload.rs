@@ -48,6 +48,7 @@ pub(crate) struct Namespace {
     pub(crate) size: Size,
     /// The nodes that answer its queries, each with its copy of the head.
     pub(crate) replicas: Vec<(Arc<Node>, OnceCell<()>)>,
+    pub(crate) is_prefetched: bool,
     pub(crate) is_queried: AtomicBool,
 }
 
@@ -71,7 +72,7 @@ impl Namespace {
             ranges.retain(|range| object.get_range(range.clone()).is_none());
             object.fetch_ranges(&ranges, &context).await?;
         }
-        if context.counters.count_storage_waits() > 0 {
+        if self.is_prefetched && context.counters.count_storage_waits() > 0 {
             let [rows, _, codes] = self.size.list_sections();
             object.prefetch_after_miss(&[rows.end..codes.end, rows]);
         }

@@ -26,6 +26,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Sends `request` once. A write whose future is dropped may still apply.
     async fn execute(&self, request: Request) -> Result<Response, BackendError>;
 
+    /// Returns the number of buckets.
+    fn count_buckets(&self) -> usize {
+        1
+    }
+
     /// Returns the index of the bucket that holds `key`. Buckets fail independently.
     fn select_bucket(&self, _key: &str) -> usize {
         0
@@ -49,6 +54,18 @@ impl fmt::Display for ETag {
     }
 }
 
+/// Follows a response while it arrives.
+pub trait ProgressObserver: Send + Sync {
+    /// Records the arrival of the headers, with a `byte_count` of 0, or of a part of the body.
+    fn record_progress(&self, byte_count: u64);
+}
+
+impl fmt::Debug for dyn ProgressObserver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ProgressObserver")
+    }
+}
+
 /// A request to a [`Backend`].
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -58,6 +75,8 @@ pub struct Request {
     pub operation: Operation,
     /// Selects the connection pool.
     pub priority: Priority,
+    /// A backend that streams the response of a GET reports to it.
+    pub observer: Option<Arc<dyn ProgressObserver>>,
 }
 
 /// The action of a [`Request`].

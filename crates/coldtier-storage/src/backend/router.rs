@@ -36,6 +36,10 @@ impl Backend for BucketRouter {
         self.buckets[bucket_index].execute(request).await
     }
 
+    fn count_buckets(&self) -> usize {
+        self.buckets.len()
+    }
+
     fn select_bucket(&self, key: &str) -> usize {
         let component = key.split_once('/').map_or(key, |(component, _)| component);
         (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize

@@ -7,20 +7,24 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::{FutureExt, poll_fn};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, AwsCredentialProvider};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientOptions, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     StaticCredentialProvider, UpdateVersion,
 };
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::block_in_place;
 
 use super::s3_transport::{ClassifyingConnector, convert_error};
-use super::{Backend, BackendError, ETag, ObjectEntry, Operation, PutCondition, Request, Response};
+use super::{
+    Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver, PutCondition, Request,
+    Response,
+};
 use crate::{Priority, SetupError};
 
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
@@ -122,13 +126,13 @@ impl S3Backend {
 #[async_trait]
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
-        let Request { key, operation, priority } = request;
+        let Request { key, operation, priority, observer } = request;
         let client =
             if priority == Priority::Lease { &self.lease_client } else { &self.data_client };
         let path = &self.resolve_path(&key)?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
-                get_object(client, path, range, if_none_match, priority).await
+                get_object(client, path, range, if_none_match, priority, observer.as_deref()).await
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
             Operation::List { start_after, limit } => {
@@ -209,6 +213,7 @@ async fn get_object(
     range: Option<Range<u64>>,
     if_none_match: Option<ETag>,
     priority: Priority,
+    observer: Option<&dyn ProgressObserver>,
 ) -> object_store::Result<Response> {
     let mut options = GetOptions {
         range: range.map(Into::into),
@@ -219,11 +224,25 @@ async fn get_object(
     match client.get_opts(path, options).await {
         Ok(mut result) => {
             let etag = require_etag(result.meta.e_tag.take())?;
-            Ok(Response::Object { bytes: result.bytes().await?, etag })
+            Ok(Response::Object { bytes: read_body(result, observer).await?, etag })
         }
         Err(object_store::Error::NotModified { .. }) => Ok(Response::NotModified),
         Err(error) => Err(error),
     }
+}
+
+async fn read_body(
+    result: GetResult,
+    observer: Option<&dyn ProgressObserver>,
+) -> object_store::Result<Bytes> {
+    observer.inspect(|observer| observer.record_progress(0));
+    let mut body = Vec::with_capacity((result.range.end - result.range.start) as usize);
+    let mut parts = result.into_stream();
+    while let Some(part) = parts.try_next().await? {
+        observer.inspect(|observer| observer.record_progress(part.len() as u64));
+        body.extend_from_slice(&part);
+    }
+    Ok(body.into())
 }
 
 async fn put_object(

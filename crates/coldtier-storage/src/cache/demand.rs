@@ -19,26 +19,26 @@ const IDLE_REQUEST_COUNT: f64 = 0.5;
 /// A little more than the GETs of one cold query.
 const ALLOWED_REQUESTS_MIN: f64 = 16.0;
 /// A query waits longer for a chunk than for its ranges, so a chunk costs as much as this many GETs.
-const REQUESTS_PER_CHUNK: f64 = 2.5;
+const REQUESTS_PER_CHUNK: f64 = 1.25;
 /// The GETs that are worth a wait of one second behind the chunks of other queries.
 const REQUESTS_PER_BACKLOG_SECOND: f64 = 160.0;
+/// No wait is worth more GETs than this, a third of what a partition serves in a second.
+const WAIT_REQUESTS_MAX: f64 = 2000.0;
 /// Scales the allowed GETs while the partition throttles.
 const THROTTLING_FACTOR: f64 = 0.125;
 /// Scales the allowed GETs while the active objects exceed the cache.
 const EVICTION_FACTOR: f64 = 4.0;
 
-/// A chunk takes about this fraction of a second of the node's bandwidth.
-const CHUNKS_PER_SECOND: u64 = 64;
-const CHUNK_LENGTH_MIN: u64 = 4 << 20;
-/// 266 ms with the first byte, which is the longest that a query waits for a shared read.
-const CHUNK_LENGTH_MAX: u64 = 16 << 20;
+/// 173 ms with the first byte, which is about the time of a query's own two rounds.
+const CHUNK_LENGTH: u64 = 8 << 20;
+/// Short reads follow a shrinking congestion window sooner.
+const CONGESTED_CHUNK_LENGTH: u64 = 4 << 20;
+const THROTTLED_CHUNK_LENGTH: u64 = 16 << 20;
 
 /// The cost of reading a whole object.
 #[derive(Clone, Copy)]
 pub(super) struct LoadCost {
-    pub(super) chunk_count: u64,
-    /// The time that the node's link needs for the chunks that queries already wait for.
-    pub(super) backlog_seconds: f64,
+    pub(super) byte_count: u64,
     pub(super) evicts_active_data: bool,
 }
 
@@ -64,18 +64,26 @@ impl Demand {
     }
 
     /// Returns whether a query with `deadline` arrived before the others.
-    pub(super) fn is_first_query(&self, deadline: Instant) -> bool {
-        self.earliest_deadline == Some(deadline)
+    pub(super) fn is_first_query(&self, deadline: Instant, now: Instant) -> bool {
+        self.count_requests(now) < IDLE_REQUEST_COUNT || Some(deadline) <= self.earliest_deadline
     }
 
     /// Returns whether the recent GETs are worth more than `cost`.
     pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
-        let allowance = ALLOWED_REQUESTS_MIN.max(cost.chunk_count as f64 * REQUESTS_PER_CHUNK)
-            + cost.backlog_seconds * REQUESTS_PER_BACKLOG_SECOND;
-        let factor = match pressure {
-            Pressure::Throttling => THROTTLING_FACTOR,
-            _ if cost.evicts_active_data => EVICTION_FACTOR,
-            _ => 1.0,
+        let Pressure { bandwidth, .. } = pressure;
+        let chunk_count = cost.byte_count.div_ceil(select_chunk_length(pressure));
+        // The backlog includes this object's chunks as soon as it is hot.
+        let own_seconds = cost.byte_count as f64 / bandwidth.bytes_per_second;
+        let wait_seconds = match bandwidth.is_congested() {
+            true => bandwidth.backlog_seconds.max(own_seconds),
+            false => (bandwidth.backlog_seconds - own_seconds).max(0.0),
+        };
+        let allowance = ALLOWED_REQUESTS_MIN.max(chunk_count as f64 * REQUESTS_PER_CHUNK)
+            + (wait_seconds * REQUESTS_PER_BACKLOG_SECOND).min(WAIT_REQUESTS_MAX);
+        let factor = match (pressure.is_throttled, cost.evicts_active_data) {
+            (true, _) => THROTTLING_FACTOR,
+            (false, true) => EVICTION_FACTOR,
+            (false, false) => 1.0,
         };
         self.count_requests(now) > allowance * factor
     }
@@ -83,6 +91,14 @@ impl Demand {
     fn count_requests(&self, now: Instant) -> f64 {
         let age_seconds = self.updated_at.map_or(0.0, |time| (now - time).as_secs_f64());
         self.request_count * (-age_seconds / DECAY_SECONDS).exp()
+    }
+}
+
+fn select_chunk_length(pressure: Pressure) -> u64 {
+    match (pressure.is_throttled, pressure.bandwidth.is_congested()) {
+        (_, true) => CONGESTED_CHUNK_LENGTH,
+        (true, false) => THROTTLED_CHUNK_LENGTH,
+        (false, false) => CHUNK_LENGTH,
     }
 }
 
@@ -94,9 +110,8 @@ pub(super) struct ChunkGrid {
 }
 
 impl ChunkGrid {
-    pub(super) fn new(object_length: u64, bytes_per_second: u64) -> Self {
-        let max_length =
-            (bytes_per_second / CHUNKS_PER_SECOND).clamp(CHUNK_LENGTH_MIN, CHUNK_LENGTH_MAX);
+    pub(super) fn new(object_length: u64, pressure: Pressure) -> Self {
+        let max_length = select_chunk_length(pressure);
         let chunk_length = object_length.div_ceil(object_length.div_ceil(max_length).max(1));
         Self { chunk_length: chunk_length.max(1).next_multiple_of(PAGE_SIZE), object_length }
     }

@@ -102,6 +102,12 @@ pub(super) fn get_length(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
 
+/// Returns whether `range` overlaps one of the sorted and disjoint `ranges`.
+pub(super) fn overlaps_any(ranges: &[Range<u64>], range: &Range<u64>) -> bool {
+    let index = ranges.partition_point(|other| other.end <= range.start);
+    ranges.get(index).is_some_and(|other| other.start < range.end)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -8,13 +8,13 @@ use futures::future::{join_all, try_join_all};
 
 use super::CachedObject;
 use super::demand::{ChunkGrid, LoadCost};
-use super::extent_map::{ExtentMap, get_length, normalize_ranges};
+use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
 use super::memory::{QueueKind, concatenate_blocks};
 use super::object::FillToken;
 use super::pages::{Block, align_range};
 use super::planner::CostModel;
-use super::shared_read::{Fill, Granularity, PendingRead, PendingReads, SharedRead};
-use crate::scheduler::Pressure;
+use super::shared_read::{Fill, PendingRead, PendingReads, ReadKind, SharedRead};
+use crate::scheduler::{Pressure, REQUEST_OVERHEAD_BYTES};
 use crate::{BackendError, Priority, RequestContext, StorageError};
 
 /// A foreground miss on an object up to this size reads all of it, in one GET.
@@ -23,6 +23,8 @@ const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
 const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
+/// Under congestion, the bytes that a GET is worth fall with this power of the transfer rate.
+const REQUEST_COST_EXPONENT: f64 = 4.0;
 
 /// The GETs that one round waits for.
 struct RoundReads {
@@ -59,16 +61,12 @@ impl CachedObject {
         ranges: &[Range<u64>],
         pending: &PendingReads,
     ) -> Vec<Range<u64>> {
-        let missing = pending.index_reads(Granularity::Chunk).subtract_from(ranges, |_, _| {});
+        let missing = pending.index_reads(ReadKind::Chunk, ranges).subtract_from(ranges, |_, _| {});
         let missing = self.object.extents.read().subtract_from(&missing, |_, _| {});
         match &self.tiers.disk {
             Some(disk) => disk.find_missing(self.object.id, missing),
             None => missing,
         }
-    }
-
-    pub(super) fn create_chunk_grid(&self) -> ChunkGrid {
-        ChunkGrid::new(self.object.length, self.tiers.storage.get_bandwidth())
     }
 
     /// Charges a chunk read to the fill budget.
@@ -82,8 +80,7 @@ impl CachedObject {
         let (storage, length) = (&self.tiers.storage, self.object.length);
         let now = storage.get_runtime().now();
         let cost = LoadCost {
-            chunk_count: length.div_ceil(self.create_chunk_grid().get_chunk_length()),
-            backlog_seconds: storage.sum_promoted_bytes() as f64 / storage.get_bandwidth() as f64,
+            byte_count: length,
             evicts_active_data: !self.tiers.fill_budget.can_afford(length, now),
         };
         length <= self.tiers.get_fill_limits().total_bytes
@@ -187,58 +184,43 @@ impl CachedObject {
             ranges.extend(self.find_missing(slice::from_ref(&(0..self.object.length)), &pending));
             ranges = normalize_ranges(ranges);
         }
-        let (missing, mut joined) = join_reads(&pending, Granularity::Ranges, &ranges);
+        let now = self.tiers.storage.get_runtime().now();
+        let has_demand =
+            context.priority == Priority::Query && self.object.length > SMALL_OBJECT_LENGTH;
+        let is_later =
+            has_demand && !self.object.demand.lock().is_first_query(context.deadline, now);
+        let (mut kind, priority) = match is_later {
+            true => (ReadKind::Later, Priority::LaterQuery),
+            false => (ReadKind::Urgent, context.priority),
+        };
+        let context = &RequestContext { priority, ..context.clone() };
+        let (missing, mut joined) = join_reads(&pending, kind, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let model =
-            CostModel::for_foreground(&missing, context.request_cost, pressure != Pressure::None)
-                .scale_to_bandwidth(self.tiers.storage.get_bandwidth(), pressure);
-        let mut reads = model.plan_reads(&missing);
-        let granularity = self.select_granularity(reads.len(), pressure, context);
-        if granularity == Granularity::Chunk {
-            let (mut missing, joined_chunks) = join_reads(&pending, granularity, &missing);
+        let mut reads = select_cost_model(&missing, context, pressure).plan_reads(&missing);
+        if has_demand {
+            self.object.demand.lock().record_round(reads.len(), context.deadline, now);
+        }
+        if is_later && self.is_hot(pressure) {
+            kind = ReadKind::Chunk;
+            let (mut missing, joined_chunks) = join_reads(&pending, kind, &missing);
             joined_chunks.iter().for_each(PendingRead::promote_read);
             joined.extend(joined_chunks);
-            let grid = self.create_chunk_grid();
+            let grid = ChunkGrid::new(self.object.length, pressure);
             missing.extend(self.find_missing(&grid.align_ranges(&missing), &pending));
             reads = grid.plan_reads(&normalize_ranges(missing));
         }
         let start_read = |range| {
             let read = self.spawn_read(range, Fill::MemoryAndDisk, token, context);
-            if granularity == Granularity::Chunk {
+            if kind == ReadKind::Chunk {
                 read.promote_read();
                 self.record_fill(&read.range);
             }
-            pending.register_read(&read, granularity);
+            pending.register_read(&read, kind);
             read.read
         };
         let joined = joined.into_iter().map(|pending| pending.read).collect();
         RoundReads { own: reads.into_iter().map(start_read).collect(), joined }
-    }
-
-    /// Records a round of `request_count` GETs. Commits and the first query never wait for chunks.
-    fn select_granularity(
-        &self,
-        request_count: usize,
-        pressure: Pressure,
-        context: &RequestContext,
-    ) -> Granularity {
-        if context.priority != Priority::Query || self.object.length <= SMALL_OBJECT_LENGTH {
-            return Granularity::Ranges;
-        }
-        let mut demand = self.object.demand.lock();
-        demand.record_round(
-            request_count,
-            context.deadline,
-            self.tiers.storage.get_runtime().now(),
-        );
-        let is_first_query = demand.is_first_query(context.deadline);
-        drop(demand);
-        if !is_first_query && self.is_hot(pressure) {
-            Granularity::Chunk
-        } else {
-            Granularity::Ranges
-        }
     }
 
     fn build_timeout_error(&self) -> StorageError {
@@ -247,13 +229,32 @@ impl CachedObject {
     }
 }
 
+/// Saves bytes while bandwidth is the scarcest resource, and requests while those are.
+fn select_cost_model(
+    ranges: &[Range<u64>],
+    context: &RequestContext,
+    pressure: Pressure,
+) -> CostModel {
+    let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
+    if bandwidth.is_congested() && !is_throttled {
+        let request_cost =
+            context.request_cost as f64 * bandwidth.rate_ratio.powf(REQUEST_COST_EXPONENT);
+        return CostModel::for_foreground(
+            ranges,
+            REQUEST_OVERHEAD_BYTES.max(request_cost as u64),
+            false,
+        );
+    }
+    CostModel::for_foreground(ranges, context.request_cost, is_throttled || is_connection_limited)
+}
+
 /// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.
 fn join_reads(
     pending: &PendingReads,
-    granularity: Granularity,
+    kind: ReadKind,
     ranges: &[Range<u64>],
 ) -> (Vec<Range<u64>>, Vec<PendingRead>) {
-    let reads = pending.index_reads(granularity);
+    let reads = pending.index_reads(kind, ranges);
     let mut joined = Vec::new();
     let missing = reads.subtract_from(ranges, |_, extent| joined.push(&extent.value));
     joined.dedup_by_key(|pending| pending.range.start);
@@ -267,10 +268,7 @@ async fn wait_for_blocks(
     ranges: &[Range<u64>],
 ) -> Result<Vec<Block>, StorageError> {
     let mut blocks = read.await?;
-    blocks.retain(|block| {
-        let index = ranges.partition_point(|range| range.end <= block.start);
-        ranges.get(index).is_some_and(|range| range.start < block.get_range().end)
-    });
+    blocks.retain(|block| overlaps_any(ranges, &block.get_range()));
     Ok(blocks)
 }
 

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use super::extent_map::get_length;
 use super::pages::PAGE_SIZE;
-use crate::scheduler::Pressure;
 
 /// The longest GET is a third of its round's bytes, within this range: 15 to 19 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
@@ -20,8 +19,6 @@ const FOREGROUND_READ_LENGTH_MAX: u64 = 4 << 20;
 const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
 /// Scales the length and the request cost while requests are the scarce resource.
 const PRESSURE_FACTOR: u64 = 3;
-/// Saving a GET is worth at most 1 ms of the node's bandwidth. See `journal/cache-loss.md`.
-const REQUESTS_PER_LINK_SECOND: u64 = 1000;
 /// Transfer takes about as long as the first byte.
 const BACKGROUND_READ_LENGTH: u64 = 8 << 20;
 
@@ -54,15 +51,6 @@ impl CostModel {
         Self {
             max_length: (factor * length).next_multiple_of(PAGE_SIZE),
             request_cost: factor * request_cost,
-        }
-    }
-
-    /// Reads fewer unneeded bytes on a slow link, unless requests are the scarcer resource.
-    pub(super) fn scale_to_bandwidth(self, bytes_per_second: u64, pressure: Pressure) -> Self {
-        let link_bytes = bytes_per_second / REQUESTS_PER_LINK_SECOND;
-        match pressure {
-            Pressure::None => Self { request_cost: self.request_cost.min(link_bytes), ..self },
-            Pressure::Connections | Pressure::Throttling => self,
         }
     }
 

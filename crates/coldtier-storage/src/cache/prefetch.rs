@@ -12,10 +12,11 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::CachedObject;
+use super::demand::ChunkGrid;
 use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{align_range, split_at_multiples};
-use super::shared_read::{Fill, Granularity, PendingRead};
+use super::shared_read::{Fill, PendingRead, ReadKind};
 use crate::{Priority, RequestContext, StorageError};
 
 /// Further prefetches are dropped. The next miss on their objects requests them again.
@@ -24,7 +25,7 @@ const ACTIVE_OBJECTS_MAX: usize = 1024;
 /// not block the queue.
 const RUNNING_OBJECTS_MAX: usize = 4;
 /// Bounds the reads that are in flight or wait for the disk, and so their memory.
-const CONCURRENT_READS_MAX: usize = 8;
+const CONCURRENT_READS_MAX: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The limits that all prefetches share.
@@ -149,7 +150,8 @@ impl CachedObject {
     /// Splits the part of `ranges` that fits the cache into chunks.
     fn list_chunks(&self, ranges: &[Range<u64>]) -> Vec<(Range<u64>, Fill)> {
         let limits = self.tiers.get_fill_limits();
-        let chunk_length = self.create_chunk_grid().get_chunk_length();
+        let pressure = self.tiers.storage.get_pressure(&self.object.key);
+        let chunk_length = ChunkGrid::new(self.object.length, pressure).get_chunk_length();
         let mut preceding_bytes = 0;
         let mut chunks = Vec::new();
         for range in ranges {
@@ -202,7 +204,7 @@ impl CachedObject {
         let context = RequestContext::new(Priority::Prefetch, self.object.id as u64, deadline);
         self.record_fill(&range);
         let read = self.spawn_read(range, fill, token, &context);
-        pending.register_read(&read, Granularity::Chunk);
+        pending.register_read(&read, ReadKind::Chunk);
         Some(read)
     }
 }

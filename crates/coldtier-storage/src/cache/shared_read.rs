@@ -8,7 +8,7 @@ use coldtier_runtime::{BlockingClass, TaskClass};
 use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, get_length};
+use super::extent_map::{ExtentMap, get_length, overlaps_any};
 use super::memory::QueueKind;
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
@@ -24,11 +24,13 @@ type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
 /// A GET in a task of its own, which is cancelled when its last waiter is.
 pub(super) type SharedRead = Shared<ReadHandle>;
 
-/// What a GET reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Granularity {
-    /// The ranges of one round, in a GET that is short enough for any query to wait for.
-    Ranges,
+/// The purpose of a GET. A round waits only for GETs of its own kind or an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReadKind {
+    /// The ranges of an object's first query or of a commit, which congestion never delays.
+    Urgent,
+    /// The ranges of a query that arrives while the object is still being loaded.
+    Later,
     /// The missing part of a chunk. Only the queries of a hot object wait for it.
     Chunk,
 }
@@ -61,7 +63,7 @@ struct Entry {
     range: Range<u64>,
     read: WeakShared<ReadHandle>,
     promotion: Arc<Promotion>,
-    granularity: Granularity,
+    kind: ReadKind,
 }
 
 /// The GETs of one object that have a waiter.
@@ -69,17 +71,23 @@ struct Entry {
 pub(super) struct PendingReads(Vec<Entry>);
 
 impl PendingReads {
-    pub(super) fn register_read(&mut self, pending: &PendingRead, granularity: Granularity) {
+    pub(super) fn register_read(&mut self, pending: &PendingRead, kind: ReadKind) {
         let (range, promotion) = (pending.range.clone(), pending.promotion.clone());
         let read = pending.read.downgrade();
-        self.0.extend(read.map(|read| Entry { range, read, promotion, granularity }));
+        self.0.extend(read.map(|read| Entry { range, read, promotion, kind }));
     }
 
-    /// Returns the reads that have not failed and that a read of `granularity` may wait for.
-    pub(super) fn index_reads(&self, granularity: Granularity) -> ExtentMap<PendingRead> {
+    /// Returns the reads that overlap the sorted and disjoint `ranges`, that have not failed, and
+    /// that a read of `kind` may wait for.
+    pub(super) fn index_reads(
+        &self,
+        kind: ReadKind,
+        ranges: &[Range<u64>],
+    ) -> ExtentMap<PendingRead> {
         let mut reads = ExtentMap::default();
         for entry in &self.0 {
-            if (granularity == Granularity::Chunk || entry.granularity == granularity)
+            if entry.kind <= kind
+                && overlaps_any(ranges, &entry.range)
                 && let Some(read) = entry.read.upgrade()
                 && read.peek().is_none_or(Result::is_ok)
             {
@@ -91,8 +99,11 @@ impl PendingReads {
     }
 
     pub(super) fn remove_finished(&mut self) {
-        self.0.retain(|entry| entry.read.upgrade().is_some());
-        self.0.shrink_to_fit();
+        // A running task and each `PendingRead` hold the promotion.
+        self.0.retain(|entry| Arc::strong_count(&entry.promotion) > 1);
+        if self.0.is_empty() {
+            self.0.shrink_to_fit();
+        }
     }
 }
 

@@ -1,17 +1,15 @@
-//! The three resources that an attempt needs: its partition, the network link and a connection.
+//! The three resources that an attempt needs: its partition, bandwidth and a connection.
 
 use std::array;
 
+use coldtier_runtime::Runtime;
+
 use super::StorageConfig;
-use super::gate::{Claim, Class, Gate, Limits, Permit};
+use super::bandwidth::BandwidthLimiter;
+use super::gate::{Claim, Gate, Limits, Permit};
 
 /// Eight reads of 16 MiB with their checksums: 500 MB/s.
 const BACKGROUND_BYTES: u64 = 129 << 20;
-/// The link carries the bytes in flight in this time. It is about two round trips, which keeps the
-/// link busy and leaves the backlog in a queue that is fair between tenants.
-const LINK_WINDOW_SECONDS: f64 = 0.16;
-/// Reads up to this length, such as heads and single rows, do not wait for the link.
-const SMALL_READ_BYTES: u64 = 384 << 10;
 
 /// One group for each hexadecimal digit, and one for all other keys.
 const PARTITION_GROUP_COUNT: usize = 17;
@@ -20,81 +18,72 @@ const PARTITION_WINDOW_MIN: u64 = 4;
 /// A partition's queue holds about 5 s of requests.
 const QUEUED_ROUND_TRIPS: usize = 64;
 
-/// The unit of throttling: the reads or the writes of the keys with one first character. A store
-/// may split it further, which costs only some unneeded pacing while it throttles.
+/// The unit of throttling: the reads or the writes of a bucket's keys with one first character.
+/// A store may split it further, which costs only some unneeded pacing while it throttles.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Partition {
+    pub(super) bucket_index: usize,
     group: usize,
     is_read: bool,
 }
 
 impl Partition {
-    pub(super) fn new(key: &str, is_read: bool) -> Self {
+    pub(super) fn new(bucket_index: usize, key: &str, is_read: bool) -> Self {
         let digit = key.chars().next().and_then(|character| character.to_digit(16));
-        Self { group: digit.map_or(PARTITION_GROUP_COUNT - 1, |digit| digit as usize), is_read }
+        Self {
+            bucket_index,
+            group: digit.map_or(PARTITION_GROUP_COUNT - 1, |digit| digit as usize),
+            is_read,
+        }
     }
-}
-
-/// The reason why requests are scarce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pressure {
-    None,
-    /// Queries use over half of the connections.
-    Connections,
-    /// The partition has answered with 503 recently.
-    Throttling,
 }
 
 pub(super) struct Admission {
     config: StorageConfig,
-    partitions: [[Gate; 2]; PARTITION_GROUP_COUNT],
-    link: Gate,
+    /// By bucket index.
+    partitions: Vec<[[Gate; 2]; PARTITION_GROUP_COUNT]>,
+    pub(super) bandwidth: BandwidthLimiter,
     connections: Gate,
 }
 
 /// The right to send one attempt.
 pub(super) struct Permits<'a> {
     partition: Permit<'a>,
-    _link: Option<Permit<'a>>,
+    _bandwidth: Option<[Permit<'a>; 2]>,
     _connection: Permit<'a>,
 }
 
 impl<'a> Permits<'a> {
-    /// Releases the link and the connection, and the partition too if its window is exceeded.
+    /// Releases the bandwidth and the connection, and the partition too if its window is exceeded.
     pub(super) fn keep_partition_permit(self) -> Option<Permit<'a>> {
         Some(self.partition).filter(Permit::is_within_limit)
     }
 }
 
 impl Admission {
-    pub(super) fn new(config: StorageConfig) -> Self {
+    pub(super) fn new(config: StorageConfig, bucket_count: usize, runtime: Runtime) -> Self {
         let connections = Limits {
             requests: config.max_in_flight_requests,
             bytes: config.max_in_flight_bytes,
             background_bytes: BACKGROUND_BYTES,
             queue_length: config.max_queued_requests,
         };
-        let bytes = (config.bytes_per_second as f64 * LINK_WINDOW_SECONDS) as u64;
-        let link = Limits { bytes, background_bytes: bytes.min(BACKGROUND_BYTES), ..connections };
         let partition = Limits { bytes: u64::MAX, background_bytes: u64::MAX, ..connections };
+        let create_gates = |_| array::from_fn(|_| array::from_fn(|_| Gate::new(partition)));
         Self {
+            partitions: (0..bucket_count).map(create_gates).collect(),
+            bandwidth: BandwidthLimiter::new(runtime, bucket_count, config.max_queued_requests),
             config,
-            partitions: array::from_fn(|_| array::from_fn(|_| Gate::new(partition))),
-            link: Gate::new(link),
             connections: Gate::new(connections),
         }
-    }
-
-    pub(super) fn get_config(&self) -> &StorageConfig {
-        &self.config
     }
 
     /// Returns permits if they are available without waiting.
     pub(super) fn try_acquire(&self, partition: Partition, claim: Claim) -> Option<Permits<'_>> {
         Some(Permits {
             partition: self.get_gate(partition).try_acquire(claim)?,
-            _link: match needs_link(partition, claim) {
-                true => Some(self.link.try_acquire(claim)?),
+            _bandwidth: match partition.is_read {
+                true => Some(self.bandwidth.try_acquire(partition.bucket_index, claim)?),
                 false => None,
             },
             _connection: self.connections.try_acquire(claim)?,
@@ -114,8 +103,8 @@ impl Admission {
                 Some(permit) => permit,
                 None => self.get_gate(partition).acquire(claim).await?,
             },
-            _link: match needs_link(partition, claim) {
-                true => Some(self.link.acquire(claim).await?),
+            _bandwidth: match partition.is_read {
+                true => Some(self.bandwidth.acquire(partition.bucket_index, claim).await?),
                 false => None,
             },
             _connection: self.connections.acquire(claim).await?,
@@ -139,15 +128,11 @@ impl Admission {
         2 * self.connections.count_queries() > self.config.max_in_flight_requests
     }
 
-    /// Returns the bytes of promoted reads that wait for the link or use it.
-    pub(super) fn sum_promoted_bytes(&self) -> u64 {
-        self.link.sum_pending_bytes(Class::Promoted)
-    }
-
     /// Returns the numbers of requests in flight and in the queues.
     pub(super) fn count_requests(&self) -> (u64, u64) {
-        let gates = self.partitions.iter().flatten().chain([&self.link, &self.connections]);
-        (self.connections.count_in_flight(), gates.map(Gate::count_queued).sum())
+        let gates = self.partitions.iter().flatten().flatten().chain([&self.connections]);
+        let queued_count: u64 = gates.map(Gate::count_queued).sum();
+        (self.connections.count_in_flight(), queued_count + self.bandwidth.count_queued())
     }
 
     fn resize_window(&self, partition: Partition, resize: impl FnOnce(u64, u64) -> u64) {
@@ -160,10 +145,6 @@ impl Admission {
     }
 
     fn get_gate(&self, partition: Partition) -> &Gate {
-        &self.partitions[partition.group][usize::from(partition.is_read)]
+        &self.partitions[partition.bucket_index][partition.group][usize::from(partition.is_read)]
     }
-}
-
-fn needs_link(partition: Partition, claim: Claim) -> bool {
-    partition.is_read && claim.bytes > SMALL_READ_BYTES
 }

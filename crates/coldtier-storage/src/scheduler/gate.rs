@@ -9,11 +9,19 @@ use tokio::sync::oneshot;
 
 use super::fair_queue::{FairQueue, Ticket};
 
-const CLASSES: [Class; 5] =
-    [Class::Query, Class::Commit, Class::Promoted, Class::Prefetch, Class::Compaction];
+const CLASSES: [Class; 6] = [
+    Class::Query,
+    Class::Commit,
+    Class::LaterQuery,
+    Class::Promoted,
+    Class::Prefetch,
+    Class::Compaction,
+];
 const BACKGROUND_REQUESTS: u64 = 32;
 /// A resource is busy when clients wait for this fraction of its background bytes.
 const BUSY_DIVISOR: u64 = 8;
+/// Later queries may always have this many bytes in flight, which covers the rows of a few.
+const LATER_QUERY_RESERVE_BYTES: u64 = 1 << 20;
 /// Commits may always use this fraction of the limits, so that queries cannot starve them.
 const COMMIT_RESERVE_DIVISOR: u64 = 8;
 /// Callers that have already been served may fill this multiple of the queue length.
@@ -24,6 +32,7 @@ const ADMITTED_QUEUE_FACTOR: usize = 16;
 pub(super) enum Class {
     Query,
     Commit,
+    LaterQuery,
     /// A large read that the queries of a hot object wait for.
     Promoted,
     Prefetch,
@@ -135,7 +144,12 @@ impl Gate {
     }
 
     pub(super) fn count_queries(&self) -> u64 {
-        self.0.lock().usages[Class::Query as usize].requests
+        let [query, _, later_query, ..] = self.0.lock().usages;
+        query.requests + later_query.requests
+    }
+
+    pub(super) fn sum_in_flight_bytes(&self) -> u64 {
+        sum_usages(&self.0.lock().usages).bytes
     }
 
     /// Returns the bytes of the requests of `class` that are queued or in flight.
@@ -156,7 +170,7 @@ impl Gate {
 
 impl State {
     fn count_in_flight(&self) -> u64 {
-        self.usages.iter().map(|usage| usage.requests).sum()
+        sum_usages(&self.usages).requests
     }
 
     fn dispatch_waiters(&mut self) {
@@ -175,29 +189,37 @@ impl State {
 
 impl Limits {
     fn allow_start(&self, usages: &[Usage; CLASSES.len()], class: Class, bytes: u64) -> bool {
-        let [query, commit, promoted, ..] = *usages;
         let own = usages[class as usize];
-        let (foreground_requests, foreground_bytes) =
-            (query.requests + commit.requests, query.bytes + commit.bytes);
+        let more_urgent = sum_usages(&usages[..class.min(Class::Prefetch) as usize]);
         // One request of any size starts, so no class starves. Only prefetch leaves a busy link
         // entirely, since the queries that fill it load what they need.
-        let is_yielding = class == Class::Prefetch
-            && foreground_bytes + promoted.bytes > self.background_bytes / BUSY_DIVISOR;
+        let is_yielding =
+            class == Class::Prefetch && more_urgent.bytes > self.background_bytes / BUSY_DIVISOR;
         if own.requests == 0 && !is_yielding {
             return true;
         }
         if class > Class::Commit {
-            let promoted = if class == Class::Promoted { Usage::default() } else { promoted };
-            return own.requests < BACKGROUND_REQUESTS
-                && own.requests + promoted.requests + foreground_requests < self.requests
-                && own.bytes + promoted.bytes + foreground_bytes + bytes <= self.background_bytes;
+            let fits_bytes = own.bytes + more_urgent.bytes + bytes <= self.background_bytes;
+            return own.requests + more_urgent.requests < self.requests
+                && match class {
+                    Class::LaterQuery => fits_bytes || own.bytes < LATER_QUERY_RESERVE_BYTES,
+                    _ => fits_bytes && own.requests < BACKGROUND_REQUESTS,
+                };
         }
+        let foreground = sum_usages(&usages[..=Class::Commit as usize]);
         let is_in_reserve = class == Class::Commit
             && own.requests < self.requests / COMMIT_RESERVE_DIVISOR
             && own.bytes + bytes <= self.bytes / COMMIT_RESERVE_DIVISOR;
         is_in_reserve
-            || (foreground_requests < self.requests && foreground_bytes + bytes <= self.bytes)
+            || (foreground.requests < self.requests && foreground.bytes + bytes <= self.bytes)
     }
+}
+
+fn sum_usages(usages: &[Usage]) -> Usage {
+    usages.iter().fold(Usage::default(), |sum, usage| Usage {
+        requests: sum.requests + usage.requests,
+        bytes: sum.bytes + usage.bytes,
+    })
 }
 
 impl Usage {

@@ -6,11 +6,8 @@ use coldtier_runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::admission::Partition;
+use super::congestion::CONNECTION_BYTES_PER_SECOND;
 
-/// The nominal transfer rate of one connection.
-const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
-/// A read is expected to share the node's link with this many others.
-const LINK_SHARE_DIVISOR: f64 = 4.0;
 const INITIAL_MEDIAN_LATENCY: Duration = Duration::from_millis(100);
 /// The relative step by which each sample moves the median estimate towards itself.
 const MEDIAN_STEP: f64 = 0.01;
@@ -37,8 +34,6 @@ struct Backoff {
 }
 
 pub(super) struct Health {
-    /// The expected transfer rate of one read.
-    bytes_per_second: f64,
     median_latency: Duration,
     hedge_tokens: f64,
     retry_tokens: f64,
@@ -47,10 +42,8 @@ pub(super) struct Health {
 }
 
 impl Health {
-    pub(super) fn new(now: Instant, link_bytes_per_second: u64) -> Self {
-        let link_share = link_bytes_per_second as f64 / LINK_SHARE_DIVISOR;
+    pub(super) fn new(now: Instant) -> Self {
         Self {
-            bytes_per_second: link_share.min(CONNECTION_BYTES_PER_SECOND),
             median_latency: INITIAL_MEDIAN_LATENCY,
             hedge_tokens: HEDGE_TOKENS_MAX,
             retry_tokens: RETRY_TOKENS_MAX,
@@ -107,7 +100,7 @@ impl Health {
     }
 
     fn estimate_transfer(&self, byte_count: u64) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
+        Duration::from_secs_f64(byte_count as f64 / CONNECTION_BYTES_PER_SECOND)
     }
 
     fn get_backoff(&self, partition: Partition, now: Instant) -> Option<&Backoff> {

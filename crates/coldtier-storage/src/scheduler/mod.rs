@@ -2,11 +2,14 @@
 //! The measurements behind the constants are in `journal/scheduler.md`.
 
 mod admission;
+mod bandwidth;
+mod congestion;
 mod fair_queue;
 mod gate;
 mod health;
 mod outage;
 mod policy;
+mod transfer;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,11 +20,13 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-pub(crate) use self::admission::Pressure;
 use self::admission::{Admission, Partition, Permits};
+use self::bandwidth::BandwidthEstimate;
+pub(crate) use self::bandwidth::REQUEST_OVERHEAD_BYTES;
 use self::gate::{Claim, Class, Permit};
 use self::health::Health;
 use self::outage::OutageDetector;
+use self::transfer::Transfer;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
 
@@ -38,8 +43,6 @@ pub struct StorageConfig {
     /// The queue length of one priority at which a caller's first request is refused. At the
     /// default limits, 2,048 requests drain in four round trips.
     pub max_queued_requests: usize,
-    /// The rate at which this node can receive from the store. It must be positive.
-    pub bytes_per_second: u64,
 }
 
 impl Default for StorageConfig {
@@ -48,9 +51,18 @@ impl Default for StorageConfig {
             max_in_flight_requests: 512,
             max_in_flight_bytes: 192 << 20,
             max_queued_requests: 2048,
-            bytes_per_second: 1_250_000_000,
         }
     }
+}
+
+/// The state of the resources that the reads of one key need.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pressure {
+    /// The partition has answered with 503 recently.
+    pub(crate) is_throttled: bool,
+    /// Queries use over half of the connections.
+    pub(crate) is_connection_limited: bool,
+    pub(crate) bandwidth: BandwidthEstimate,
 }
 
 /// Is set when a query starts to wait for a large read, which then precedes prefetch and is hedged.
@@ -89,6 +101,7 @@ impl Call<'_> {
             _ if self.promotion.initialized() => Class::Promoted,
             Priority::Lease | Priority::Query => Class::Query,
             Priority::Commit => Class::Commit,
+            Priority::LaterQuery => Class::LaterQuery,
             Priority::Prefetch => Class::Prefetch,
             Priority::Compaction => Class::Compaction,
         };
@@ -99,12 +112,12 @@ impl Call<'_> {
 
 impl Scheduler {
     pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
-        let health = Mutex::new(Health::new(runtime.now(), config.bytes_per_second));
+        let health = Mutex::new(Health::new(runtime.now()));
         Self {
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
+            admission: Admission::new(config, backend.count_buckets(), runtime.clone()),
             backend,
             runtime,
-            admission: Admission::new(config),
             health,
             metrics: Mutex::default(),
         }
@@ -113,13 +126,13 @@ impl Scheduler {
     /// Returns the final outcome of a request. Overload of this node is reported as
     /// [`BackendError::Throttled`]. A read that a client waits for fails early in an outage.
     pub(crate) async fn execute(
-        &self,
+        self: &Arc<Self>,
         key: &str,
         operation: Operation,
         context: &RequestContext,
         promotion: &Promotion,
     ) -> Outcome {
-        let partition = Partition::new(key, policy::is_read(&operation));
+        let partition = self.select_partition(key, policy::is_read(&operation));
         let expected_bytes = policy::estimate_bytes(&operation);
         let call = Call { key, operation, context, promotion, partition, expected_bytes };
         let wait_for_outage = async {
@@ -134,7 +147,7 @@ impl Scheduler {
         }
     }
 
-    async fn send_with_retries(&self, call: &Call<'_>) -> Outcome {
+    async fn send_with_retries(self: &Arc<Self>, call: &Call<'_>) -> Outcome {
         let mut kept_permit = None;
         let mut failure_count = 0;
         loop {
@@ -155,21 +168,13 @@ impl Scheduler {
     }
 
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
-        if self.health.lock().was_throttled(Partition::new(key, true), self.runtime.now()) {
-            Pressure::Throttling
-        } else if self.admission.is_request_limited() {
-            Pressure::Connections
-        } else {
-            Pressure::None
+        let partition = self.select_partition(key, true);
+        let is_throttled = self.health.lock().was_throttled(partition, self.runtime.now());
+        Pressure {
+            is_throttled,
+            is_connection_limited: self.admission.is_request_limited(),
+            bandwidth: self.admission.bandwidth.estimate_bandwidth(partition.bucket_index),
         }
-    }
-
-    pub(crate) fn sum_promoted_bytes(&self) -> u64 {
-        self.admission.sum_promoted_bytes()
-    }
-
-    pub(crate) fn get_config(&self) -> &StorageConfig {
-        self.admission.get_config()
     }
 
     pub(crate) fn get_metrics(&self) -> StorageMetrics {
@@ -179,6 +184,10 @@ impl Scheduler {
 
     pub(crate) fn get_runtime(&self) -> &Runtime {
         &self.runtime
+    }
+
+    fn select_partition(&self, key: &str, is_read: bool) -> Partition {
+        Partition::new(self.backend.select_bucket(key), key, is_read)
     }
 
     /// Waits for the permits of an attempt. A lease needs none.
@@ -238,11 +247,10 @@ impl Scheduler {
     }
 
     /// Sends an attempt, and a second one if the first is a slow read that a client waits for.
-    async fn send_hedged(&self, call: &Call<'_>, failure_count: u32) -> Outcome {
+    async fn send_hedged(self: &Arc<Self>, call: &Call<'_>, failure_count: u32) -> Outcome {
         let start = self.runtime.now();
         let timeout = policy::compute_timeout(&call.operation, failure_count);
-        let deadline = call.context.deadline.min(start + timeout);
-        let mut first = pin!(self.send_attempt(call, deadline));
+        let mut first = pin!(self.send_attempt(call, timeout));
         if !matches!(call.operation, Operation::Get { .. }) {
             return first.await;
         }
@@ -259,7 +267,7 @@ impl Scheduler {
             },
         };
         self.metrics.lock().hedge_count += 1;
-        let second = pin!(self.send_attempt(call, deadline));
+        let second = pin!(self.send_attempt(call, timeout));
         let (Either::Left((outcome, other)) | Either::Right((outcome, other))) =
             select(first, second).await;
         match outcome {
@@ -274,13 +282,19 @@ impl Scheduler {
         self.runtime.sleep_until(start + delay).await;
     }
 
+    /// A congested path gets no hedge, which would be as slow and add to the congestion.
     fn admit_hedge(&self, call: &Call) -> Option<Permits<'_>> {
+        if self.admission.bandwidth.estimate_bandwidth(call.partition.bucket_index).is_congested() {
+            return None;
+        }
         let permits = self.admission.try_acquire(call.partition, call.create_claim())?;
         self.health.lock().try_spend_hedge(call.partition, self.runtime.now()).then_some(permits)
     }
 
-    async fn send_attempt(&self, call: &Call<'_>, deadline: Instant) -> Outcome {
-        let start = self.runtime.now();
+    async fn send_attempt(self: &Arc<Self>, call: &Call<'_>, idle_timeout: Duration) -> Outcome {
+        let transfer =
+            Transfer::new(self.clone(), call.partition.bucket_index, call.expected_bytes);
+        let (start, deadline) = (transfer.started_at, call.context.deadline);
         if start >= deadline {
             return Err(BackendError::NotSent("the deadline has passed".into()));
         }
@@ -291,11 +305,16 @@ impl Scheduler {
             key: call.key.to_owned(),
             operation: call.operation.clone(),
             priority: call.context.priority,
+            observer: Some(transfer.clone()),
         };
-        let outcome = self.runtime.run_until(deadline, self.backend.execute(request)).await;
-        let outcome = outcome.unwrap_or_else(|_| {
-            Err(BackendError::Unknown(format!("no response within {:.0?}", deadline - start)))
-        });
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.backend.execute(request) => outcome,
+            () = transfer.wait_for_timeout(idle_timeout, deadline) => {
+                let duration = self.runtime.now() - start;
+                Err(BackendError::Unknown(format!("no response within {duration:.0?}")))
+            }
+        };
         self.outage_detector.record_outcome(call.key, &outcome);
         self.record_outcome(call, &outcome, start);
         outcome

@@ -1,7 +1,7 @@
 //! Tells a bucket that has stopped responding from a request that is merely slow.
 //!
 //! A slow read may wait until its deadline, as long as its bucket answers other requests. Any
-//! answer counts, including throttling. See `journal/storage-outage.md`.
+//! answer counts, including throttling and a part of a body. See `journal/storage-outage.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,8 +51,12 @@ impl OutageDetector {
 
     pub(super) fn record_outcome(&self, key: &str, outcome: &Outcome) {
         if !matches!(outcome, Err(BackendError::NotSent(_) | BackendError::Unknown(_))) {
-            self.silences.lock().remove(&self.backend.select_bucket(key));
+            self.record_answer(self.backend.select_bucket(key));
         }
+    }
+
+    pub(super) fn record_answer(&self, bucket_index: usize) {
+        self.silences.lock().remove(&bucket_index);
     }
 
     /// Completes when the bucket of `key` is unresponsive.
@@ -99,7 +103,8 @@ impl OutageDetector {
         let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);
         let (detector, key) = (self.clone(), format!("{prefix}/{PROBE_OBJECT_NAME}"));
         let operation = Operation::Get { range: None, if_none_match: None };
-        let request = Request { key: key.clone(), operation, priority: Priority::Query };
+        let request =
+            Request { key: key.clone(), operation, priority: Priority::Query, observer: None };
         self.runtime.spawn(async move {
             let Self { backend, runtime, .. } = &*detector;
             let deadline = runtime.now() + PROBE_TIMEOUT;

@@ -47,7 +47,8 @@ pub(super) fn count_bytes(operation: &Operation, response: &Response) -> u64 {
     }
 }
 
-/// Returns the timeout of an attempt. It grows with `failure_count`, so a slow store still answers.
+/// Returns how long an attempt may receive nothing. It grows with `failure_count`, so a slow store
+/// still answers.
 pub(super) fn compute_timeout(operation: &Operation, failure_count: u32) -> Duration {
     let base = match operation {
         Operation::Get { .. } => READ_TIMEOUT,

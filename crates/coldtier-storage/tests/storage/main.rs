@@ -3,6 +3,7 @@
 
 mod cache_loss;
 mod conformance;
+mod congestion;
 mod disk_cache;
 mod fetch;
 mod keys;

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_storage::backend::{Request, Response};
+use coldtier_simstore::SharedLink;
+use coldtier_storage::backend::{ProgressObserver, Request, Response};
 use coldtier_storage::{Backend, BackendError, MemoryBackend};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 pub(crate) const LATENCY: Duration = Duration::from_millis(80);
 const BYTES_PER_SECOND: f64 = 90e6;
+const PART_LENGTH: usize = 64 << 10;
 
 /// What happens to one request.
 pub(crate) enum Behavior {
@@ -34,12 +37,18 @@ pub(crate) struct ModelStore {
     pub(crate) memory: MemoryBackend,
     script: Mutex<Script>,
     requests: Mutex<Vec<Request>>,
+    link: Mutex<Option<Arc<SharedLink>>>,
 }
 
 impl ModelStore {
     pub(crate) fn new() -> Arc<Self> {
         let script = Mutex::new(Box::new(|_: &mut Request| Behavior::NORMAL) as Script);
-        Arc::new(Self { memory: MemoryBackend::new(), script, requests: Mutex::default() })
+        Arc::new(Self {
+            memory: MemoryBackend::new(),
+            script,
+            requests: Mutex::default(),
+            link: Mutex::default(),
+        })
     }
 
     pub(crate) fn set_script(&self, script: impl FnMut(&mut Request) -> Behavior + Send + 'static) {
@@ -52,6 +61,23 @@ impl ModelStore {
         self.set_script(move |_| behaviors.next().unwrap_or(Behavior::NORMAL));
     }
 
+    /// Makes the responses share `megabytes_per_second`.
+    pub(crate) fn limit_bandwidth(&self, megabytes_per_second: u32) {
+        *self.link.lock() = Some(SharedLink::new(megabytes_per_second));
+    }
+
+    async fn transfer_body(&self, body: &[u8], observer: Option<&dyn ProgressObserver>) {
+        observer.inspect(|observer| observer.record_progress(0));
+        let mut time = Instant::now();
+        for length in body.chunks(PART_LENGTH).map(|part| part.len() as u64) {
+            let link = self.link.lock().clone();
+            let link_time = link.map_or(time, |link| link.reserve_transfer(length, time));
+            time = link_time.max(time + Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND));
+            tokio::time::sleep_until(time).await;
+            observer.inspect(|observer| observer.record_progress(length));
+        }
+    }
+
     /// Returns the requests since the previous call, in order of arrival.
     pub(crate) fn take_requests(&self) -> Vec<Request> {
         std::mem::take(&mut self.requests.lock())
@@ -61,17 +87,17 @@ impl ModelStore {
 #[async_trait]
 impl Backend for ModelStore {
     async fn execute(&self, mut request: Request) -> Result<Response, BackendError> {
-        self.requests.lock().push(request.clone());
+        self.requests.lock().push(Request { observer: None, ..request.clone() });
         let behavior = self.script.lock()(&mut request);
         let latency = if let Behavior::Answer(latency) = behavior { latency } else { LATENCY };
         tokio::time::sleep(latency).await;
         if let Behavior::Fail(error) = behavior {
             return Err(error);
         }
+        let observer = request.observer.clone();
         let mut response = self.memory.apply_request(request)?;
         if let Response::Object { bytes, .. } = &mut response {
-            tokio::time::sleep(Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND))
-                .await;
+            self.transfer_body(bytes, observer.as_deref()).await;
             if matches!(behavior, Behavior::CorruptBody) {
                 *bytes = [&[!bytes[0]], &bytes[1..]].concat().into();
             }

@@ -1,0 +1,140 @@
+//! Congestion control: how many bytes of deferrable reads may be in flight.
+//!
+//! A bottleneck divides its bandwidth equally between connections, so the transfer rate of this
+//! node's responses is also the rate that any node's query gets there. As in TCP Vegas (Brakmo and
+//! Peterson, 1995), a window follows the ratio of that rate to a target below the uncongested rate.
+//! The time to the first byte is ignored, because it varies widely on an idle store. The
+//! measurements are in `journal/congestion-control.md`.
+
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+/// The nominal transfer rate of one connection.
+pub(super) const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
+/// About the bandwidth-delay product of one connection. A longer read takes no larger share of a
+/// bottleneck, so it counts as this many bytes.
+pub(super) const READ_WEIGHT_MAX: u64 = 4 << 20;
+const INITIAL_WINDOW_BYTES: f64 = 4.0 * READ_WEIGHT_MAX as f64;
+/// One long read in about 1.4 s.
+const WINDOW_BYTES_MIN: f64 = READ_WEIGHT_MAX as f64 / 8.0;
+/// The target rate of a connection, as a share of its uncongested rate.
+const TARGET_RATE_SHARE: f64 = 0.5;
+/// The mean age of the transfers in a measurement.
+const RATE_DECAY_SECONDS: f64 = 0.1;
+/// The rate ratio falls at once, and rises from 0 to 1 in this time.
+const RATIO_RECOVERY_SECONDS: f64 = 2.0;
+/// The uncongested rate halves in about a minute of slower transfers, so that a store with slow
+/// connections does not count as congested forever.
+const BASE_RATE_DECAY_SECONDS: f64 = 90.0;
+/// A measurement is valid for this long.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(5);
+/// The least transfer time, summed over connections, that gives a measurement.
+const MEASURED_SECONDS_MIN: f64 = 0.02;
+
+/// The mean transfer rate of one connection, and the mean weight of the reads in flight.
+#[derive(Clone, Copy)]
+pub(super) struct Measurement {
+    pub(super) bytes_per_second: f64,
+    pub(super) in_flight_weight: f64,
+}
+
+/// Exponentially decaying sums over the parts of response bodies.
+#[derive(Default)]
+pub(super) struct RateMeter {
+    bytes: f64,
+    seconds: f64,
+    weighted_bytes: f64,
+    updated_at: Option<Instant>,
+}
+
+impl RateMeter {
+    /// Records that one connection received `byte_count` bytes in `duration`.
+    pub(super) fn record_part(
+        &mut self,
+        byte_count: u64,
+        duration: Duration,
+        in_flight_weight: u64,
+        now: Instant,
+    ) {
+        let age = self.updated_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        let decay = (-age.as_secs_f64() / RATE_DECAY_SECONDS).exp();
+        self.bytes = self.bytes * decay + byte_count as f64;
+        self.seconds = self.seconds * decay + duration.as_secs_f64();
+        self.weighted_bytes =
+            self.weighted_bytes * decay + byte_count as f64 * in_flight_weight as f64;
+    }
+
+    pub(super) fn get_measurement(&self) -> Option<Measurement> {
+        let seconds = self.seconds.max(self.bytes / CONNECTION_BYTES_PER_SECOND);
+        (seconds >= MEASURED_SECONDS_MIN).then(|| Measurement {
+            bytes_per_second: self.bytes / seconds,
+            in_flight_weight: self.weighted_bytes / self.bytes,
+        })
+    }
+}
+
+/// The congestion window of one bucket, or of the node's link.
+pub(super) struct Window {
+    bytes: f64,
+    base_rate: f64,
+    rate_ratio: f64,
+    /// The time and the rate of the last measurement.
+    last_rate: Option<(Instant, f64)>,
+}
+
+impl Window {
+    pub(super) fn new() -> Self {
+        Self {
+            bytes: INITIAL_WINDOW_BYTES,
+            base_rate: CONNECTION_BYTES_PER_SECOND,
+            rate_ratio: 1.0,
+            last_rate: None,
+        }
+    }
+
+    pub(super) fn get_bytes(&self, now: Instant) -> u64 {
+        let is_current = self.get_rate(MEASUREMENT_LIFETIME, now).is_some();
+        (if is_current { self.bytes } else { self.bytes.max(INITIAL_WINDOW_BYTES) }) as u64
+    }
+
+    /// Returns the measured rate of one connection, unless it is older than `max_age`.
+    pub(super) fn get_rate(&self, max_age: Duration, now: Instant) -> Option<f64> {
+        self.last_rate.filter(|&(time, _)| now - time < max_age).map(|(_, rate)| rate)
+    }
+
+    /// Returns the lowest recent ratio of the measured rate to the target rate, up to 1.
+    pub(super) fn get_rate_ratio(&self, now: Instant) -> f64 {
+        let age = self.last_rate.map_or(Duration::ZERO, |(time, _)| now - time);
+        (self.rate_ratio + age.as_secs_f64() / RATIO_RECOVERY_SECONDS).min(1.0)
+    }
+
+    pub(super) fn is_update_due(&self, now: Instant) -> bool {
+        self.get_rate(MEASUREMENT_INTERVAL, now).is_none()
+    }
+
+    pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
+        let Measurement { bytes_per_second, in_flight_weight } = measurement;
+        let previous_bytes = self.get_bytes(now) as f64;
+        let previous_ratio = self.get_rate_ratio(now);
+        let previous = self.last_rate.replace((now, bytes_per_second));
+        let age = previous.map_or(Duration::ZERO, |(time, _)| MEASUREMENT_LIFETIME.min(now - time));
+        let decay = (-age.as_secs_f64() / BASE_RATE_DECAY_SECONDS).exp();
+        self.base_rate = bytes_per_second.max(self.base_rate * decay);
+        let ratio = bytes_per_second / self.get_target_rate();
+        self.rate_ratio = ratio.min(previous_ratio);
+        // This weight would bring the rate to its target, if every node scaled its own alike.
+        self.bytes = (in_flight_weight * ratio).max(WINDOW_BYTES_MIN);
+        if ratio >= 1.0 {
+            self.bytes = self.bytes.max(previous_bytes);
+        }
+        if self.rate_ratio >= 1.0 {
+            self.bytes = self.bytes.max((ratio - 1.0) * INITIAL_WINDOW_BYTES);
+        }
+    }
+
+    fn get_target_rate(&self) -> f64 {
+        self.base_rate * TARGET_RATE_SHARE
+    }
+}
