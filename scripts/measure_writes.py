@@ -31,6 +31,9 @@ NODE_ENVIRONMENT = {
 SAVE_ROW_COUNT = 10
 WARM_SAVE_COUNT = 200
 COLD_SAVE_COUNT = 50
+HOT_SAVE_COUNT, HOT_SAVE_RATE, HOT_FILE_COUNT = 800, 40, 2000
+CPU_METRIC = "coldtier_process_cpu_seconds"
+COMPACTED_METRIC = "coldtier_compacted_bytes"
 
 
 @dataclass
@@ -107,9 +110,9 @@ def measure_ingest(node: Node, arguments: str) -> str:
     )
 
 
-def encode_save(generator: random.Random, text: str) -> bytes:
-    """Returns a write that replaces the rows of one of 100 files with excerpts of `text`."""
-    file_index = generator.randrange(100)
+def encode_save(generator: random.Random, text: str, file_count: int = 100) -> bytes:
+    """Returns a write that replaces one of `file_count` files with excerpts of `text`."""
+    file_index = generator.randrange(file_count)
     path, rows = f"saved/{file_index}.py", []
     for row_index in range(SAVE_ROW_COUNT):
         elements = struct.pack("<768f", *(generator.gauss() for _ in range(768)))
@@ -120,9 +123,33 @@ def encode_save(generator: random.Random, text: str) -> bytes:
     return json.dumps({"delete_by_filter": ["path", "Eq", path], "upsert_rows": rows}).encode()
 
 
-def measure_saves(node: Node, arguments: str) -> str:
+def load_namespace(node: Node, arguments: str) -> str:
+    """Loads one namespace and returns the path of its write route."""
     node.call_bench(f"load {arguments}")
-    namespace = json.loads(node.send_request("/v1/namespaces"))["namespaces"][0]["id"]
+    name = json.loads(node.send_request("/v1/namespaces"))["namespaces"][0]["id"]
+    return f"/v2/namespaces/{name}"
+
+
+def measure_hot_saves(node: Node, arguments: str) -> str:
+    path = load_namespace(node, arguments)
+    generator, text = random.Random(0), Path(argparse.__file__).read_text()
+    bodies = [encode_save(generator, text, HOT_FILE_COUNT) for _ in range(HOT_SAVE_COUNT)]
+    start_seconds = node.sum_metric(CPU_METRIC)
+    start_bytes = node.sum_metric(COMPACTED_METRIC)
+    with ThreadPoolExecutor(HOT_SAVE_RATE) as pool:
+        saves = []
+        for body in bodies:
+            saves.append(pool.submit(node.send_request, path, body))
+            time.sleep(generator.expovariate(HOT_SAVE_RATE))
+        for save in saves:
+            save.result()
+    cpu_ms = (node.sum_metric(CPU_METRIC) - start_seconds) * 1000 / HOT_SAVE_COUNT
+    compacted_kb = (node.sum_metric(COMPACTED_METRIC) - start_bytes) / 1000 / HOT_SAVE_COUNT
+    return f"{cpu_ms:.2f} CPU ms and {compacted_kb:.0f} KB of compaction a save"
+
+
+def measure_saves(node: Node, arguments: str) -> str:
+    path = load_namespace(node, arguments)
     generator, text = random.Random(0), Path(argparse.__file__).read_text()
 
     def time_save(is_cold: bool) -> float:
@@ -130,13 +157,12 @@ def measure_saves(node: Node, arguments: str) -> str:
         if is_cold:
             node.send_request("/admin/drop-caches", b"")
         start = time.monotonic()
-        node.send_request(f"/v2/namespaces/{namespace}", body)
+        node.send_request(path, body)
         return (time.monotonic() - start) * 1000
 
-    cpu_metric = "coldtier_process_cpu_seconds"
-    start_seconds = node.sum_metric(cpu_metric)
+    start_seconds = node.sum_metric(CPU_METRIC)
     warm = sorted(time_save(False) for _ in range(WARM_SAVE_COUNT))
-    cpu_ms = (node.sum_metric(cpu_metric) - start_seconds) * 1000 / WARM_SAVE_COUNT
+    cpu_ms = (node.sum_metric(CPU_METRIC) - start_seconds) * 1000 / WARM_SAVE_COUNT
     cold = sorted(time_save(True) for _ in range(COLD_SAVE_COUNT))
     return (
         f"warm p50 {warm[len(warm) // 2]:.0f} p99 {warm[len(warm) * 99 // 100]:.0f} ms, "
@@ -162,6 +188,7 @@ SCENARIOS: dict[str, tuple[int, Callable[[Node, str], str], str]] = {
     "many": (1, measure_ingest, "--namespaces 4 --rows 50000"),
     "small": (1, measure_ingest, "--namespaces 4000 --rows 75"),
     "saves": (1, measure_saves, f"{ONE_NAMESPACE} 50000"),
+    "hot-saves": (1, measure_hot_saves, f"{ONE_NAMESPACE} 50000"),
     "queries": (1, measure_queries_during_ingest, "--namespaces 3 --rows 50000"),
     "100x1": (1, measure_ingest, f"{ONE_NAMESPACE} 20000 --batch-rows 100 --concurrency 1"),
     "100x32": (2, measure_ingest, f"{ONE_NAMESPACE} 100000 --batch-rows 100 --concurrency 32"),

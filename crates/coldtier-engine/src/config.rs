@@ -18,7 +18,8 @@ pub struct EngineConfig {
     pub query_timeout: Duration,
     /// The size at which the tail is flushed to an object. A head holds at most twice as much.
     pub tail_bytes: u64,
-    /// The most segment objects in a namespace; further writes wait for compaction.
+    /// The most segment objects in a namespace of up to 50,000 rows; further writes wait for
+    /// compaction. The limit grows slowly with the row count.
     pub segment_count_max: usize,
     /// Scales the compactions that run at once. Each unit needs about 120 MiB.
     pub compaction_concurrency: usize,

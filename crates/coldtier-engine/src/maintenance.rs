@@ -49,6 +49,7 @@ impl Engine {
             let inputs = policy::select_active_inputs(
                 contents,
                 &namespace.compacting_ids.lock(),
+                *namespace.latest_write.lock(),
                 &self.config,
             );
             if inputs.is_empty() {

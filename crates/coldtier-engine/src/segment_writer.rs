@@ -19,6 +19,9 @@ use crate::{Engine, Result};
 /// A build of more rows takes over 5 ms, which no query should wait for.
 const FOREGROUND_ROW_COUNT_MAX: usize = 128;
 
+/// Estimates the header of a stored value, and its share of the id.
+const VALUE_OVERHEAD_BYTES: usize = 24;
+
 /// Returns the pool that builds a write of `row_count` rows.
 pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
     if row_count <= FOREGROUND_ROW_COUNT_MAX {
@@ -50,7 +53,9 @@ pub(crate) struct NewSegment {
 impl SegmentOutput {
     /// Builds a segment of `documents` in memory.
     pub(crate) fn build(schema: Arc<Schema>, documents: Vec<Document>) -> Result<Self, IndexError> {
-        let mut builder = SegmentBuilder::new(schema, None);
+        let values = documents.iter().flat_map(|document| &document.attributes);
+        let byte_count = values.map(|(_, value)| value.get_logical_size() + VALUE_OVERHEAD_BYTES);
+        let mut builder = SegmentBuilder::with_capacity(schema, byte_count.sum());
         documents.into_iter().try_for_each(|document| builder.add(&document))?;
         Self::finish(builder, None)
     }
@@ -66,7 +71,7 @@ impl SegmentOutput {
             return Ok(Self { built, data: OutputData::Memory(data.into()) });
         };
         let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
-        let mut writer = BufWriter::with_capacity(1 << 20, ScratchFile::new(file));
+        let mut writer = BufWriter::with_capacity(256 << 10, ScratchFile::new(file));
         let built = builder.finish(&mut writer)?;
         let file = writer.into_inner().map_err(IntoInnerError::into_error)?;
         Ok(Self { built, data: OutputData::File(file, path) })

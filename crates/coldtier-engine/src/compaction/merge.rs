@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldtier_index::model::{Document, IndexError, Schema};
+use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::segment::SegmentBuilder;
 use coldtier_runtime::{BlockingClass, TaskClass};
 use coldtier_storage::{RequestContext, StorageError};
@@ -87,12 +87,9 @@ impl Engine {
         let read_ahead_count = (batches.len() / READ_AHEAD_DIVISOR)
             .clamp(READ_AHEAD_BATCH_COUNT_MIN, READ_AHEAD_BATCH_COUNT_MAX);
         let mut reads = stream::iter(batches).map(start_read).buffered(read_ahead_count);
-        while let Some(documents) = reads.next().await {
-            let documents = documents?;
-            let add_batch = move || {
-                documents.into_iter().try_for_each(|document| builder.add(&document))?;
-                Ok::<_, IndexError>(builder)
-            };
+        while let Some(batch) = reads.next().await {
+            let batch = batch?;
+            let add_batch = move || builder.add_batch(&batch).map(|()| builder);
             builder = self.runtime.run_blocking(pool, add_batch).await?;
         }
 
@@ -134,11 +131,17 @@ async fn read_batch(
     schema: Arc<Schema>,
     segment: HeadSegment,
     ordinals: Vec<u32>,
-) -> Result<Vec<Document>> {
-    let segment = segment.live.segment;
-    executor
-        .run_plan(|reader| async move { segment.read_documents(&reader, &schema, &ordinals).await })
-        .await
+) -> Result<SegmentBuilder> {
+    // Decompression enlarges the rows.
+    let byte_count =
+        segment.get_stored_bytes() / segment.count_rows() * ordinals.len() as u64 * 5 / 4;
+    let stage_rows = |reader| async move {
+        let rows = segment.live.segment.read_rows(&reader, &ordinals).await?;
+        let mut batch = SegmentBuilder::with_capacity(schema, byte_count as usize);
+        rows.into_iter().try_for_each(|row| batch.add(&row.decode_document(|_| true)?))?;
+        Ok(batch)
+    };
+    executor.run_plan(stage_rows).await
 }
 
 #[async_trait]

@@ -35,6 +35,7 @@ impl Engine {
     /// Fails if adding `new_segments` would exceed the limit on segment objects.
     pub(crate) fn check_capacity(
         &self,
+        namespace: &Namespace,
         head: &Head,
         new_segments: &[HeadSegment],
     ) -> CommitResult<()> {
@@ -43,7 +44,8 @@ impl Engine {
             let tail_bytes = contents.count_tail_bytes() + segment.get_stored_bytes();
             !segment.is_inline() || tail_bytes > 2 * self.config.tail_bytes
         };
-        if contents.count_objects() >= self.config.segment_count_max
+        if contents.count_objects()
+            >= policy::compute_object_limit(contents, *namespace.latest_write.lock(), &self.config)
             && new_segments.iter().any(needs_object)
         {
             return Err(CommitError::Backpressure);

@@ -13,6 +13,22 @@ const TAIL_SEGMENT_COUNT_MAX: usize = 4;
 /// The fewest objects of similar size that are worth a merge.
 const TIER_SEGMENT_COUNT_MIN: usize = 4;
 
+/// The factor by which a merge must exceed its largest input, which bounds the rewrites of a row
+/// by the logarithm of the namespace's size.
+const GROWTH_FACTOR_MIN: f64 = 2.0;
+
+/// During a bulk load, a merge waits for this share of the object limit that larger objects leave.
+/// The rest takes the writes that arrive while it runs.
+const LOADING_FAN_IN_SHARE: f64 = 0.45;
+
+/// Above this row count, the object limit grows with this power of it. A cold query's request
+/// budget grows faster.
+const LIMIT_BASE_ROW_COUNT: f64 = 50_000.0;
+const LIMIT_EXPONENT: f64 = 0.18;
+
+/// `disable_backpressure` multiplies the object limit by this, which still bounds the head.
+const DISABLED_BACKPRESSURE_FACTOR: usize = 4;
+
 /// A flush absorbs objects up to this multiple of `tail_bytes`, and so stays quick.
 const FLUSH_SIZE_FACTOR_MAX: u64 = 4;
 
@@ -27,6 +43,18 @@ const IDLE_DELETED_RATIO_MAX: f64 = 0.08;
 
 /// An idle namespace rewrites its base once the other segments reach this share of it.
 const SMALL_TO_BASE_RATIO_MAX: f64 = 0.1;
+
+/// The kind of a write. That of a namespace's latest write selects its merge policy.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum WriteKind {
+    /// It fits the tail. Eager merges keep the objects few, for queries.
+    #[default]
+    Edit,
+    /// It adds an object. Merges wait for more inputs, which saves rewrites.
+    Bulk,
+    /// It has `disable_backpressure`.
+    Unthrottled,
+}
 
 type Segments<'a> = Vec<&'a HeadSegment>;
 
@@ -43,17 +71,29 @@ pub(crate) fn select_tail_inputs<'a>(
         return tail;
     }
     let input_count = match tail.len().checked_sub(TAIL_SEGMENT_COUNT_MAX + 1) {
-        Some(excess_count) => count_tier(&tail).max(excess_count + 2),
+        Some(excess_count) => count_tier(&tail, |_| GROWTH_FACTOR_MIN).max(excess_count + 2),
         None => 0,
     };
     tail.truncate(input_count);
     tail
 }
 
+/// Returns the object count at which a write that adds an object must wait.
+pub(crate) fn compute_object_limit(
+    contents: &Contents,
+    write_kind: WriteKind,
+    config: &EngineConfig,
+) -> usize {
+    let size_factor = (contents.count_rows() as f64 / LIMIT_BASE_ROW_COUNT).max(1.0);
+    let limit = (config.segment_count_max as f64 * size_factor.powf(LIMIT_EXPONENT)) as usize;
+    if write_kind == WriteKind::Unthrottled { limit * DISABLED_BACKPRESSURE_FACTOR } else { limit }
+}
+
 /// Selects the inputs of a background compaction while the namespace takes writes.
 pub(crate) fn select_active_inputs<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
+    write_kind: WriteKind,
     config: &EngineConfig,
 ) -> Segments<'a> {
     let (mut tail, mut objects) = partition_available(contents, compacting_ids);
@@ -71,25 +111,44 @@ pub(crate) fn select_active_inputs<'a>(
     while has_long_merge && is_long_merge(&objects) {
         objects.pop();
     }
+    let object_limit = compute_object_limit(contents, write_kind, config);
+    let compute_fan_in = |input: &HeadSegment| {
+        let is_larger =
+            |other: &&HeadSegment| other.estimate_live_bytes() > 2 * input.estimate_live_bytes();
+        let larger_count = contents.segments.iter().filter(is_larger).count();
+        LOADING_FAN_IN_SHARE * object_limit.saturating_sub(larger_count) as f64
+    };
+    let count_long_inputs = |fan_in: f64| TIER_SEGMENT_COUNT_MIN.max(fan_in as usize);
     let is_blocked = has_long_merge
-        && compacting_ids.len() <= TIER_SEGMENT_COUNT_MIN
-        && contents.count_objects() >= config.segment_count_max;
+        && compacting_ids.len() <= count_long_inputs(LOADING_FAN_IN_SHARE * object_limit as f64)
+        && contents.count_objects() >= object_limit;
+    let doubling_count = count_tier(&objects, |_| GROWTH_FACTOR_MIN);
+    let (tier_count, uneven_count_max) = if write_kind == WriteKind::Edit {
+        (doubling_count, config.segment_count_max / 2)
+    } else {
+        (
+            count_tier(&objects, |input| compute_fan_in(input).max(GROWTH_FACTOR_MIN)),
+            object_limit * 3 / 4,
+        )
+    };
     let is_outdated = |object| needs_rewrite(&[object], &contents.schema, ACTIVE_DELETED_RATIO_MAX);
-    let tier_count = count_tier(&objects);
     let input_count = if let Some(index) = objects.iter().copied().position(is_outdated) {
         index + 1
-    } else if tier_count >= TIER_SEGMENT_COUNT_MIN || is_blocked {
+    } else if tier_count >= TIER_SEGMENT_COUNT_MIN {
         tier_count
-    } else if compacting_ids.is_empty() && objects.len() > (config.segment_count_max / 2).max(1) {
+    } else if is_blocked {
+        doubling_count
+    } else if compacting_ids.is_empty() && objects.len() > uneven_count_max.max(1) {
         // The sizes are too uneven for a tier, but the count must stay clear of its limit.
-        tier_count.max(2)
+        doubling_count.max(2)
     } else {
         0
     };
     objects.truncate(input_count);
     if is_long_merge(&objects) {
         // The other objects keep merging meanwhile, which makes room for writes.
-        objects.drain(..input_count.saturating_sub(TIER_SEGMENT_COUNT_MIN));
+        let kept_count = count_long_inputs(compute_fan_in(objects[input_count - 1]));
+        objects.drain(..input_count.saturating_sub(kept_count));
     }
     objects
 }
@@ -130,11 +189,13 @@ fn partition_available<'a>(
     segments.into_iter().partition(|segment| segment.is_inline())
 }
 
-/// Returns the length of the longest prefix of `sorted` whose merge at least doubles the size of
-/// every input, which bounds the rewrites of a row by the logarithm of the namespace's size.
-fn count_tier(sorted: &[&HeadSegment]) -> usize {
+/// Returns the length of the longest prefix of `sorted` whose merge exceeds its largest input by
+/// that input's growth factor.
+fn count_tier(sorted: &[&HeadSegment], get_growth_factor: impl Fn(&HeadSegment) -> f64) -> usize {
     let is_tier = |&count: &usize| {
-        sorted[count - 1].estimate_live_bytes() <= count_live_bytes(&sorted[..count - 1])
+        let largest = sorted[count - 1];
+        get_growth_factor(largest) * largest.estimate_live_bytes() as f64
+            <= count_live_bytes(&sorted[..count]) as f64
     };
     (2..=sorted.len()).rfind(is_tier).unwrap_or(0)
 }

@@ -18,6 +18,7 @@ use self::resolve::{Resolution, RowOperations, resolve_write};
 use crate::commit::{
     CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
 };
+use crate::compaction::policy::WriteKind;
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
@@ -141,7 +142,8 @@ impl Mutation for PreparedWrite {
             return Err(CommitError::Stale);
         }
         check_generation(head, self.get_new_segments())?;
-        engine.check_capacity(head, self.get_new_segments())?;
+        *namespace.latest_write.lock() = self.get_kind();
+        engine.check_capacity(namespace, head, self.get_new_segments())?;
 
         let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
             self.resolve(scope, head.get_segments()).await?;
@@ -150,7 +152,7 @@ impl Mutation for PreparedWrite {
             .await?
             .map(|patched| patched.segment);
         check_generation(head, &patched)?;
-        engine.check_capacity(head, patched.as_slice())?;
+        engine.check_capacity(namespace, head, patched.as_slice())?;
 
         let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));
         contents.schema = self.schema.clone();
@@ -167,6 +169,14 @@ impl Mutation for PreparedWrite {
 }
 
 impl PreparedWrite {
+    fn get_kind(&self) -> WriteKind {
+        match &self.upserts {
+            _ if self.operations.disable_backpressure => WriteKind::Unthrottled,
+            Some(upserts) if !upserts.segment.is_inline() => WriteKind::Bulk,
+            _ => WriteKind::Edit,
+        }
+    }
+
     async fn resolve(
         &self,
         scope: &CommitScope<'_>,

@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coldtier_index::model::{BoundWrite, Document, Filter, Id, Patch, Result, WriteRequest};
+use coldtier_index::model::{BoundWrite, Document, Id, Patch, Result, WriteRequest};
 use coldtier_index::plan::Reader;
-use coldtier_index::query::evaluate_condition;
+use coldtier_index::query::Condition;
 use coldtier_index::segment::Snapshot;
 use futures::future::{try_join, try_join3};
 
@@ -28,6 +28,7 @@ pub(super) struct RowOperations {
     allow_partial_delete: bool,
     allow_partial_patch: bool,
     return_affected_ids: bool,
+    pub(super) disable_backpressure: bool,
 }
 
 impl RowOperations {
@@ -42,6 +43,7 @@ impl RowOperations {
             allow_partial_delete: request.delete_by_filter_allow_partial,
             allow_partial_patch: request.patch_by_filter_allow_partial,
             return_affected_ids: request.return_affected_ids,
+            disable_backpressure: request.disable_backpressure,
         }
     }
 
@@ -136,10 +138,15 @@ impl Resolver<'_> {
     /// `addresses` has the current row of each id of [`RowOperations::list_ids`].
     fn apply_operations_by_id(&mut self, addresses: Vec<Option<RowAddress>>) -> Result<()> {
         let RowOperations { upserts, bound, .. } = self.operations;
+        let schema = &self.snapshot.schema;
+        let compile = |filter| Condition::compile(schema, filter);
+        let upsert_condition = bound.conditions.upsert.as_ref().map(compile).transpose()?;
+        let patch_condition = bound.conditions.patch.as_ref().map(compile).transpose()?;
+        let delete_condition = bound.conditions.delete.as_ref().map(compile).transpose()?;
         let mut addresses = addresses.into_iter();
         for ((index, document), address) in upserts.iter().enumerate().zip(&mut addresses) {
             if let Some(address) = address {
-                if !self.check_condition(&bound.conditions.upsert, address, Some(document))? {
+                if !self.check_condition(&upsert_condition, address, Some(document)) {
                     self.resolution.skipped_upserts.push(index);
                     continue;
                 }
@@ -152,14 +159,14 @@ impl Resolver<'_> {
             let mut incoming = Document { id: id.clone(), attributes: Vec::new() };
             apply_patch(&mut incoming, patch);
             if let Some(address) = address
-                && self.check_condition(&bound.conditions.patch, address, Some(&incoming))?
+                && self.check_condition(&patch_condition, address, Some(&incoming))
             {
                 self.patch_row(address, patch);
             }
         }
         for (id, address) in bound.deletes.iter().zip(addresses) {
             if let Some(address) = address
-                && self.check_condition(&bound.conditions.delete, address, None)?
+                && self.check_condition(&delete_condition, address, None)
             {
                 self.delete_row(address);
                 self.resolution.outcome.row_counts.deleted += 1;
@@ -171,18 +178,13 @@ impl Resolver<'_> {
 
     fn check_condition(
         &self,
-        condition: &Option<Filter>,
+        condition: &Option<Condition>,
         address: RowAddress,
         incoming: Option<&Document>,
-    ) -> Result<bool> {
-        condition.as_ref().map_or(Ok(true), |condition| {
-            evaluate_condition(
-                &self.snapshot.schema,
-                condition,
-                &self.documents[&address],
-                incoming,
-            )
-        })
+    ) -> bool {
+        condition
+            .iter()
+            .all(|condition| condition.matches_document(&self.documents[&address], incoming))
     }
 
     fn delete_row(&mut self, address: RowAddress) {

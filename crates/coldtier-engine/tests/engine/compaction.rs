@@ -58,18 +58,44 @@ async fn writer_is_refused_when_compaction_is_behind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn disabled_backpressure_raises_the_object_limit() {
+    let config =
+        EngineConfig { compaction_concurrency: 0, segment_count_max: 2, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
+    let write_batch = |start: u64| {
+        node.write_rows(WriteRequest {
+            disable_backpressure: true,
+            ..create_upsert(start..start + 300)
+        })
+    };
+    for start in (0..2400).step_by(300) {
+        write_batch(start).await.unwrap();
+    }
+    let result = write_batch(2400).await;
+    assert!(matches!(result, Err(EngineError::CompactionBehind(_))), "{result:?}");
+    node.assert_ids(0..2400).await;
+
+    // An ordinary write waits until the count is within the ordinary limit.
+    let config = EngineConfig { segment_count_max: 2, ..create_config() };
+    let node = node.start_peer(config).activate().await;
+    node.write_rows(create_upsert(2400..2700)).await.unwrap();
+    assert!(count_objects(&node.get_metadata().await) <= 2);
+    node.assert_ids(0..2700).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_deleted_during_a_compaction_stay_deleted() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..300)).await.unwrap();
     node.write_rows(create_delete(0..10)).await.unwrap();
-    for start in [300, 600, 900] {
+    for start in (300..1800).step_by(300) {
         node.write_rows(create_upsert(start..start + 300)).await.unwrap();
     }
     assert_eq!(node.engine.get_metrics().compaction_backlog, 1);
     node.write_rows(create_delete(200..700)).await.unwrap();
     sleep_seconds(20).await;
     assert_eq!(count_objects(&node.get_metadata().await), 1);
-    node.fail_over().await.assert_ids((10..200).chain(700..1200)).await;
+    node.fail_over().await.assert_ids((10..200).chain(700..1800)).await;
 }
 
 #[tokio::test(start_paused = true)]

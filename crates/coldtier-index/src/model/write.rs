@@ -32,6 +32,8 @@ pub struct WriteRequest {
     pub create_namespace: Option<bool>,
     /// Lists the affected ids in the result.
     pub return_affected_ids: bool,
+    /// Whether the write may commit while compaction is behind, at a cost to cold queries.
+    pub disable_backpressure: bool,
 }
 
 /// Conditions that an existing document must satisfy for an operation by id to apply.

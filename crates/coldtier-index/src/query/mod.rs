@@ -81,15 +81,20 @@ pub async fn find_matches(
     Ok(matches.iter().map(RowSet::to_bitmap).collect())
 }
 
-/// Reports whether `current` satisfies the bound write `condition`. `new` supplies the values of
-/// `$ref_new`, which are null without it.
-pub fn evaluate_condition(
-    schema: &Schema,
-    condition: &Filter,
-    current: &Document,
-    new: Option<&Document>,
-) -> Result<bool> {
-    Ok(CompiledFilter::compile(schema, condition, new)?.matches_document(current))
+/// A write condition that is compiled for many rows.
+pub struct Condition<'a>(CompiledFilter<'a>);
+
+impl<'a> Condition<'a> {
+    /// Compiles the bound `filter`.
+    pub fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
+        CompiledFilter::compile(schema, filter).map(Self)
+    }
+
+    /// Reports whether `current` satisfies the condition. `new` supplies the values of `$ref_new`,
+    /// which are null without it.
+    pub fn matches_document(&self, current: &Document, new: Option<&Document>) -> bool {
+        self.0.matches_document(current, new)
+    }
 }
 
 async fn execute_row_query(context: Context<'_>, query: &RowQuery) -> Result<Vec<ResultRow>> {

@@ -119,7 +119,11 @@ fn write_vector<T: Copy, const N: usize>(
     encode: impl Fn(T) -> [u8; N],
 ) {
     output.push(tag);
-    output.extend(elements.iter().flat_map(|&element| encode(element)));
+    let start = output.len();
+    output.resize(start + N * elements.len(), 0);
+    for (bytes, &element) in output[start..].as_chunks_mut().0.iter_mut().zip(elements) {
+        *bytes = encode(element);
+    }
 }
 
 fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -> Vec<T> {

@@ -22,3 +22,4 @@ pub(crate) use distance::ExactScorer;
 pub(crate) use index::VectorIndex;
 pub use search::{Neighbor, VectorSearch, search_vectors};
 pub(crate) use simd::{Simd, compute_mask, iterate_set_bits};
+pub(crate) use space::{VectorClass, classify_vector};

@@ -1,15 +1,15 @@
 //! The space in which the index works: every metric becomes the squared Euclidean distance.
 
-use super::distance::compute_squared_norm;
+use super::distance::{compute_squared_norm, decode_elements};
 use super::simd::Simd;
-use crate::model::DistanceMetric;
+use crate::model::{DistanceMetric, VectorType};
 
 /// The largest squared norm for which distance estimates cannot overflow an `f32`.
 const SQUARED_NORM_MAX: f64 = 1e30;
 
 /// How the index treats a vector.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum VectorClass {
+pub(crate) enum VectorClass {
     /// Its distances can be estimated from a code.
     Quantizable,
     /// It is too large for estimates, so its distances are always computed exactly.
@@ -21,6 +21,13 @@ pub(super) enum VectorClass {
 /// Returns the length of a rotated vector, which is also the number of bits of a code.
 pub(super) fn get_padded_dimension_count(dimension_count: usize) -> usize {
     dimension_count.next_multiple_of(64)
+}
+
+/// Classifies a vector that is `stored` as little-endian elements.
+pub(crate) fn classify_vector(vector_type: VectorType, stored: &[u8]) -> VectorClass {
+    let mut vector = vec![0.0; vector_type.dimension_count as usize];
+    decode_elements(vector_type.element_type, stored, &mut vector);
+    normalize_vector(vector_type.metric, &mut vector)
 }
 
 /// Classifies `vector`, and scales it to unit length if `metric` ignores length.

@@ -13,7 +13,7 @@ const CHECKSUM_SIZE: u64 = 8;
 const FORMAT_VERSION: u8 = 1;
 /// The allocation and eviction unit of the memory cache. Blocks end at its multiples. With the
 /// allocator's header, 64 pages would occupy 320 KiB.
-const BLOCK_SIZE: u64 = 63 * PAGE_SIZE;
+pub(super) const BLOCK_SIZE: u64 = 63 * PAGE_SIZE;
 
 /// Consecutive logical bytes of an object.
 #[derive(Clone)]

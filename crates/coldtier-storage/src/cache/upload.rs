@@ -1,21 +1,22 @@
 //! Writes immutable objects as checksummed pages.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::slice;
 
 use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
+use futures::TryFutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 
 use super::extent_map::get_length;
-use super::memory::{QueueKind, concatenate_blocks};
+use super::memory::QueueKind;
 use super::object::FillToken;
-use super::pages::{Block, PAGE_SIZE, PageCodec, compute_encoded_length, split_at_multiples};
+use super::pages::{BLOCK_SIZE, Block, PageCodec, compute_encoded_length, split_at_multiples};
 use super::{BlockCache, CachedObject, UploadSource};
 use crate::backend::{Operation, Response};
 use crate::scheduler::Promotion;
@@ -23,10 +24,12 @@ use crate::{BackendError, ETag, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
 const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
-const PART_LENGTH_MIN: u64 = 8 << 20;
+const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
 /// 480 MB/s, with about 90 MiB of buffers.
 const CONCURRENT_PARTS_MAX: usize = 10;
+/// Bounds the threads and source buffers of an upload.
+const CONCURRENT_PREPARATIONS_MAX: usize = 2;
 
 enum Source {
     Local(UploadSource),
@@ -38,8 +41,7 @@ struct Upload<'a> {
     token: FillToken,
     source: Source,
     context: &'a RequestContext,
-    /// Parts are prepared in turn, so that an upload takes one thread and one source buffer.
-    preparation_lock: Mutex<()>,
+    preparation_permits: Semaphore,
 }
 
 impl BlockCache {
@@ -86,8 +88,8 @@ impl BlockCache {
     ) -> Result<(), StorageError> {
         let destination = self.open(key, length);
         let token = FillToken::new(&destination.object);
-        let upload =
-            Upload { destination, token, source, context, preparation_lock: Mutex::default() };
+        let preparation_permits = Semaphore::new(CONCURRENT_PREPARATIONS_MAX);
+        let upload = Upload { destination, token, source, context, preparation_permits };
         let result = if length <= SINGLE_PUT_LENGTH_MAX {
             upload.write_whole().await
         } else {
@@ -139,13 +141,15 @@ impl Upload<'_> {
 
     async fn complete_upload(&self, upload_id: &str) -> Result<(), StorageError> {
         let length = self.destination.object.length;
-        let part_length = length.div_ceil(PART_COUNT_MAX).next_multiple_of(PAGE_SIZE);
-        let ranges = split_at_multiples(0..length, part_length.max(PART_LENGTH_MIN));
-        let parts = stream::iter(ranges.enumerate())
-            .map(|(part_index, range)| self.write_part(upload_id, part_index, range))
-            .buffered(CONCURRENT_PARTS_MAX)
-            .try_collect()
-            .await?;
+        let part_length = length.div_ceil(PART_COUNT_MAX).max(PART_LENGTH_MIN);
+        let ranges = split_at_multiples(0..length, part_length.next_multiple_of(BLOCK_SIZE));
+        let write_part = |(index, range)| {
+            self.write_part(upload_id, index, range).map_ok(move |etag| (index, etag))
+        };
+        // A slow part does not hold up later ones.
+        let parts =
+            stream::iter(ranges.enumerate()).map(write_part).buffer_unordered(CONCURRENT_PARTS_MAX);
+        let parts = parts.try_collect::<BTreeMap<_, _>>().await?.into_values().collect();
         match self
             .execute(Operation::CompleteUpload { upload_id: upload_id.to_owned(), parts })
             .await
@@ -182,15 +186,19 @@ impl Upload<'_> {
     /// Returns the pages of `range`, and adds its bytes to the cache.
     async fn prepare_part(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
         let is_local = matches!(self.source, Source::Local(_));
-        let _guard = if is_local { Some(self.preparation_lock.lock().await) } else { None };
-        let block = Block { start: range.start, bytes: self.read_source(range).await? };
+        let _permit = if is_local { Some(self.preparation_permits.acquire().await) } else { None };
+        let (end, blocks) = (range.end, self.read_source(range).await?);
         let (tiers, token) = (self.destination.tiers.clone(), self.token.clone());
         let limits = tiers.get_fill_limits();
-        let end = block.get_range().end;
         let is_cached = is_local && end <= limits.total_bytes;
+        let is_shared = matches!(self.source, Source::Local(UploadSource::Bytes(_)));
         let encode = move || {
-            let pages = PageCodec::for_store(token.object.length).encode(slice::from_ref(&block));
-            (pages, if is_cached { block.split_for_cache() } else { Vec::new() })
+            let pages = PageCodec::for_store(token.object.length).encode(&blocks);
+            match (is_cached, is_shared) {
+                (false, _) => (pages, Vec::new()),
+                (true, false) => (pages, blocks),
+                (true, true) => (pages, blocks.iter().flat_map(Block::split_for_cache).collect()),
+            }
         };
         let (pages, blocks) =
             tiers.storage.get_runtime().run_blocking(BlockingClass::Disk, encode).await;
@@ -203,10 +211,11 @@ impl Upload<'_> {
         Ok(pages.into())
     }
 
-    async fn read_source(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
+    async fn read_source(&self, range: Range<u64>) -> Result<Vec<Block>, StorageError> {
         match &self.source {
             Source::Local(UploadSource::Bytes(bytes)) => {
-                Ok(bytes.slice(range.start as usize..range.end as usize))
+                let bytes = bytes.slice(range.start as usize..range.end as usize);
+                Ok(vec![Block { start: range.start, bytes }])
             }
             Source::Local(UploadSource::File(path)) => {
                 let runtime = self.destination.tiers.storage.get_runtime();
@@ -215,20 +224,23 @@ impl Upload<'_> {
                     .run_blocking(BlockingClass::Disk, move || read_file(&owned_path, range));
                 read.await.map_err(|error| convert_file_error(self.get_key(), path, &error))
             }
-            Source::Stored(_) if range.is_empty() => Ok(Bytes::new()),
+            Source::Stored(_) if range.is_empty() => Ok(Vec::new()),
             Source::Stored(source) => {
-                let blocks =
-                    source.read_from_store(range.clone(), self.context, &Promotion::new()).await?;
-                Ok(concatenate_blocks(&blocks, &range))
+                source.read_from_store(range, self.context, &Promotion::new()).await
             }
         }
     }
 }
 
-fn read_file(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
-    let mut bytes = vec![0; get_length(&range) as usize];
-    File::open(path)?.read_exact_at(&mut bytes, range.start)?;
-    Ok(bytes.into())
+/// Reads `range` as blocks that the cache can keep.
+fn read_file(path: &Path, range: Range<u64>) -> io::Result<Vec<Block>> {
+    let file = File::open(path)?;
+    let read_block = |range: Range<u64>| {
+        let mut bytes = vec![0; get_length(&range) as usize];
+        file.read_exact_at(&mut bytes, range.start)
+            .map(|()| Block { start: range.start, bytes: bytes.into() })
+    };
+    split_at_multiples(range, BLOCK_SIZE).map(read_block).collect()
 }
 
 fn convert_file_error(key: &str, path: &Path, error: &io::Error) -> StorageError {

@@ -14,7 +14,9 @@ use self::tokens::{TokenCondition, TokenMode};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::row_set::RowSet;
-use crate::model::{AttributeId, Document, Filter, Predicate, Result, Schema, Value};
+use crate::model::{
+    AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
+};
 use crate::plan::Reader;
 use crate::segment::{LiveSegment, Segment};
 
@@ -27,7 +29,7 @@ pub(super) async fn read_matches(
     let Some(filter) = filter else {
         return Ok(context.snapshot.segments.iter().map(RowSet::from_live_rows).collect());
     };
-    let filter = CompiledFilter::compile(&context.snapshot.schema, filter, None)?;
+    let filter = CompiledFilter::compile(&context.snapshot.schema, filter)?;
     context.join_segments(|live| filter.read_live_rows(context.reader, live)).await
 }
 
@@ -38,6 +40,8 @@ pub(super) enum CompiledFilter<'a> {
     Not(Box<Self>),
     Value(AttributeRef<'a>, ValueCondition),
     Tokens(AttributeRef<'a>, TokenCondition),
+    /// Compares with an attribute of the incoming document, in a write condition.
+    CompareWithNew(AttributeRef<'a>, Comparison, AttributeRef<'a>),
 }
 
 /// The index has no token positions, so it only bounds the rows that match a token sequence.
@@ -48,28 +52,22 @@ enum Approximation {
 }
 
 impl<'a> CompiledFilter<'a> {
-    /// `new` supplies the values of `$ref_new`.
-    pub(super) fn compile(
-        schema: &'a Schema,
-        filter: &'a Filter,
-        new: Option<&Document>,
-    ) -> Result<Self> {
-        let compile = |filter| Self::compile(schema, filter, new);
+    pub(super) fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
+        let compile = |filter| Self::compile(schema, filter);
         Ok(match filter {
             Filter::And(filters) => Self::And(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Or(filters) => Self::Or(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Not(filter) => Self::Not(Box::new(compile(filter)?)),
             Filter::Attribute(name, predicate) => {
-                Self::compile_predicate(schema, AttributeRef::find(schema, name)?, predicate, new)?
+                Self::compile_predicate(schema, AttributeRef::find(schema, name)?, predicate)?
             }
         })
     }
 
     fn compile_predicate(
-        schema: &Schema,
+        schema: &'a Schema,
         attribute: AttributeRef<'a>,
-        predicate: &Predicate,
-        new: Option<&Document>,
+        predicate: &'a Predicate,
     ) -> Result<Self> {
         let compile_tokens = |query, mode| {
             let condition = TokenCondition::new(attribute.get_text_options()?, query, mode);
@@ -81,8 +79,7 @@ impl<'a> CompiledFilter<'a> {
             }
             Predicate::CompareWithNew(comparison, name) => {
                 let source = AttributeRef::find(schema, name)?;
-                let operand = new.map_or(Value::Null, |new| source.visit_value(new, Value::clone));
-                ValueCondition::from_comparison(*comparison, &operand)
+                return Ok(Self::CompareWithNew(attribute, *comparison, source));
             }
             Predicate::AnyCompare(comparison, operand) => {
                 ValueCondition::from_comparison(*comparison, operand).without_missing_values()
@@ -101,11 +98,23 @@ impl<'a> CompiledFilter<'a> {
         Ok(Self::Value(attribute, condition))
     }
 
-    pub(super) fn matches_document(&self, document: &Document) -> bool {
+    /// `new` supplies the values of `$ref_new`, which are null without it.
+    pub(super) fn matches_document(&self, document: &Document, new: Option<&Document>) -> bool {
         match self {
-            Self::And(filters) => filters.iter().all(|filter| filter.matches_document(document)),
-            Self::Or(filters) => filters.iter().any(|filter| filter.matches_document(document)),
-            Self::Not(filter) => !filter.matches_document(document),
+            Self::And(filters) => {
+                filters.iter().all(|filter| filter.matches_document(document, new))
+            }
+            Self::Or(filters) => {
+                filters.iter().any(|filter| filter.matches_document(document, new))
+            }
+            Self::Not(filter) => !filter.matches_document(document, new),
+            Self::CompareWithNew(attribute, comparison, source) => {
+                let compare =
+                    |operand: &Value| ValueCondition::from_comparison(*comparison, operand);
+                let condition = new
+                    .map_or_else(|| compare(&Value::Null), |new| source.visit_value(new, compare));
+                attribute.visit_value(document, |value| condition.matches_value(value))
+            }
             Self::Value(attribute, condition) => {
                 attribute.visit_value(document, |value| condition.matches_value(value))
             }
@@ -129,7 +138,8 @@ impl<'a> CompiledFilter<'a> {
         let undecided = subset.into_complement().into_intersection(&matches).list_rows();
         for batch in segment.split_scan(&undecided) {
             for (&ordinal, row) in batch.iter().zip(segment.read_rows(reader, batch).await?) {
-                if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?) {
+                if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?, None)
+                {
                     matches.remove(ordinal);
                 }
             }
@@ -141,7 +151,9 @@ impl<'a> CompiledFilter<'a> {
         match self {
             Self::And(filters) | Self::Or(filters) => filters.iter().any(|f| f.uses_attribute(id)),
             Self::Not(filter) => filter.uses_attribute(id),
-            Self::Value(attribute, _) | Self::Tokens(attribute, _) => attribute.has_id(id),
+            Self::Value(attribute, _)
+            | Self::Tokens(attribute, _)
+            | Self::CompareWithNew(attribute, ..) => attribute.has_id(id),
         }
     }
 
@@ -149,7 +161,7 @@ impl<'a> CompiledFilter<'a> {
         match self {
             Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::has_token_sequence),
             Self::Not(filter) => filter.has_token_sequence(),
-            Self::Value(..) => false,
+            Self::Value(..) | Self::CompareWithNew(..) => false,
             Self::Tokens(_, condition) => condition.needs_positions(),
         }
     }
@@ -187,6 +199,9 @@ impl<'a> CompiledFilter<'a> {
                     let field = attribute.open_value_field(segment, reader)?;
                     condition.read_rows(field, attribute.value_type, row_count).await
                 }
+                Self::CompareWithNew(..) => Err(IndexError::InvalidRequest(
+                    "$ref_new is valid only in a write condition".into(),
+                )),
                 Self::Tokens(_, condition)
                     if condition.needs_positions() && approximation == Approximation::Subset =>
                 {

@@ -30,16 +30,19 @@ use self::rows::RowWriter;
 pub use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;
 use self::staging::StagedRows;
-use self::vectors::VectorColumn;
+use self::vectors::{ClusteredColumn, VectorColumn};
 use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::reader::collect_attribute_ids;
-use super::root::{Root, needs_value_field};
+use super::root::{Root, VectorSection, needs_value_field};
 use super::row::{Row, RowEncoder};
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
 };
+
+/// A smaller build stays on the calling thread.
+const PARALLEL_ROW_COUNT_MIN: u32 = 2048;
 
 /// The result of [`SegmentBuilder::finish`].
 #[derive(Clone, Debug)]
@@ -87,9 +90,21 @@ impl SegmentBuilder {
         }
     }
 
+    /// Creates a builder in memory, with room for documents of about `byte_count` bytes.
+    pub fn with_capacity(schema: Arc<Schema>, byte_count: usize) -> Self {
+        let mut builder = Self::new(schema, None);
+        builder.rows.spill.reserve_bytes(byte_count);
+        builder
+    }
+
     /// Adds a document, without the attributes that the schema lacks.
     pub fn add(&mut self, document: &Document) -> Result<()> {
-        self.check_id(&document.id)?;
+        let id_type = match document.id {
+            Id::Uint(_) => ScalarType::Uint,
+            Id::String(_) => ScalarType::String,
+            Id::Uuid(_) => ScalarType::Uuid,
+        };
+        self.check_ids(id_type, 1)?;
         self.vector_columns.iter().try_for_each(|column| column.check_type(document))?;
         let attributes =
             document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
@@ -106,53 +121,85 @@ impl SegmentBuilder {
         Ok(())
     }
 
+    /// Adds the documents of `batch`, a builder with the same schema and no scratch directory. A
+    /// large build stages its batches on several threads this way.
+    pub fn add_batch(&mut self, batch: &Self) -> Result<()> {
+        let Some(id_type) = batch.id_type else { return Ok(()) };
+        self.check_ids(id_type, batch.rows.get_row_count())?;
+        let (row_index, row_offset) =
+            (self.rows.get_row_count(), self.rows.append_rows(&batch.rows)?);
+        for (column, other) in self.vector_columns.iter_mut().zip(&batch.vector_columns) {
+            column.append_column(other, row_index, row_offset);
+        }
+        for (has_values, other) in self.has_values.values_mut().zip(batch.has_values.values()) {
+            *has_values |= other;
+        }
+        Ok(())
+    }
+
     /// Returns a length that the data of the added documents seldom exceeds.
     pub fn estimate_data_length(&self) -> usize {
         self.rows.get_size(0..self.rows.get_row_count()) as usize * 5 / 4
     }
 
     /// Writes the data to `output`.
-    pub fn finish(self, output: &mut dyn Write) -> Result<BuiltSegment> {
+    pub fn finish(self, output: &mut (dyn Write + Send)) -> Result<BuiltSegment> {
         let mut output = DataWriter::new(output);
-        let mut vector_columns = self.vector_columns.iter().filter(|column| !column.is_empty());
-        let first_column = vector_columns.next();
+        let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
         let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
         };
         let ordinals = invert_permutation(&order);
-        let mut root = self.write_rows_and_fields(&mut output, &order)?;
-        if let Some((column, clustered)) = first_column.zip(clustered) {
-            let section = clustered.write(&mut output, None)?;
-            root.attributes.entry(column.attribute_id).or_default().vector = Some(section);
+        let mut indexes = SpillBuffer::new(self.scratch_directory.clone());
+        let mut write_rows = || self.write_rows_and_fields(&mut output, &order);
+        let write_indexes = || self.write_vector_indexes(&mut indexes, clustered, &ordinals);
+        // Each fills the cores during the serial phases of the other.
+        let (root, sections) = match self.rows.get_row_count() {
+            ..PARALLEL_ROW_COUNT_MIN => (write_rows(), write_indexes()),
+            _ => rayon::join(write_rows, write_indexes),
+        };
+        let mut root = root?;
+        for (attribute_id, mut section) in sections? {
+            section.start += output.get_offset();
+            root.attributes.entry(attribute_id).or_default().vector = Some(section);
         }
-        for column in vector_columns {
-            let section = column.cluster(&self.rows)?.write(&mut output, Some(&ordinals))?;
-            root.attributes.entry(column.attribute_id).or_default().vector = Some(section);
-        }
+        indexes.copy_to(&mut output)?;
         self.rows.spill.verify_checksum()?;
         output.flush()?;
         root.data_length = output.get_offset();
         Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
     }
 
-    fn check_id(&mut self, id: &Id) -> Result<()> {
-        let id_type = match id {
-            Id::Uint(_) => ScalarType::Uint,
-            Id::String(_) => ScalarType::String,
-            Id::Uuid(_) => ScalarType::Uuid,
+    /// `first_clustered` is the first column that is not empty.
+    fn write_vector_indexes(
+        &self,
+        output: &mut SpillBuffer,
+        mut first_clustered: Option<ClusteredColumn>,
+        ordinals: &[u32],
+    ) -> Result<Vec<(AttributeId, VectorSection)>> {
+        let write_index = |column: &VectorColumn| {
+            let section = match first_clustered.take() {
+                Some(clustered) => clustered.write(output, None)?,
+                None => column.cluster(&self.rows)?.write(output, Some(ordinals))?,
+            };
+            Ok((column.attribute_id, section))
         };
+        self.vector_columns.iter().filter(|column| !column.is_empty()).map(write_index).collect()
+    }
+
+    /// Checks that the segment can take `id_count` more ids of `id_type`.
+    fn check_ids(&mut self, id_type: ScalarType, id_count: u32) -> Result<()> {
         let expected_type = *self.id_type.get_or_insert(id_type);
         if id_type != expected_type {
             return Err(IndexError::InvalidRequest(format!(
-                "id {id:?} has type {id_type:?}, expected {expected_type:?}"
+                "an id has type {id_type:?}, expected {expected_type:?}"
             )));
         }
-        if self.rows.get_row_count() == END_ORDINAL - 1 {
+        if id_count >= END_ORDINAL - self.rows.get_row_count() {
             return Err(IndexError::InvalidRequest(format!(
-                "id {id:?} exceeds the limit of {} rows in a segment",
-                self.rows.get_row_count()
+                "a segment must have fewer than {END_ORDINAL} rows"
             )));
         }
         Ok(())

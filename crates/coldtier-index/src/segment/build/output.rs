@@ -7,12 +7,12 @@ use crate::segment::encoding::PackedArray;
 
 /// A writer that tracks its offset.
 pub(super) struct DataWriter<'a> {
-    output: &'a mut dyn Write,
+    output: &'a mut (dyn Write + Send),
     offset: u64,
 }
 
 impl<'a> DataWriter<'a> {
-    pub(super) fn new(output: &'a mut dyn Write) -> Self {
+    pub(super) fn new(output: &'a mut (dyn Write + Send)) -> Self {
         Self { output, offset: 0 }
     }
 

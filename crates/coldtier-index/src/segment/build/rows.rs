@@ -39,7 +39,8 @@ const PARALLEL_BATCH_COUNT_MIN: usize = 3;
 
 /// The output for a range of whole blocks.
 struct EncodedBatch {
-    blocks: Vec<Vec<u8>>,
+    blocks: Vec<u8>,
+    block_ends: Vec<u64>,
     /// One run for each field.
     runs: Vec<Vec<u8>>,
 }
@@ -91,10 +92,8 @@ impl<'a> RowWriter<'a> {
                 }
             };
             for batch in encoded {
-                for block in batch.blocks {
-                    output.write_all(&block)?;
-                    block_offsets.push(output.get_offset());
-                }
+                block_offsets.extend(batch.block_ends.iter().map(|end| output.get_offset() + end));
+                output.write_all(&batch.blocks)?;
                 for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
                     runs.push(spill.append(&run)?);
                 }
@@ -132,19 +131,26 @@ impl<'a> RowWriter<'a> {
     fn encode_batch(&self, ordinals: &Range<u32>) -> Result<EncodedBatch> {
         let mut inverters: Vec<_> = self.fields.iter().copied().map(Inverter::new).collect();
         let mut encoder = RowEncoder::new(self.compressor.as_ref());
-        let (mut blocks, mut row_ends, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-        for ordinal in ordinals.clone() {
-            let document = self.staged.read_document(self.order[ordinal as usize])?;
-            inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
-            encoder.write_row(&mut rows, &document.id, document.attributes.iter());
-            write_offset(&mut row_ends, rows.len())?;
-            if (ordinal + 1) % self.rows_per_block == 0 || ordinal + 1 == ordinals.end {
-                blocks.push([&row_ends[..], &rows].concat());
-                row_ends.clear();
-                rows.clear();
+        let indexes = &self.order[ordinals.start as usize..ordinals.end as usize];
+        let get_size =
+            |&index: &u32| self.staged.get_size(index..index + 1) as usize + size_of::<u32>();
+        let mut blocks = Vec::with_capacity(indexes.iter().map(get_size).sum());
+        let (mut block_ends, mut row_ends, mut ordinals) =
+            (Vec::new(), Vec::new(), ordinals.clone());
+        for block in indexes.chunks(self.rows_per_block as usize) {
+            let header = blocks.len()..blocks.len() + size_of_val(block);
+            blocks.resize(header.end, 0);
+            for (&index, ordinal) in block.iter().zip(&mut ordinals) {
+                let document = self.staged.read_document(index)?;
+                inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
+                encoder.write_row(&mut blocks, &document.id, document.attributes.iter());
+                write_offset(&mut row_ends, blocks.len() - header.end)?;
             }
+            blocks[header].copy_from_slice(&row_ends);
+            row_ends.clear();
+            block_ends.push(blocks.len() as u64);
         }
         let runs = inverters.into_iter().map(Inverter::encode_run).collect::<Result<_>>()?;
-        Ok(EncodedBatch { blocks, runs })
+        Ok(EncodedBatch { blocks, block_ends, runs })
     }
 }

@@ -2,30 +2,36 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use xxhash_rust::xxh3::Xxh3Default;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
 
-const VERIFY_BUFFER_BYTES: u64 = 256 << 10;
+/// A chunk is still in the processor's cache when it is hashed.
+const CHUNK_BYTES_MAX: usize = 256 << 10;
 
-/// An append-only file with one checksum of all its bytes.
+/// The fewest chunks of one parallel task.
+const TASK_CHUNK_COUNT_MIN: usize = 32;
+
+/// An append-only file with checksums of all its bytes.
 ///
 /// What a build reads from it becomes durable data under valid checksums, so the build must call
 /// [`Self::verify_checksum`] after its last read and before its result is committed.
 pub struct ScratchFile {
     file: File,
-    length: u64,
-    hasher: Box<Xxh3Default>,
+    /// The range and checksum of each write.
+    chunks: Vec<(Range<u64>, u64)>,
 }
 
 impl ScratchFile {
     /// Wraps the empty `file`, which is open for reading and writing.
     pub fn new(file: File) -> Self {
-        Self { file, length: 0, hasher: Box::default() }
+        Self { file, chunks: Vec::new() }
     }
 
     pub(super) fn get_length(&self) -> u64 {
-        self.length
+        self.chunks.last().map_or(0, |(range, _)| range.end)
     }
 
     pub(super) fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
@@ -34,25 +40,27 @@ impl ScratchFile {
 
     /// Reads the whole file, and fails if it differs from what was written.
     pub fn verify_checksum(&self) -> io::Result<()> {
-        let (mut hasher, mut buffer) = (Xxh3Default::new(), vec![0; VERIFY_BUFFER_BYTES as usize]);
-        for offset in (0..self.length).step_by(buffer.len()) {
-            let chunk = &mut buffer[..VERIFY_BUFFER_BYTES.min(self.length - offset) as usize];
-            self.read_at(offset, chunk)?;
-            hasher.update(chunk);
-        }
-        if hasher.digest() != self.hasher.digest() {
-            let message = format!("a scratch file of {} bytes has a wrong checksum", self.length);
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        Ok(())
+        let verify_chunk = |buffer: &mut Vec<u8>, (range, checksum): &(Range<u64>, u64)| {
+            let chunk = &mut buffer[..(range.end - range.start) as usize];
+            self.read_at(range.start, chunk)?;
+            if xxh3_64(chunk) != *checksum {
+                let message = format!("bytes {range:?} of a scratch file have a wrong checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            Ok(())
+        };
+        let chunks = self.chunks.par_iter().with_min_len(TASK_CHUNK_COUNT_MIN);
+        chunks.try_for_each_init(|| vec![0; CHUNK_BYTES_MAX], verify_chunk)
     }
 }
 
 impl Write for ScratchFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let length = self.file.write(bytes)?;
-        self.hasher.update(&bytes[..length]);
-        self.length += length as u64;
+        // Aligned writes let the page cache use large folios.
+        let start = self.get_length();
+        let length_max = CHUNK_BYTES_MAX - (start % CHUNK_BYTES_MAX as u64) as usize;
+        let length = self.file.write(&bytes[..bytes.len().min(length_max)])?;
+        self.chunks.push((start..start + length as u64, xxh3_64(&bytes[..length])));
         Ok(length)
     }
 
@@ -70,7 +78,7 @@ mod tests {
         let file = tempfile::tempfile().unwrap();
         let mut scratch = ScratchFile::new(file.try_clone().unwrap());
         scratch.write_all(&vec![7; 600_000]).unwrap();
-        for offset in [0, VERIFY_BUFFER_BYTES, 599_999] {
+        for offset in [0, CHUNK_BYTES_MAX as u64, 599_999] {
             file.write_all_at(&[8], offset).unwrap();
             assert!(scratch.verify_checksum().is_err());
             file.write_all_at(&[7], offset).unwrap();

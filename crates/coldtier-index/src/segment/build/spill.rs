@@ -1,12 +1,12 @@
 //! Temporary storage that moves from memory to a file as it grows.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 
 use super::ScratchFile;
 
-const MEMORY_LIMIT: usize = 4 << 20;
+const MEMORY_LIMIT: usize = 1 << 20;
 
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {
@@ -24,6 +24,7 @@ impl SpillBuffer {
 
     /// Appends `record` and returns its range.
     pub(super) fn append(&mut self, record: &[u8]) -> io::Result<Range<u64>> {
+        let start = self.get_length();
         if let Some(directory) = &self.directory
             && self.memory.len() + record.len() > MEMORY_LIMIT
         {
@@ -32,11 +33,32 @@ impl SpillBuffer {
                 None => self.file.insert(ScratchFile::new(tempfile::tempfile_in(directory)?)),
             };
             file.write_all(&self.memory)?;
+            file.write_all(record)?;
             self.memory.clear();
+        } else {
+            self.memory.extend_from_slice(record);
         }
-        let start = self.get_file_length() + self.memory.len() as u64;
-        self.memory.extend_from_slice(record);
-        Ok(start..start + record.len() as u64)
+        Ok(start..self.get_length())
+    }
+
+    /// Appends the records of `other`, which has no file.
+    pub(super) fn append_buffer(&mut self, other: &Self) -> io::Result<Range<u64>> {
+        assert!(other.file.is_none(), "the appended buffer has spilled");
+        self.append(&other.memory)
+    }
+
+    pub(super) fn reserve_bytes(&mut self, byte_count: usize) {
+        self.memory.reserve(byte_count);
+    }
+
+    /// Writes all records to `output`, and verifies them.
+    pub(super) fn copy_to(&self, output: &mut impl Write) -> io::Result<()> {
+        let spilled = RecordReader { spill: self, remaining: 0..self.get_file_length() };
+        if self.file.is_some() {
+            io::copy(&mut BufReader::with_capacity(MEMORY_LIMIT, spilled), output)?;
+        }
+        output.write_all(&self.memory)?;
+        self.verify_checksum()
     }
 
     /// Fills `output` from `offset`. The bytes must lie within one record.
@@ -52,8 +74,22 @@ impl SpillBuffer {
         self.file.as_ref().map_or(Ok(()), ScratchFile::verify_checksum)
     }
 
+    pub(super) fn get_length(&self) -> u64 {
+        self.get_file_length() + self.memory.len() as u64
+    }
+
     fn get_file_length(&self) -> u64 {
         self.file.as_ref().map_or(0, ScratchFile::get_length)
+    }
+}
+
+impl Write for SpillBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes).map(|_| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

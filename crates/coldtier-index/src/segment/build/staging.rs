@@ -42,6 +42,13 @@ impl StagedRows {
         Ok(range.start)
     }
 
+    /// Appends the rows of `other`, and returns the offset of the first in the spill buffer.
+    pub(super) fn append_rows(&mut self, other: &Self) -> Result<u64> {
+        let start = self.spill.append_buffer(&other.spill)?.start;
+        self.offsets.extend(other.offsets[1..].iter().map(|offset| start + offset));
+        Ok(start)
+    }
+
     /// Returns the size in bytes of the rows at `indexes`.
     pub(super) fn get_size(&self, indexes: Range<u32>) -> u64 {
         self.offsets[indexes.end as usize] - self.offsets[indexes.start as usize]

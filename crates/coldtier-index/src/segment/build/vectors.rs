@@ -1,6 +1,5 @@
 //! The vector columns of the staged rows.
 
-use super::output::DataWriter;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use crate::model::{
@@ -8,7 +7,7 @@ use crate::model::{
 };
 use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
-use crate::vector::{VectorLayout, VectorSource};
+use crate::vector::{VectorClass, VectorLayout, VectorSource, classify_vector};
 
 /// The locations of a column's vectors in the staged rows.
 pub(super) struct VectorColumn {
@@ -18,11 +17,13 @@ pub(super) struct VectorColumn {
     row_indexes: Vec<u32>,
     /// The offset of each vector in the spill buffer.
     offsets: Vec<u64>,
+    classes: Vec<VectorClass>,
 }
 
 impl VectorColumn {
     pub(super) fn new(attribute_id: AttributeId, vector_type: VectorType) -> Self {
-        Self { attribute_id, vector_type, row_indexes: Vec::new(), offsets: Vec::new() }
+        let (row_indexes, offsets, classes) = Default::default();
+        Self { attribute_id, vector_type, row_indexes, offsets, classes }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -52,10 +53,18 @@ impl VectorColumn {
     pub(super) fn add(&mut self, row: &Row, row_index: u32, row_offset: u64) -> Result<()> {
         if let Some(vector) = row.find_vector_bytes(self.attribute_id)? {
             self.row_indexes.push(row_index);
+            self.classes.push(classify_vector(self.vector_type, vector));
             self.offsets
                 .push(row_offset + (vector.as_ptr().addr() - row.bytes.as_ptr().addr()) as u64);
         }
         Ok(())
+    }
+
+    /// Records the vectors of `other`, whose first row was staged as `row_index` at `row_offset`.
+    pub(super) fn append_column(&mut self, other: &Self, row_index: u32, row_offset: u64) {
+        self.row_indexes.extend(other.row_indexes.iter().map(|index| row_index + index));
+        self.offsets.extend(other.offsets.iter().map(|offset| row_offset + offset));
+        self.classes.extend(&other.classes);
     }
 
     pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
@@ -70,8 +79,8 @@ struct StagedVectors<'a> {
 }
 
 impl VectorSource for StagedVectors<'_> {
-    fn get_vector_count(&self) -> u32 {
-        self.column.offsets.len() as u32
+    fn get_classes(&self) -> &[VectorClass] {
+        &self.column.classes
     }
 
     fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()> {
@@ -101,13 +110,13 @@ impl ClusteredColumn<'_> {
     /// of [`Self::compute_row_order`].
     pub(super) fn write(
         &self,
-        output: &mut DataWriter,
+        output: &mut SpillBuffer,
         ordinals: Option<&[u32]>,
     ) -> Result<VectorSection> {
         let row_indexes = &self.source.column.row_indexes;
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
-        let start = output.get_offset();
+        let start = output.get_length();
         let root = self.layout.write(&self.source, ordinals.as_deref(), output)?;
         Ok(VectorSection { root: root.into(), start })
     }

@@ -7,10 +7,10 @@ use super::points::Points;
 use crate::model::{Result, VectorType};
 use crate::vector::distance::{decode_elements, get_stored_length};
 use crate::vector::rotation::{hash_integer, rotate_vector};
-use crate::vector::space::{VectorClass, add_scaled, get_padded_dimension_count, normalize_vector};
+use crate::vector::space::{add_scaled, get_padded_dimension_count, normalize_vector};
 
 /// A smaller column is built on the calling thread, in under 20 ms.
-const PARALLEL_VECTOR_COUNT_MIN: u32 = 2048;
+const PARALLEL_VECTOR_COUNT_MIN: usize = 2048;
 
 /// The number of vectors of one parallel task.
 pub(super) const TASK_VECTOR_COUNT: usize = 256;
@@ -68,7 +68,7 @@ pub(super) struct VectorLoader<'a> {
 impl<'a> VectorLoader<'a> {
     pub(super) fn new(vector_type: VectorType, source: &'a dyn VectorSource) -> Self {
         let bit_count = get_padded_dimension_count(vector_type.dimension_count as usize);
-        let parallelism = Parallelism(source.get_vector_count() >= PARALLEL_VECTOR_COUNT_MIN);
+        let parallelism = Parallelism(source.get_classes().len() >= PARALLEL_VECTOR_COUNT_MIN);
         Self { vector_type, source, bit_count, parallelism }
     }
 
@@ -77,7 +77,7 @@ impl<'a> VectorLoader<'a> {
         &self,
         indexes: &[u32],
         center: &[f32],
-        mut visit: impl FnMut(&[f32], VectorClass),
+        mut visit: impl FnMut(&[f32]),
     ) -> Result<()> {
         let mut stored = vec![0; get_stored_length(self.vector_type)];
         let mut padded = vec![0.0; self.bit_count];
@@ -85,19 +85,11 @@ impl<'a> VectorLoader<'a> {
             self.source.read_vector(index, &mut stored)?;
             let vector = &mut padded[..self.vector_type.dimension_count as usize];
             decode_elements(self.vector_type.element_type, &stored, vector);
-            let class = normalize_vector(self.vector_type.metric, vector);
+            normalize_vector(self.vector_type.metric, vector);
             add_scaled(vector, -1.0, center);
-            visit(&padded, class);
+            visit(&padded);
         }
         Ok(())
-    }
-
-    pub(super) fn classify_vectors(&self, indexes: &[u32]) -> Result<Vec<VectorClass>> {
-        let chunks = self.parallelism.map_chunks(indexes, |chunk| {
-            let mut classes = Vec::with_capacity(chunk.len());
-            self.visit_vectors(chunk, &[], |_, class| classes.push(class)).map(|()| classes)
-        });
-        Ok(chunks.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Returns the median of each coordinate in a sample, which outliers cannot move as they move
@@ -108,7 +100,7 @@ impl<'a> VectorLoader<'a> {
             return Ok(Vec::new());
         }
         let mut vectors = Vec::with_capacity(sample.len() * self.bit_count);
-        self.visit_vectors(&sample, &[], |vector, _| vectors.extend_from_slice(vector))?;
+        self.visit_vectors(&sample, &[], |vector| vectors.extend_from_slice(vector))?;
         let mut column: Vec<f32> = Vec::with_capacity(sample.len());
         let compute_median = |dimension| {
             column.clear();
@@ -125,7 +117,7 @@ impl<'a> VectorLoader<'a> {
         for batch in indexes.chunks(32 * TASK_VECTOR_COUNT) {
             let chunks = self.parallelism.map_chunks(batch, |chunk| {
                 let mut points = Points::with_capacity(self.bit_count, chunk.len());
-                self.visit_vectors(chunk, center, |vector, _| points.add_vector(vector))
+                self.visit_vectors(chunk, center, |vector| points.add_vector(vector))
                     .map(|()| points)
             });
             for chunk in chunks {
@@ -139,7 +131,7 @@ impl<'a> VectorLoader<'a> {
     pub(super) fn load_rotated(&self, indexes: &[u32], center: &[f32]) -> Result<Vec<f32>> {
         let mut vectors = Vec::with_capacity(indexes.len() * self.bit_count);
         let mut scratch = vec![0.0; self.bit_count];
-        self.visit_vectors(indexes, center, |vector, _| {
+        self.visit_vectors(indexes, center, |vector| {
             let start = vectors.len();
             vectors.extend_from_slice(vector);
             rotate_vector(&mut vectors[start..], &mut scratch);

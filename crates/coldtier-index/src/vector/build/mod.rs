@@ -35,8 +35,8 @@ const ENCODING_BATCH_LENGTH: usize = 128;
 
 /// The vectors of a column. They are read several times, in any order, from several threads.
 pub(crate) trait VectorSource: Sync {
-    /// Returns the number of vectors.
-    fn get_vector_count(&self) -> u32;
+    /// Returns the class of each vector.
+    fn get_classes(&self) -> &[VectorClass];
 
     /// Fills `output` with the little-endian elements of vector `index`.
     fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()>;
@@ -55,10 +55,9 @@ impl VectorLayout {
     /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
     pub(crate) fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
-        let indexes: Vec<u32> = (0..source.get_vector_count()).collect();
-        let classes = loader.classify_vectors(&indexes)?;
-        let select_class = |class| -> Vec<u32> {
-            indexes.iter().copied().filter(|&index| classes[index as usize] == class).collect()
+        let select_class = |selected| -> Vec<u32> {
+            let classes = (0..).zip(source.get_classes());
+            classes.filter_map(|(index, &class)| (class == selected).then_some(index)).collect()
         };
         let mut clustered = select_class(VectorClass::Quantizable);
         let mut unclustered = select_class(VectorClass::Oversized);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_index::model::*;
-use coldtier_index::query::evaluate_condition;
+use coldtier_index::query::Condition;
 
 use super::fixture::*;
 use super::generator::Generator;
@@ -159,9 +159,10 @@ fn condition_compares_with_the_new_document() {
         panic!()
     };
     let condition = create_filter("size", Predicate::CompareWithNew(Comparison::Lt, "size".into()));
-    assert_eq!(evaluate_condition(&schema, &condition, old, Some(new)), Ok(true));
-    assert_eq!(evaluate_condition(&schema, &condition, new, Some(old)), Ok(false));
-    assert_eq!(evaluate_condition(&schema, &condition, old, None), Ok(false));
+    let condition = Condition::compile(&schema, &condition).unwrap();
+    assert!(condition.matches_document(old, Some(new)));
+    assert!(!condition.matches_document(new, Some(old)));
+    assert!(!condition.matches_document(old, None));
 }
 
 #[test]

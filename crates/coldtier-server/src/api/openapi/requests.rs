@@ -92,7 +92,7 @@ fn describe_write() -> Value {
         "distance_metric": refer_to("DistanceMetric"),
         "create_namespace": boolean,
         "return_affected_ids": boolean,
-        "disable_backpressure": {"enum": [false]},
+        "disable_backpressure": boolean,
         "copy_from_namespace": source,
         "branch_from_namespace": source,
     });

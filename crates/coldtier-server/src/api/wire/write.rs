@@ -47,7 +47,6 @@ struct WriteBody {
     distance_metric: Option<DistanceMetric>,
     create_namespace: Option<bool>,
     return_affected_ids: Option<bool>,
-    /// Backpressure is what bounds the cost of a cold query, so only `false` is accepted.
     disable_backpressure: Option<bool>,
     /// A branch is a server-side copy too.
     #[serde(alias = "branch_from_namespace")]
@@ -69,9 +68,6 @@ struct CopySource {
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let mut body: WriteBody = parse_json(body)?;
-    if body.disable_backpressure == Some(true) {
-        return Err(ApiError::reject_unsupported("disable_backpressure=true"));
-    }
     let source = body.copy_from_namespace.take();
     let (request, summary) = build_request(body)?;
     let Some(Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =
@@ -116,7 +112,16 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         },
         create_namespace: body.create_namespace,
         return_affected_ids: body.return_affected_ids == Some(true),
+        disable_backpressure: body.disable_backpressure == Some(true),
     };
+    let reads_rows = has_patches
+        || request.delete_by_filter.is_some()
+        || request.conditions != WriteConditions::default();
+    if request.disable_backpressure && reads_rows {
+        return Err(ApiError::reject_value(
+            "disable_backpressure cannot be combined with patches, conditions or delete_by_filter",
+        ));
+    }
     let summary = WriteSummary {
         has_upserts,
         has_patches,

@@ -154,12 +154,12 @@ async fn bounds_the_size_of_a_response() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refuses_to_disable_backpressure() {
+async fn disables_backpressure_only_for_plain_upserts_and_deletes() {
     let node = TestNode::start().await;
-    let send_write = |is_disabled: bool| {
-        let write = json!({"upsert_rows": [{"id": 1}], "disable_backpressure": is_disabled});
-        node.send_request("POST", NAMESPACE_PATH, &[], write.to_string())
-    };
-    send_write(true).await.assert_error(400, "disable_backpressure");
-    send_write(false).await.expect_json();
+    let mut write =
+        json!({"upsert_rows": [{"id": 1}], "deletes": [2], "disable_backpressure": true});
+    node.send_request("POST", NAMESPACE_PATH, &[], write.to_string()).await.expect_json();
+    write["upsert_condition"] = json!(["id", "Eq", null]);
+    let reply = node.send_request("POST", NAMESPACE_PATH, &[], write.to_string()).await;
+    reply.assert_error(400, "disable_backpressure");
 }
