@@ -34,6 +34,7 @@ mod segment_writer;
 mod sweep;
 mod trim;
 mod types;
+mod working_set;
 mod write;
 
 pub use config::EngineConfig;
@@ -44,3 +45,4 @@ pub use name::NamespaceName;
 pub use ownership::{CommitPermit, Ownership, OwnershipError, WriteGuard};
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
+pub use working_set::{SegmentObject, WorkingSet};

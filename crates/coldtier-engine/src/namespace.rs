@@ -31,6 +31,7 @@ pub(crate) struct Namespace {
     pub(crate) name: NamespaceName,
     pub(crate) slot: u16,
     cached: Mutex<CachedHead>,
+    invalidation_count: AtomicU64,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
     /// Signalled when a newer head is installed.
@@ -63,6 +64,7 @@ impl Namespace {
             slot: name.compute_slot(),
             name,
             cached: Mutex::default(),
+            invalidation_count: AtomicU64::new(0),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
             pending_commits: Mutex::default(),
@@ -103,6 +105,11 @@ impl Namespace {
     /// Makes the next request read the whole head. The head stays only to reject older ones.
     pub(crate) fn invalidate_head(&self) {
         self.cached.lock().confirmed_at = None;
+        self.invalidation_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn count_invalidations(&self) -> u64 {
+        self.invalidation_count.load(Ordering::Relaxed)
     }
 }
 

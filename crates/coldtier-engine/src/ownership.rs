@@ -6,6 +6,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use coldtier_runtime::Instant;
 
+use crate::{NamespaceName, SegmentObject};
+
 /// The reason why this node may not commit a write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
@@ -35,6 +37,9 @@ pub trait Ownership: Send + Sync {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+
+    /// Gives the read replicas of a namespace a bounded time to load an object before its commit.
+    async fn stage_object(&self, _name: &NamespaceName, _object: SegmentObject) {}
 }
 
 /// The right to commit under one tenure. The tenure is not released while a permit exists.

@@ -1,29 +1,47 @@
 //! Passes heads between nodes, which saves the receiver a storage round trip.
 //!
 //! The sender vouches that its head includes every write that was acknowledged before the request
-//! was sent. Segments are immutable, so they need no such guarantee.
+//! was sent. Segments are immutable, so they need no such guarantee. An update holds only the
+//! segments and deletions that the receiver lacks.
 
+use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
 use coldtier_storage::ETag;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
-/// The most bytes of new segments in one update. Without them, every flush of the tail would stall
-/// the receiver's queries for a storage round trip.
+/// The most bytes of objects in one update. They are those that were not staged, as when a commit
+/// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
 const UPDATE_OBJECT_BYTES_MAX: u64 = 8 << 20;
 
 /// The head that a receiver has already.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HeadVersion {
     sequence: u64,
-    segment_names: Vec<SegmentName>,
+    /// The id of each segment and the number of its deleted rows. Deletions only accumulate, so
+    /// that number identifies them.
+    segments: Vec<(u128, u64)>,
+    object_names: Vec<SegmentName>,
+}
+
+impl HeadVersion {
+    /// Declares that the receiver also has the objects `names`, which its head does not name.
+    pub fn add_objects(mut self, names: impl Iterator<Item = SegmentName>) -> Self {
+        self.object_names.extend(names);
+        self
+    }
+
+    fn find_deleted_count(&self, segment: &HeadSegment) -> Option<u64> {
+        self.segments.iter().find(|(id, _)| *id == segment.id).map(|&(_, count)| count)
+    }
 }
 
 /// What a receiver lacks of the current head.
@@ -32,9 +50,37 @@ pub struct HeadUpdate(Option<NewerHead>);
 
 #[derive(Serialize, Deserialize)]
 struct NewerHead {
+    /// The head without the segments that the receiver knows.
     encoded: Bytes,
+    /// The id of every segment, in order, and the deletions of a known one if they have changed.
+    segments: Vec<(u128, Option<Bytes>)>,
+    stored_length: u64,
     etag: String,
     objects: Vec<(SegmentName, Bytes)>,
+}
+
+impl HeadUpdate {
+    /// Returns the objects whose contents the update carries.
+    pub fn list_object_names(&self) -> Vec<SegmentName> {
+        self.0.iter().flat_map(|newer| &newer.objects).map(|&(name, _)| name).collect()
+    }
+}
+
+impl NewerHead {
+    fn assemble_head(&self, known_segments: &[HeadSegment]) -> Result<Head, Box<dyn Error>> {
+        let mut head = Head::decode(&self.encoded, &[])?;
+        let Some(contents) = &mut head.contents else { return Ok(head) };
+        let new_segments = std::mem::take(&mut contents.segments);
+        for (id, deleted) in &self.segments {
+            let segment = known_segments.iter().chain(&new_segments).find(|s| s.id == *id);
+            let mut segment = segment.ok_or("the update names an unknown segment")?.clone();
+            if let Some(deleted) = deleted {
+                segment.delete_rows(&RoaringBitmap::deserialize_from(&deleted[..])?);
+            }
+            contents.segments.push(segment);
+        }
+        Ok(head)
+    }
 }
 
 /// One request for a [`HeadUpdate`]. Create it before the request is sent.
@@ -85,8 +131,20 @@ impl Engine {
         known: &HeadVersion,
     ) -> HeadUpdate {
         let etag = stored.etag.as_ref().filter(|_| stored.head.log.sequence > known.sequence);
-        HeadUpdate(etag.map(|etag| NewerHead {
-            encoded: stored.head.encode(),
+        let Some(etag) = etag else { return HeadUpdate(None) };
+        let mut partial_head = stored.head.clone();
+        if let Some(contents) = &mut partial_head.contents {
+            contents.segments.retain(|segment| known.find_deleted_count(segment).is_none());
+        }
+        let describe_segment = |segment: &HeadSegment| {
+            let known_count = known.find_deleted_count(segment);
+            let has_changed = known_count.is_some_and(|count| count != segment.live.deleted.len());
+            (segment.id, has_changed.then(|| segment.encode_deletions()))
+        };
+        HeadUpdate(Some(NewerHead {
+            encoded: partial_head.encode(),
+            segments: stored.head.get_segments().iter().map(describe_segment).collect(),
+            stored_length: stored.encoded_length,
             etag: etag.to_string(),
             objects: self.collect_new_objects(name, stored.head.get_segments(), known),
         }))
@@ -103,7 +161,7 @@ impl Engine {
         let read_object = |segment: &HeadSegment| {
             let (segment_name, object) = self.open_object(name, segment)?;
             let length = segment.live.segment.get_data_length();
-            if known.segment_names.contains(&segment_name) || length > remaining_bytes {
+            if known.object_names.contains(&segment_name) || length > remaining_bytes {
                 return None;
             }
             remaining_bytes -= length;
@@ -117,8 +175,11 @@ impl HeadRequest<'_> {
     /// Returns the version to send to the other node.
     pub fn get_known_version(&self) -> HeadVersion {
         let segments = self.known.head.get_segments();
-        let segment_names = segments.iter().filter_map(HeadSegment::get_name).collect();
-        HeadVersion { sequence: self.known.head.log.sequence, segment_names }
+        HeadVersion {
+            sequence: self.known.head.log.sequence,
+            segments: segments.iter().map(|s| (s.id, s.live.deleted.len())).collect(),
+            object_names: segments.iter().filter_map(HeadSegment::get_name).collect(),
+        }
     }
 
     /// Returns whether [`Engine::export_tenure_head`] on the previous owner is necessary and
@@ -132,7 +193,7 @@ impl HeadRequest<'_> {
             && !self.engine.config.validate_reads
     }
 
-    /// Caches the head of `update` and prefetches its segments. Returns a `confirmed_sequence` for
+    /// Caches the head and the objects of `update`. Returns a `confirmed_sequence` for
     /// the [`Consistency`](crate::Consistency) of reads that arrived before this request's creation.
     pub fn apply_update(self, update: HeadUpdate) -> Result<u64> {
         let stored = match update.0 {
@@ -143,22 +204,20 @@ impl HeadRequest<'_> {
     }
 
     fn decode_head(&self, newer: NewerHead) -> Result<Arc<StoredHead>> {
-        let NewerHead { encoded, etag, objects } = newer;
-        let head = Head::decode(&encoded, self.known.head.get_segments()).map_err(|error| {
+        let head = newer.assemble_head(self.known.head.get_segments()).map_err(|error| {
             EngineError::CorruptHead {
                 key: self.namespace.get_head_key(),
                 reason: error.to_string(),
             }
         })?;
         let (name, segments) = (&self.namespace.name, head.get_segments());
-        for (segment_name, contents) in objects {
+        for (segment_name, contents) in newer.objects {
             let segment = segments.iter().find(|segment| segment.get_name() == Some(segment_name));
             if let Some((_, object)) = segment.and_then(|s| self.engine.open_object(name, s)) {
                 object.insert_contents(contents);
             }
         }
-        self.engine.prefetch_segments(name, segments);
-        let (etag, encoded_length) = (Some(ETag::new(etag)), encoded.len() as u64);
+        let (etag, encoded_length) = (Some(ETag::new(newer.etag)), newer.stored_length);
         Ok(Arc::new(StoredHead { head, etag, encoded_length }))
     }
 }

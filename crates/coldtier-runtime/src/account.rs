@@ -1,106 +1,77 @@
-//! Measures the computation of one tenant, and keeps a heavy tenant off the shared threads.
+//! Measures the computation of one tenant, and makes a heavy tenant yield to all others.
 //!
-//! A future runs on its caller's thread while its account is light. Otherwise each poll runs on the
-//! [`BlockingClass::Throttled`] pool, where the operating system preempts it. See
-//! `journal/fairness.md`.
+//! A heavy account has at most one runnable poll for each core, and each of them runs after the
+//! tasks that are ready. Its long functions run on the [`BlockingClass::Throttled`] pool, where the
+//! operating system preempts them. See `journal/fairness.md`.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
-use tokio::sync::{Notify, Semaphore};
+use futures::future::OptionFuture;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
-use crate::{BlockingClass, Instant, Runtime};
+use crate::{BlockingClass, Instant, LoadAverage, Runtime, TaskClass};
 
-/// The time constant of the moving average of the load.
-const AVERAGING_SECONDS: f64 = 1.0;
-
-thread_local! {
-    static CURRENT_SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
-}
-
-/// What the current thread is computing for.
-#[derive(Clone)]
-pub(crate) enum Scope {
-    /// A light account, on a shared thread.
-    Shared(Arc<CpuAccount>),
-    /// An account that holds one of its permits, on the throttled pool.
-    Throttled,
-}
-
-impl Scope {
-    pub(crate) fn get_current() -> Option<Self> {
-        CURRENT_SCOPE.with_borrow(Clone::clone)
-    }
-
-    fn run_inside<T>(self, function: impl FnOnce() -> T) -> T {
-        struct Restore(Option<Scope>);
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                CURRENT_SCOPE.set(self.0.take());
-            }
-        }
-        let _restore = Restore(CURRENT_SCOPE.replace(Some(self)));
-        function()
-    }
+tokio::task_local! {
+    /// The account of the future that is being polled.
+    static CURRENT_ACCOUNT: Arc<CpuAccount>;
 }
 
 /// The recent computation of one tenant.
 pub struct CpuAccount {
+    core_count: usize,
+    heavy_load: f64,
     usage: Mutex<Usage>,
     /// One for each core.
-    permits: Arc<Semaphore>,
-    /// Admits one new future at a time to the queue for `permits`, so that started ones finish first.
+    poll_permits: Semaphore,
+    /// One for each core, held while a function is queued or running on a pool.
+    function_permits: Arc<Semaphore>,
+    /// Admits one new future at a time to the queues for permits, so that started ones finish first.
     admission: tokio::sync::Mutex<()>,
-    foreground_count_max: usize,
 }
 
 #[derive(Default)]
 struct Usage {
-    load: f64,
-    updated_at: Instant,
-    /// The functions that are queued or running on the foreground pool.
-    foreground_count: usize,
-    /// The polls that wait for a permit: since when, and a unique number.
+    average: LoadAverage,
+    /// The futures that wait for admission: since when, and a unique number.
     waiters: BTreeSet<(Instant, u64)>,
     waiter_count: u64,
     /// When `waiters` was last empty.
     queue_started_at: Instant,
 }
 
-impl Usage {
-    fn compute_load(&self, now: Instant) -> f64 {
-        self.load * (-(now - self.updated_at).as_secs_f64() / AVERAGING_SECONDS).exp()
-    }
-}
-
 impl CpuAccount {
-    /// Creates an account that may occupy `core_count` throttled threads at once.
-    pub fn new(core_count: usize) -> Self {
-        let permits = Arc::new(Semaphore::new(core_count));
+    /// Creates an account that may occupy `core_count` threads at once, and yields to others while
+    /// it keeps more than `heavy_load` cores busy.
+    pub fn new(core_count: usize, heavy_load: f64) -> Self {
         Self {
+            core_count,
+            heavy_load,
             usage: Mutex::default(),
-            permits,
+            poll_permits: Semaphore::new(core_count),
+            function_permits: Arc::new(Semaphore::new(core_count)),
             admission: tokio::sync::Mutex::default(),
-            foreground_count_max: core_count.div_ceil(2),
         }
+    }
+
+    pub(crate) fn get_current() -> Option<Arc<Self>> {
+        CURRENT_ACCOUNT.try_with(Arc::clone).ok()
     }
 
     /// Returns the number of cores that the account has kept busy in about the last second.
     pub fn get_load(&self, now: Instant) -> f64 {
-        self.lock_usage().compute_load(now)
+        self.lock_usage().average.get_load(now)
     }
 
-    /// Returns for how long the oldest poll has been waiting for a throttled thread.
+    /// Returns for how long the oldest future has been waiting for admission.
     pub fn get_queue_delay(&self, now: Instant) -> Duration {
         self.lock_usage().waiters.first().map_or(Duration::ZERO, |&(since, _)| now - since)
     }
 
-    /// Returns for how long some poll has been waiting without interruption.
+    /// Returns for how long some future has been waiting without interruption.
     pub fn get_queue_age(&self, now: Instant) -> Duration {
         let usage = self.lock_usage();
         usage.waiters.first().map_or(Duration::ZERO, |_| now - usage.queue_started_at)
@@ -108,48 +79,27 @@ impl CpuAccount {
 
     /// Records a computation of `duration` that ended at `now`.
     pub fn charge_time(&self, duration: Duration, now: Instant) {
-        let mut usage = self.lock_usage();
-        usage.load = usage.compute_load(now) + duration.as_secs_f64() / AVERAGING_SECONDS;
-        usage.updated_at = usage.updated_at.max(now);
+        self.lock_usage().average.add_time(duration, now);
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
         self.usage.lock().expect("no holder of the lock panics")
     }
 
-    fn is_heavy(&self, load_max: f64, now: Instant) -> bool {
+    /// A function is charged only when it ends, so functions on half of the cores count as heavy.
+    fn is_heavy(&self, now: Instant) -> bool {
         let usage = self.lock_usage();
-        usage.foreground_count >= self.foreground_count_max
+        self.function_permits.available_permits() <= self.core_count / 2
             || !usage.waiters.is_empty()
-            || usage.compute_load(now) > load_max
+            || usage.average.get_load(now) > self.heavy_load
     }
 
-    fn measure_function<T>(&self, runtime: &Runtime, function: impl FnOnce() -> T) -> T {
-        let started_at = runtime.now();
-        let output = function();
-        let now = runtime.now();
-        self.charge_time(now - started_at, now);
-        output
-    }
-}
-
-/// Counts a function of an account from its submission to the foreground pool until its end.
-pub(crate) struct ForegroundJob(Arc<CpuAccount>, Runtime);
-
-impl ForegroundJob {
-    pub(crate) fn new(account: Arc<CpuAccount>, runtime: Runtime) -> Self {
-        account.lock_usage().foreground_count += 1;
-        Self(account, runtime)
-    }
-
-    pub(crate) fn run_function<T>(self, function: impl FnOnce() -> T) -> T {
-        self.0.measure_function(&self.1, function)
-    }
-}
-
-impl Drop for ForegroundJob {
-    fn drop(&mut self) {
-        self.0.lock_usage().foreground_count -= 1;
+    /// Waits until the started futures leave a core free, and returns the permit of a first poll.
+    async fn admit_future(&self, now: Instant) -> Option<SemaphorePermit<'_>> {
+        let _waiter = Waiter::new(self, now);
+        let _guard = self.admission.lock().await;
+        drop(self.function_permits.acquire().await);
+        self.poll_permits.acquire().await.ok()
     }
 }
 
@@ -185,91 +135,126 @@ impl Wake for WakeSignal {
 }
 
 impl Runtime {
-    /// Runs `future` and charges its polls and its foreground functions to `account`. The future
-    /// moves to the throttled pool when the account's load exceeds `load_max`, or when the account
-    /// occupies half of the foreground pool.
-    pub async fn run_accounted<T: Send + 'static>(
+    /// Runs `future`, and charges its polls and its foreground functions to `account`.
+    pub async fn run_accounted<F: Future>(
         &self,
         account: &Arc<CpuAccount>,
-        load_max: f64,
-        mut future: BoxFuture<'static, T>,
-    ) -> T {
-        let run_while_light = poll_fn(|context| {
-            if account.is_heavy(load_max, self.now()) {
-                return Poll::Ready(None);
+        future: F,
+    ) -> F::Output {
+        let mut future = pin!(CURRENT_ACCOUNT.scope(account.clone(), future));
+        let signal = Arc::<WakeSignal>::default();
+        let (waker, mut is_started) = (Waker::from(signal.clone()), false);
+        loop {
+            let turn =
+                account.is_heavy(self.now()).then(|| self.wait_for_turn(account, is_started));
+            let permit = OptionFuture::from(turn).await;
+            let poll = || future.as_mut().poll(&mut Context::from_waker(&waker));
+            if let Poll::Ready(output) = self.measure_function(account, poll) {
+                return output;
             }
-            let poll = || account.measure_function(self, || future.as_mut().poll(context));
-            Scope::Shared(account.clone()).run_inside(poll).map(Some)
-        });
-        match run_while_light.await {
-            Some(output) => output,
-            None => self.run_throttled(account, future).await,
+            is_started = true;
+            drop(permit);
+            signal.0.notified().await;
         }
     }
 
-    async fn run_throttled<T: Send + 'static>(
+    fn measure_function<T>(&self, account: &CpuAccount, function: impl FnOnce() -> T) -> T {
+        let start_time = self.0.get_thread_cpu_time();
+        let output = function();
+        account.charge_time(self.0.get_thread_cpu_time().saturating_sub(start_time), self.now());
+        output
+    }
+
+    async fn wait_for_turn<'a>(
         &self,
-        account: &Arc<CpuAccount>,
-        mut future: BoxFuture<'static, T>,
+        account: &'a CpuAccount,
+        is_started: bool,
+    ) -> Option<SemaphorePermit<'a>> {
+        let permit = match is_started {
+            true => account.poll_permits.acquire().await.ok(),
+            false => account.admit_future(self.now()).await,
+        };
+        self.0.yield_to_ready_tasks().await;
+        permit
+    }
+
+    /// Runs a foreground `function` of `account` when one of its permits is free.
+    pub(crate) async fn run_accounted_function<T: Send + 'static>(
+        &self,
+        account: Arc<CpuAccount>,
+        function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let signal = Arc::<WakeSignal>::default();
-        let mut admission = Some(&account.admission);
-        loop {
-            let waiter = Waiter::new(account, self.now());
-            let guard = OptionFuture::from(admission.take().map(|mutex| mutex.lock())).await;
-            let permit = account.permits.clone().acquire_owned().await;
-            drop((guard, waiter));
-            let (runtime, account, waker) =
-                (self.clone(), account.clone(), Waker::from(signal.clone()));
-            // The permit lasts as long as the poll, even if this future is dropped meanwhile.
-            let poll_once = move || {
+        let is_heavy = account.is_heavy(self.now());
+        let class = if is_heavy { BlockingClass::Throttled } else { BlockingClass::Foreground };
+        let (runtime, permits) = (self.clone(), account.function_permits.clone());
+        let free_permit = permits.clone().try_acquire_owned().ok();
+        let run = async move |permit| {
+            let pool_runtime = runtime.clone();
+            // The permit lasts as long as the function, even if this future is dropped meanwhile.
+            let measure = move || {
                 let _permit = permit;
-                let poll = || future.as_mut().poll(&mut Context::from_waker(&waker));
-                (Scope::Throttled.run_inside(|| account.measure_function(&runtime, poll)), future)
+                pool_runtime.measure_function(&account, function)
             };
-            match self.run_on_pool(BlockingClass::Throttled, poll_once).await {
-                (Poll::Ready(output), _) => return output,
-                (Poll::Pending, pending_future) => future = pending_future,
-            }
-            signal.0.notified().await;
+            runtime.run_on_pool(class, measure).await
+        };
+        if free_permit.is_some() {
+            return run(free_permit).await;
         }
+        // A task of its own, since a caller that stops polling this future would retain the permit.
+        let wait_and_run = async move { run(permits.acquire_owned().await.ok()).await };
+        self.spawn_scoped(TaskClass::Normal, wait_and_run).await
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
     use std::sync::mpsc;
 
-    use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
     use crate::SystemPlatform;
 
-    /// Returns the threads that run an accounted future and its foreground function.
-    async fn find_threads(runtime: &Runtime, account: &Arc<CpuAccount>) -> [String; 2] {
+    fn create_heavy_account(runtime: &Runtime, core_count: usize) -> Arc<CpuAccount> {
+        let account = Arc::new(CpuAccount::new(core_count, 100.0));
+        account.charge_time(Duration::from_secs(1 << 60), runtime.now());
+        account
+    }
+
+    /// Returns the name of the thread that runs a foreground function of `account`.
+    async fn find_thread(runtime: &Runtime, account: &Arc<CpuAccount>) -> String {
         let get_name = || std::thread::current().name().unwrap_or_default().to_owned();
-        let inner_runtime = runtime.clone();
-        let future = async move {
-            inner_runtime.sleep(Duration::from_millis(1)).await;
-            [get_name(), inner_runtime.run_blocking(BlockingClass::Foreground, get_name).await]
-        };
-        runtime.run_accounted(account, 100.0, future.boxed()).await
+        let future = runtime.run_blocking(BlockingClass::Foreground, get_name);
+        runtime.run_accounted(account, future).await
     }
 
     #[tokio::test]
-    async fn only_a_heavy_account_leaves_the_shared_threads() {
+    async fn only_functions_of_a_heavy_account_are_throttled() {
         let runtime = Runtime::new(SystemPlatform::start(4).unwrap());
-        let account = Arc::new(CpuAccount::new(4));
-        let [polling_thread, function_thread] = find_threads(&runtime, &account).await;
-        assert_eq!(Some(&*polling_thread), std::thread::current().name());
-        assert_eq!(function_thread, "foreground");
-        account.charge_time(Duration::from_secs(1 << 40), runtime.now());
-        assert_eq!(find_threads(&runtime, &account).await, ["throttled"; 2]);
+        assert_eq!(find_thread(&runtime, &Arc::new(CpuAccount::new(4, 100.0))).await, "foreground");
+        assert_eq!(find_thread(&runtime, &create_heavy_account(&runtime, 4)).await, "throttled");
+    }
+
+    #[tokio::test]
+    async fn light_future_precedes_the_backlog_of_a_heavy_account() {
+        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+        let completed_count = Arc::new(AtomicUsize::new(0));
+        let spawn_future = |account: Arc<CpuAccount>| {
+            let (runtime, completed_count) = (runtime.clone(), completed_count.clone());
+            let future = async move { completed_count.fetch_add(1, Ordering::Relaxed) };
+            tokio::spawn(async move { runtime.run_accounted(&account, future).await })
+        };
+        let heavy = create_heavy_account(&runtime, 1);
+        let backlog: Vec<_> = (0..20).map(|_| spawn_future(heavy.clone())).collect();
+        let light_rank = spawn_future(Arc::new(CpuAccount::new(1, 100.0))).await.unwrap();
+        assert!(light_rank <= 1, "{light_rank} heavy futures completed first");
+        assert!(join_all(backlog).await.into_iter().map(Result::unwrap).is_sorted());
     }
 
     #[test]
     fn queue_age_restarts_only_when_the_queue_empties() {
-        let account = CpuAccount::new(1);
+        let account = CpuAccount::new(1, 1.0);
         let get_time = |seconds| Instant::from_origin(Duration::from_secs(seconds));
         let (first, second) =
             (Waiter::new(&account, get_time(1)), Waiter::new(&account, get_time(3)));
@@ -284,15 +269,21 @@ mod tests {
     #[tokio::test]
     async fn account_that_occupies_its_cores_delays_only_itself() {
         let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
-        let [blocked, other] = [(); 2].map(|()| Arc::new(CpuAccount::new(1)));
-        blocked.charge_time(Duration::from_secs(1 << 40), runtime.now());
-        other.charge_time(Duration::from_secs(1 << 40), runtime.now());
+        let [blocked, other] = [(); 2].map(|()| create_heavy_account(&runtime, 1));
         let (sender, receiver) = mpsc::channel();
-        let blocking = runtime.run_accounted(&blocked, 0.0, async move { receiver.recv() }.boxed());
-        let queued = runtime.run_accounted(&blocked, 0.0, async {}.boxed());
+        let function = runtime.run_blocking(BlockingClass::Foreground, move || receiver.recv());
+        let blocking = runtime.run_accounted(&blocked, function);
+        let queued = async {
+            while blocked.function_permits.available_permits() > 0 {
+                tokio::task::yield_now().await;
+            }
+            runtime.run_accounted(&blocked, async {}).await;
+        };
         let unblock = async {
-            find_threads(&runtime, &other).await;
-            assert!(blocked.get_queue_delay(runtime.now()) > Duration::ZERO);
+            while blocked.get_queue_delay(runtime.now()).is_zero() {
+                tokio::task::yield_now().await;
+            }
+            find_thread(&runtime, &other).await;
             sender.send(()).unwrap();
         };
         futures::join!(blocking, queued, unblock).0.unwrap();

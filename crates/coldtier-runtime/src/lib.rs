@@ -5,20 +5,22 @@
 
 mod account;
 mod instant;
+mod load_average;
 mod system;
 mod virtual_time;
 
 use std::future::Future;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
 pub use account::CpuAccount;
-use account::{ForegroundJob, Scope};
 pub use instant::Instant;
+pub use load_average::LoadAverage;
 pub use system::SystemPlatform;
 pub use virtual_time::VirtualPlatform;
 
@@ -38,7 +40,8 @@ pub enum BlockingClass {
     Foreground,
     /// Long computation that a request waits for, such as a bulk write. It yields to queries.
     Bulk,
-    /// The polls of heavy [`CpuAccount`]s, at low priority and on more threads than there are cores.
+    /// The foreground functions of heavy [`CpuAccount`]s, at low priority and on more threads than
+    /// there are cores.
     Throttled,
     /// Computation at low operating-system priority, such as compaction.
     Background,
@@ -57,12 +60,37 @@ pub trait Platform: Send + Sync + 'static {
     fn get_unix_time(&self) -> Duration;
     /// Completes after `duration` on the monotonic clock.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Reads the CPU time of the calling thread. In virtual time, computation takes none.
+    fn get_thread_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// Reads the CPU time of the process.
+    fn get_process_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// Completes after the other tasks that are ready have run.
+    fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
+        requeue_task().boxed()
+    }
     /// Returns uniformly distributed bits.
     fn generate_random(&self) -> u64;
     /// Runs `task` to completion.
     fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>);
     /// Runs `function` where it may block.
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>);
+}
+
+/// Moves the current task to the end of its executor's queue.
+async fn requeue_task() {
+    let mut is_requeued = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 /// The error of [`Runtime::run_until`].
@@ -82,6 +110,11 @@ impl Runtime {
     /// Reads a monotonic clock that counts suspension.
     pub fn now(&self) -> Instant {
         self.0.now()
+    }
+
+    /// Reads the CPU time of the process.
+    pub fn get_process_cpu_time(&self) -> Duration {
+        self.0.get_process_cpu_time()
     }
 
     /// Returns the wall-clock time in milliseconds since the Unix epoch.
@@ -150,12 +183,8 @@ impl Runtime {
         class: BlockingClass,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match Scope::get_current().filter(|_| class == BlockingClass::Foreground) {
-            Some(Scope::Throttled) => function(),
-            Some(Scope::Shared(account)) => {
-                let job = ForegroundJob::new(account, self.clone());
-                self.run_on_pool(class, move || job.run_function(function)).await
-            }
+        match CpuAccount::get_current().filter(|_| class == BlockingClass::Foreground) {
+            Some(account) => self.run_accounted_function(account, function).await,
             None => self.run_on_pool(class, function).await,
         }
     }

@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::{BlockingClass, Instant, Platform, TaskClass};
+use crate::{BlockingClass, Instant, Platform, TaskClass, requeue_task};
 
 /// `CLOCK_MONOTONIC` stops during suspension on Linux, which would extend a lease.
 #[cfg(target_os = "linux")]
@@ -25,7 +25,8 @@ const BUILD_THREAD_COUNT_MAX: usize = 12;
 
 /// This many heavy tenants can each occupy all cores before one waits for another's threads.
 const THROTTLED_THREADS_PER_CORE: usize = 3;
-const THROTTLED_NICE_VALUE: i32 = 10;
+/// Queries of a heavy tenant yield to those of the others, but not to compaction.
+const THROTTLED_NICE_VALUE: i32 = 5;
 
 /// The operating system's clocks and threads.
 pub struct SystemPlatform {
@@ -101,10 +102,14 @@ fn lower_thread_priority(nice_value: i32) {
 #[cfg(not(target_os = "linux"))]
 fn lower_thread_priority(_nice_value: i32) {}
 
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 impl Platform for SystemPlatform {
     fn now(&self) -> Instant {
-        let time = clock_gettime(LEASE_CLOCK);
-        Instant::from_origin(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+        Instant::from_origin(read_clock(LEASE_CLOCK))
     }
 
     fn get_unix_time(&self) -> Duration {
@@ -113,6 +118,20 @@ impl Platform for SystemPlatform {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         tokio::time::sleep(duration).boxed()
+    }
+
+    fn get_thread_cpu_time(&self) -> Duration {
+        read_clock(ClockId::ThreadCPUTime)
+    }
+
+    fn get_process_cpu_time(&self) -> Duration {
+        read_clock(ClockId::ProcessCPUTime)
+    }
+
+    /// Tokio polls the sockets before it resumes a task that has yielded, but resumes it before the
+    /// tasks of those sockets.
+    fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
+        tokio::task::yield_now().then(|()| requeue_task()).boxed()
     }
 
     fn generate_random(&self) -> u64 {
@@ -131,14 +150,7 @@ impl Platform for SystemPlatform {
             BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
-            BlockingClass::Throttled => {
-                // The function polls a future, which may use timers and sockets.
-                let executor = self.normal_executor.clone();
-                self.throttled_pool.spawn_fifo(move || {
-                    let _context = executor.enter();
-                    function();
-                });
-            }
+            BlockingClass::Throttled => self.throttled_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
         }

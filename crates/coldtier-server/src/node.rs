@@ -80,12 +80,17 @@ impl Node {
         let name = config.cluster.name.clone();
         let cluster =
             Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport.clone());
+        let replicas = Arc::<Replicas>::default();
         let engine = Engine::start(
             config.engine,
             runtime.clone(),
             storage.clone(),
             block_cache.clone(),
-            Arc::new(ClusterOwnership(cluster.clone())),
+            Arc::new(ClusterOwnership {
+                runtime: runtime.clone(),
+                cluster: cluster.clone(),
+                replicas: replicas.clone(),
+            }),
         );
         let metrics = Arc::<RoutingMetrics>::default();
         let api_state = ApiState::new(ApiConfig {
@@ -94,13 +99,18 @@ impl Node {
             storage,
             block_cache,
             api_keys: config.api_keys,
-            node: Arc::new(Monitor { name, cluster: cluster.clone(), metrics: metrics.clone() }),
+            node: Arc::new(Monitor {
+                name,
+                runtime: runtime.clone(),
+                cluster: cluster.clone(),
+                metrics: metrics.clone(),
+            }),
         });
         let handlers = api::build_router(api_state.clone());
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
             fairness: Fairness::new(runtime.clone(), config.fairness),
-            replicas: Replicas::default(),
+            replicas,
             handover_timeout: config.handover_timeout,
             cluster,
             engine,
@@ -149,6 +159,7 @@ impl Node {
 
 struct Monitor {
     name: String,
+    runtime: Runtime,
     cluster: Cluster,
     metrics: Arc<RoutingMetrics>,
 }
@@ -195,9 +206,8 @@ impl NodeMonitor for Monitor {
             inherited_read_count,
             unknown_outcome_count,
         } = &*self.metrics;
-        let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
         let resident_bytes = read_resident_bytes().unwrap_or(0) as f64;
+        let cpu_seconds = self.runtime.get_process_cpu_time().as_secs_f64();
         vec![
             Metric::new_gauge("process_resident_bytes", "Resident memory", resident_bytes),
             Metric::new_counter("process_cpu_seconds", "User and system CPU time", cpu_seconds),

@@ -91,7 +91,7 @@ impl Scenario {
             // A read costs 5e-5, so one read makes a namespace hot under the lowest value.
             fairness: FairnessConfig {
                 core_count: random.sample_range(1..=4),
-                heavy_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
+                target_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
             },
         }
     }

@@ -145,6 +145,7 @@ impl Engine {
             self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
         } else {
             let mutation = Arc::new(prepare(stored).await?);
+            self.stage_segments(&namespace.name, mutation.get_new_segments()).await;
             let result = self.commit_with_backpressure(namespace, &mutation, options).await;
             if result.as_ref().is_err_and(CommitError::is_definite) {
                 self.discard_segments(&namespace.name, mutation.get_new_segments());

@@ -123,6 +123,7 @@ impl Compaction {
         };
         let output = merge.output.segment.clone();
         compactor.compacted_bytes.fetch_add(output.get_stored_bytes(), Ordering::Relaxed);
+        engine.stage_segments(&namespace.name, std::slice::from_ref(&output)).await;
         let result = engine.commit(namespace, merge, None).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
             engine.discard_segments(&namespace.name, &[output]);

@@ -81,14 +81,20 @@ impl Head {
     }
 }
 
+impl HeadSegment {
+    pub(crate) fn encode_deletions(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(self.live.deleted.serialized_size());
+        self.live.deleted.serialize_into(&mut bytes).expect("a Vec accepts any bitmap");
+        bytes.into()
+    }
+}
+
 fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
-    let mut deleted = Vec::with_capacity(segment.live.deleted.serialized_size());
-    segment.live.deleted.serialize_into(&mut deleted).expect("a Vec accepts any bitmap");
     SegmentRecord {
         id: segment.id,
         root: segment.live.segment.get_root().clone(),
         location: segment.live.segment.get_location().clone(),
-        deleted: deleted.into(),
+        deleted: segment.encode_deletions(),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeps one namespace's reads from delaying the others'. See `journal/fairness.md`.
+//! Keeps one namespace's requests from delaying the others'. See `journal/fairness.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use coldtier_engine::NamespaceName;
 use coldtier_runtime::{CpuAccount, Instant, Runtime};
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::api::{ApiError, ErrorKind};
@@ -24,91 +23,77 @@ const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
 /// The interval at which idle accounts are removed.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// An unused account is idle below this fraction of the heavy load.
-const IDLE_LOAD_RATIO: f64 = 0.25;
-
-/// Without a light request for this long, a heavy load delays nobody and saves the thread handoff.
-const CONTENTION_DURATION: Duration = Duration::from_secs(5);
+/// An unused account is idle below this multiple of the target load.
+const IDLE_LOAD_RATIO: f64 = 0.05;
 
 /// How a node divides its cores between namespaces.
 #[derive(Clone, Copy, Debug)]
 pub struct FairnessConfig {
     /// The number of cores that one namespace's reads may occupy at once.
     pub core_count: usize,
-    /// The load, in cores, above which a namespace runs at low priority and gets read replicas.
-    pub heavy_load: f64,
+    /// The load of one namespace's reads on one node, in cores, above which it gets more replicas.
+    pub target_load: f64,
 }
 
 impl FairnessConfig {
     /// Returns the settings for a node with `core_count` cores.
     pub fn new(core_count: usize) -> Self {
-        Self { core_count, heavy_load: core_count as f64 / 5.0 }
+        Self { core_count, target_load: core_count as f64 / 3.0 }
+    }
+
+    /// Returns the load above which an account yields to the others.
+    pub(super) fn get_heavy_load(&self) -> f64 {
+        self.target_load / 2.0
+    }
+
+    /// Returns the total load above which a node has no cores to spare for a hot namespace.
+    pub(super) fn get_busy_load(&self) -> f64 {
+        self.core_count as f64 / 2.0
     }
 }
 
-/// The CPU accounts of the namespaces that were used in about the last second.
+/// The CPU accounts of the namespaces that were used in about the last second. Writes have accounts
+/// of their own, so that they do not queue behind their namespace's reads.
 pub(crate) struct Fairness {
     runtime: Runtime,
-    config: FairnessConfig,
-    table: Mutex<AccountTable>,
+    pub(super) config: FairnessConfig,
+    read_accounts: Mutex<AccountTable>,
+    write_accounts: Mutex<AccountTable>,
 }
 
 #[derive(Default)]
 struct AccountTable {
     accounts: BTreeMap<NamespaceName, Arc<CpuAccount>>,
     next_pruning_at: Instant,
-    contention: Contention,
-}
-
-/// Tracks the light requests, which a heavy namespace would delay. Its own first requests are light
-/// too, and must not count: the handoff nearly doubles the CPU time of a short query.
-#[derive(Default)]
-struct Contention {
-    /// The namespace of the last light request, and when that request stops counting.
-    latest: Option<(NamespaceName, Instant)>,
-    /// The same time for the last light request of any other namespace.
-    previous_end: Instant,
-}
-
-impl Contention {
-    fn record_light_request(&mut self, name: &NamespaceName, now: Instant) {
-        self.previous_end = self.get_end(name);
-        self.latest = Some((name.clone(), now + CONTENTION_DURATION));
-    }
-
-    /// Returns until when other namespaces contend with namespace `name`.
-    fn get_end(&self, name: &NamespaceName) -> Instant {
-        match &self.latest {
-            Some((latest_name, end)) if latest_name != name => *end,
-            _ => self.previous_end,
-        }
-    }
 }
 
 impl Fairness {
     pub(crate) fn new(runtime: Runtime, config: FairnessConfig) -> Self {
-        Self { runtime, config, table: Mutex::default() }
-    }
-
-    pub(super) fn get_heavy_load(&self) -> f64 {
-        self.config.heavy_load
+        Self { runtime, config, read_accounts: Mutex::default(), write_accounts: Mutex::default() }
     }
 
     /// Returns the cores that the reads of namespace `name` keep busy on this node.
     pub(super) fn get_read_load(&self, name: &NamespaceName) -> f64 {
-        let table = self.table.lock();
+        let table = self.read_accounts.lock();
         let account = table.accounts.get(name);
         account.map_or(0.0, |account| account.get_load(self.runtime.now()))
     }
 
+    /// Returns whether the reads of all namespaces leave too few cores for another replica.
+    pub(super) fn is_node_busy(&self) -> bool {
+        let (table, now) = (self.read_accounts.lock(), self.runtime.now());
+        let load: f64 = table.accounts.values().map(|account| account.get_load(now)).sum();
+        load > self.config.get_busy_load()
+    }
+
     /// Runs the `handler` of a read on behalf of namespace `name`.
-    pub(super) async fn run_handler<T: Send + 'static>(
+    pub(super) async fn run_read<F: Future>(
         &self,
         name: &NamespaceName,
-        handler: BoxFuture<'static, T>,
-    ) -> Result<T, ApiError> {
+        handler: F,
+    ) -> Result<F::Output, ApiError> {
         let now = self.runtime.now();
-        let (account, load_max) = self.open_account(name, now);
+        let account = self.charge_request(&self.read_accounts, name, now);
         if account.get_queue_delay(now) > QUEUE_DELAY_MAX
             && account.get_queue_age(now) > BURST_DURATION_MAX
         {
@@ -117,45 +102,34 @@ impl Fairness {
                 format!("queries to namespace '{name}' have waited for over {QUEUE_DELAY_MAX:?}"),
             ));
         }
-        account.charge_time(REQUEST_OVERHEAD, now);
-        Ok(self.runtime.run_accounted(&account, load_max, handler).await)
+        Ok(self.runtime.run_accounted(&account, handler).await)
     }
 
-    /// Returns the account, and the load above which it is throttled.
-    fn open_account(&self, name: &NamespaceName, now: Instant) -> (Arc<CpuAccount>, f64) {
-        let FairnessConfig { core_count, heavy_load } = self.config;
-        let mut table = self.table.lock();
+    /// Runs the `handler` of a write on behalf of namespace `name`. Its deadline bounds the queue.
+    pub(super) async fn run_write<F: Future>(&self, name: &NamespaceName, handler: F) -> F::Output {
+        let account = self.charge_request(&self.write_accounts, name, self.runtime.now());
+        self.runtime.run_accounted(&account, handler).await
+    }
+
+    /// Charges the overhead of a request to the account of `name` in `table`, and returns it.
+    fn charge_request(
+        &self,
+        table: &Mutex<AccountTable>,
+        name: &NamespaceName,
+        now: Instant,
+    ) -> Arc<CpuAccount> {
+        let FairnessConfig { core_count, target_load } = self.config;
+        let mut table = table.lock();
         if now >= table.next_pruning_at {
             table.next_pruning_at = now + PRUNING_INTERVAL;
             table.accounts.retain(|_, account| {
                 Arc::strong_count(account) > 1
-                    || account.get_load(now) > heavy_load * IDLE_LOAD_RATIO
+                    || account.get_load(now) > IDLE_LOAD_RATIO * target_load
             });
         }
-        let entry = table.accounts.entry(name.clone());
-        let account = entry.or_insert_with(|| Arc::new(CpuAccount::new(core_count))).clone();
-        if account.get_load(now) <= heavy_load {
-            table.contention.record_light_request(name, now);
-        }
-        (account, if now < table.contention.get_end(name) { heavy_load } else { f64::INFINITY })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn namespace_contends_only_with_others() {
-        let [first, second] = ["first", "second"].map(|name| NamespaceName::parse(name).unwrap());
-        let (mut contention, start) = (Contention::default(), Instant::default());
-        contention.record_light_request(&first, start);
-        assert_eq!(contention.get_end(&first), start);
-        for seconds in [1, 2] {
-            contention.record_light_request(&second, start + Duration::from_secs(seconds));
-        }
-        let end = start + CONTENTION_DURATION;
-        assert_eq!(contention.get_end(&first), end + Duration::from_secs(2));
-        assert_eq!(contention.get_end(&second), end);
+        let create_account = || CpuAccount::new(core_count, self.config.get_heavy_load()).into();
+        let account = table.accounts.entry(name.clone()).or_insert_with(create_account);
+        account.charge_time(REQUEST_OVERHEAD, now);
+        account.clone()
     }
 }

@@ -33,6 +33,7 @@ impl Routing {
         let deadline = self.runtime.now() + INHERIT_TIMEOUT;
         let update: Option<HeadUpdate> = self.send_message(&member, &message, deadline).await?;
         let sequence = request.apply_update(update?).ok()?;
+        self.engine.create_working_set(name).load_head_objects(&[]);
         self.metrics.inherited_read_count.fetch_add(1, Ordering::Relaxed);
         Some(sequence)
     }

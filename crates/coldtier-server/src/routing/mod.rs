@@ -60,7 +60,7 @@ pub(crate) struct Routing {
     pub(crate) cluster: Cluster,
     pub(crate) engine: Arc<Engine>,
     pub(crate) fairness: Fairness,
-    pub(crate) replicas: Replicas,
+    pub(crate) replicas: Arc<Replicas>,
     pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,

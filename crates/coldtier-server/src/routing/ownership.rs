@@ -1,22 +1,29 @@
-//! Gives the engine access to the cluster's leases.
+//! Gives the engine access to the cluster's leases and replicas.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_cluster::{AdmissionError, Cluster, PermitError};
-use coldtier_engine::{CommitPermit, Ownership, OwnershipError};
-use coldtier_runtime::Instant;
+use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
+use coldtier_runtime::{Instant, Runtime};
 
-pub(crate) struct ClusterOwnership(pub(crate) Cluster);
+use super::Replicas;
+
+pub(crate) struct ClusterOwnership {
+    pub(crate) runtime: Runtime,
+    pub(crate) cluster: Cluster,
+    pub(crate) replicas: Arc<Replicas>,
+}
 
 #[async_trait]
 impl Ownership for ClusterOwnership {
     fn get_activation_time(&self, slot: u16) -> Option<Instant> {
-        self.0.get_activation_time(slot)
+        self.cluster.get_activation_time(slot)
     }
 
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
-        self.0.get_confirmed_period(slot)
+        self.cluster.get_confirmed_period(slot)
     }
 
     async fn acquire_commit_permit(
@@ -24,14 +31,18 @@ impl Ownership for ClusterOwnership {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
-        if let Err(error @ AdmissionError::StorageUnreachable(_)) = self.0.admit_write() {
+        if let Err(error @ AdmissionError::StorageUnreachable(_)) = self.cluster.admit_write() {
             return Err(OwnershipError::Unavailable(error.to_string()));
         }
-        match self.0.acquire_permit(slot, deadline).await {
+        match self.cluster.acquire_permit(slot, deadline).await {
             Ok(permit) => Ok(Box::new(ClusterPermit(permit))),
             Err(PermitError::NotOwner) => Err(OwnershipError::NotOwner),
             Err(error) => Err(OwnershipError::Unavailable(error.to_string())),
         }
+    }
+
+    async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {
+        self.replicas.stage_object(&self.runtime, name, object).await;
     }
 }
 

@@ -5,14 +5,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{LEASE_DURATION, Member};
-use coldtier_engine::EngineError;
+use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
 use coldtier_engine::OwnershipError::NotOwner;
-use futures::FutureExt;
+use coldtier_engine::{EngineError, NamespaceName};
 use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
-use super::replicas::SERVER_COUNT_HEADER;
+use super::replicas::{CheckOutcome, SERVERS_HEADER};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ConfirmedSequence, NamespaceOperation, Route};
 
@@ -39,7 +38,7 @@ impl Routing {
         }
         let mut response = self.dispatch_read(request, header).await;
         if header.is_none() {
-            response.headers_mut().remove(SERVER_COUNT_HEADER);
+            response.headers_mut().remove(SERVERS_HEADER);
         }
         response
     }
@@ -50,14 +49,30 @@ impl Routing {
         header: Option<ForwardHeader>,
     ) -> Response {
         let (map, is_query) = (self.cluster.get_map(), request.is_query());
+        let tenure_epoch = map.get_slot(request.key_slot).epoch;
+        let next_header = ForwardHeader { tenure_epoch, is_relayed: header.is_some(), write: None };
+        if is_query
+            && header.is_none()
+            && self.exceeds_load_share(&request.name)
+            && let Some(server) = self.choose_server(&map, &request.name)
+            && let Some(response) = self.forward_read(&request, &[server], next_header).await
+        {
+            return response;
+        }
+
         let is_remote = |owner: &&Member| owner.incarnation != self.cluster.get_incarnation();
         let Some(owner) = map.find_owner(request.key_slot).filter(is_remote) else {
             return self.serve_final_read(request, header).await;
         };
         if let Some(check) = is_query.then(|| self.join_head_check(&request.name)).flatten() {
-            return self.serve_read(request, check.await.ok()).await;
+            match check.await {
+                Ok(CheckOutcome::Confirmed(sequence)) => {
+                    return self.serve_read(request, header, Some(sequence)).await;
+                }
+                Ok(CheckOutcome::Behind) => {}
+                Err(_) => return self.serve_read(request, header, None).await,
+            }
         }
-        let tenure_epoch = map.get_slot(request.key_slot).epoch;
         if let Some(relayed) = header.filter(|header| header.is_relayed) {
             if relayed.tenure_epoch < tenure_epoch {
                 // The sender is probably the new owner, and is about to learn that.
@@ -66,19 +81,32 @@ impl Routing {
             return self.serve_final_read(request, header).await;
         }
 
-        let is_relayed = header.is_some();
-        let replica = (is_query && !is_relayed).then(|| self.choose_replica(&map, &request.name));
-        let deadline = self.runtime.now() + FORWARD_TIMEOUT;
-        for peer in replica.flatten().into_iter().chain([owner]) {
-            let header = ForwardHeader { tenure_epoch, is_relayed, write: None };
-            let forwarded = self.forward_read(&request, peer, header);
-            if let Ok(Some(response)) = self.runtime.run_until(deadline, forwarded).await {
-                self.learn_server_count(&request.name, &response);
-                return response;
-            }
+        // A relayed read must be answered, and only a follower's list is recent enough for that.
+        let may_choose = is_query && (header.is_none() || self.is_follower(&request.name));
+        let server = may_choose.then(|| self.choose_server(&map, &request.name)).flatten();
+        let peers: &[_] = match server {
+            Some(server) if server.incarnation != owner.incarnation => &[server, owner],
+            _ => &[owner],
+        };
+        if let Some(response) = self.forward_read(&request, peers, next_header).await {
+            return response;
         }
         self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
         self.serve_final_read(request, header).await
+    }
+
+    /// Returns whether this node could answer for hot namespace `name`, but others should.
+    fn exceeds_load_share(&self, name: &NamespaceName) -> bool {
+        self.replicas.directory.get_list(name, self.runtime.now()).is_some_and(|list| {
+            !list.has_capacity(self.cluster.get_incarnation(), self.fairness.get_read_load(name))
+                && (self.is_owner(name) || self.is_follower(name))
+        })
+    }
+
+    /// Returns a random other server, if namespace `name` is hot.
+    fn choose_server<'a>(&self, map: &'a RoutingMap, name: &NamespaceName) -> Option<&'a Member> {
+        let list = self.replicas.directory.get_list(name, self.runtime.now())?;
+        list.choose_server(map, self.cluster.get_incarnation(), self.runtime.generate_u64())
     }
 
     /// Answers on this node, once it has seen the tenure that `header` names.
@@ -92,28 +120,52 @@ impl Routing {
             self.cluster.refresh_map(header.tenure_epoch, deadline).await;
         }
         let confirmed_sequence = self.inherit_head(&request.name, request.key_slot).await;
-        self.serve_read(request, confirmed_sequence).await
+        self.serve_read(request, header, confirmed_sequence).await
     }
 
     /// Answers on this node. Without a lease or a `confirmed_sequence`, a strong read uses storage.
     async fn serve_read(
         self: &Arc<Self>,
         request: NamespaceRequest,
+        header: Option<ForwardHeader>,
         confirmed_sequence: Option<u64>,
     ) -> Response {
         let NamespaceRequest { mut parts, body, name, .. } = request;
         if let Some(sequence) = confirmed_sequence {
             parts.extensions.insert(ConfirmedSequence(sequence));
         }
-        let routing = self.clone();
-        let handler = async move { routing.serve_locally(parts, body).await };
-        let mut response = self.fairness.run_handler(&name, handler.boxed()).await.into_response();
-        self.announce_server_count(&name, &mut response);
+        let handler = self.serve_locally(parts, body);
+        let mut response = self.fairness.run_read(&name, handler).await.into_response();
+        if self.fairness.get_read_load(&name) > self.fairness.config.get_heavy_load() {
+            self.start_leader(&name);
+        }
+        if header.is_some() {
+            self.replicas.directory.write_header(&name, response.headers_mut(), self.runtime.now());
+        }
         response
     }
 
-    /// Returns `None` if another node should answer instead of `peer`.
+    /// Returns the answer of the first of `peers` that gives one.
     async fn forward_read(
+        &self,
+        request: &NamespaceRequest,
+        peers: &[&Member],
+        header: ForwardHeader,
+    ) -> Option<Response> {
+        let deadline = self.runtime.now() + FORWARD_TIMEOUT;
+        for peer in peers {
+            let attempt = self.attempt_read(request, peer, header);
+            if let Ok(Some(response)) = self.runtime.run_until(deadline, attempt).await {
+                let directory = &self.replicas.directory;
+                directory.read_header(&request.name, response.headers(), self.runtime.now());
+                return Some(response);
+            }
+        }
+        None
+    }
+
+    /// Returns `None` if another node should answer instead of `peer`.
+    async fn attempt_read(
         &self,
         request: &NamespaceRequest,
         peer: &Member,

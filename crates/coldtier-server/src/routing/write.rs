@@ -132,7 +132,8 @@ impl Routing {
     ) -> Option<Response> {
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
-        let response = self.serve_locally(parts, request.body.clone()).await;
+        let handler = self.serve_locally(parts, request.body.clone());
+        let response = self.fairness.run_write(&request.name, handler).await;
         (response.extensions().get() != Some(&ErrorKind::NotOwner)).then_some(response)
     }
 

@@ -8,21 +8,34 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
-use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName};
+use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
+use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
+use super::directory::ServerList;
+use super::set::Report;
 use crate::routing::Routing;
 use crate::routing::peer::PeerMessage;
 
-/// The interval between checks without queries. They report the load and learn the server count.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The intervals between checks without queries, and while a commit waits for a staged object.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const STAGING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// After this long without a reply, the waiting queries read the head from storage.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(750);
 
-/// Receives the confirmed sequence of a check. It is dropped if the check fails.
-type Waiter = oneshot::Sender<u64>;
+/// What a check means for the queries that waited for it.
+#[derive(Clone, Copy)]
+pub(in crate::routing) enum CheckOutcome {
+    /// The head of this sequence is current, and its objects are cached.
+    Confirmed(u64),
+    /// The current head has an object that is not cached yet, so another node is faster.
+    Behind,
+}
+
+/// Receives the outcome of a check. It is dropped if the check fails.
+type Waiter = oneshot::Sender<CheckOutcome>;
 
 pub(super) enum Follower {
     Loading,
@@ -32,92 +45,141 @@ pub(super) enum Follower {
 /// A replica's request for the current head.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::routing) struct HeadCheck {
-    name: NamespaceName,
-    known: HeadVersion,
-    replica: Incarnation,
-    /// The cores that the namespace's reads keep busy on `replica`.
-    load: f64,
+    pub(super) name: NamespaceName,
+    pub(super) known: HeadVersion,
+    pub(super) replica: Incarnation,
+    pub(super) report: Report,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::routing) struct HeadCheckReply {
-    update: HeadUpdate,
-    server_count: usize,
+    pub(super) update: HeadUpdate,
+    pub(super) servers: Option<ServerList>,
+    pub(super) staged_objects: Vec<SegmentObject>,
+    /// The owner no longer needs this replica.
+    pub(super) is_removed: bool,
+}
+
+/// What a follower keeps between checks.
+struct FollowerState<'a> {
+    working_set: WorkingSet<'a>,
+    staged_objects: Vec<SegmentObject>,
+    is_loaded: bool,
+    is_removed: bool,
 }
 
 impl Routing {
-    /// If this node is a loaded replica of `name`, joins the next check. Its result is absent if
+    /// If this node is a loaded replica of `name`, joins the next check. Its outcome is absent if
     /// the owner did not answer.
     pub(in crate::routing) fn join_head_check(
         &self,
         name: &NamespaceName,
-    ) -> Option<oneshot::Receiver<u64>> {
+    ) -> Option<oneshot::Receiver<CheckOutcome>> {
         let followers = self.replicas.followers.lock();
         let Follower::Serving(waiters) = followers.get(name)? else { return None };
         let (sender, receiver) = oneshot::channel();
         waiters.send(sender).ok().map(|()| receiver)
     }
 
-    pub(in crate::routing) async fn answer_head_check(
-        &self,
-        HeadCheck { name, known, replica, load }: HeadCheck,
-    ) -> coldtier_engine::Result<HeadCheckReply> {
-        let server_count = self.report_load(&name, Some((replica, load)));
-        let update = self.engine.export_current_head(&name, &known).await?;
-        Ok(HeadCheckReply { update, server_count })
+    /// Follows namespace `name` until the owner removes this node or a check fails. Returns `false`
+    /// if this node has no cores to spare.
+    pub(in crate::routing) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
+        if self.fairness.is_node_busy() {
+            return false;
+        }
+        let mut followers = self.replicas.followers.lock();
+        if !followers.contains_key(&name) {
+            followers.insert(name.clone(), Follower::Loading);
+            let routing = self.clone();
+            self.runtime.spawn(async move {
+                tracing::info!(namespace = %name, "started a replica");
+                routing.run_checks(&name).await;
+                tracing::info!(namespace = %name, "stopped a replica");
+                routing.replicas.directory.set_list(&name, None, routing.runtime.now());
+                routing.replicas.followers.lock().remove(&name);
+            });
+        }
+        true
     }
 
-    /// Follows namespace `name` until this node is no longer its replica or a check fails.
-    pub(super) fn start_follower(self: &Arc<Self>, name: &NamespaceName) {
-        let mut followers = self.replicas.followers.lock();
-        if followers.contains_key(name) {
-            return;
-        }
-        followers.insert(name.clone(), Follower::Loading);
-        let (routing, name) = (self.clone(), name.clone());
-        self.runtime.spawn(async move {
-            match routing.engine.preload_namespace(&name).await {
-                Ok(()) => routing.run_checks(&name).await,
-                Err(error) => tracing::debug!(%name, %error, "cannot load a replica"),
-            }
-            routing.replicas.followers.lock().remove(&name);
-        });
+    pub(in crate::routing) fn is_follower(&self, name: &NamespaceName) -> bool {
+        self.replicas.followers.lock().contains_key(name)
     }
 
     async fn run_checks(&self, name: &NamespaceName) {
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        self.replicas.followers.lock().insert(name.clone(), Follower::Serving(sender));
-        let mut waiters: Vec<Waiter> = Vec::new();
-        while let Some(sequence) = self.check_head(name).await {
-            self.metrics.replica_read_count.fetch_add(waiters.len() as u64, Ordering::Relaxed);
+        let mut state = FollowerState {
+            working_set: self.engine.create_working_set(name),
+            staged_objects: Vec::new(),
+            is_loaded: false,
+            is_removed: false,
+        };
+        let (mut waiters, mut is_serving) = (Vec::<Waiter>::new(), false);
+        while let Some(outcome) = self.check_head(name, &mut state).await {
+            if is_serving != state.is_loaded {
+                is_serving = state.is_loaded;
+                tracing::debug!(namespace = %name, is_serving, "a replica changed its state");
+                let follower =
+                    if is_serving { Follower::Serving(sender.clone()) } else { Follower::Loading };
+                self.replicas.followers.lock().insert(name.clone(), follower);
+            }
+            if is_serving {
+                self.metrics.replica_read_count.fetch_add(waiters.len() as u64, Ordering::Relaxed);
+            }
             for waiter in waiters.drain(..) {
                 // The client may have stopped waiting.
-                let _ = waiter.send(sequence);
+                let _ = waiter.send(outcome);
             }
-            if !self.is_replica(name) {
+            if state.is_removed {
                 // The queries that have joined get a last check.
                 receiver.close();
             }
+            let is_idle = state.staged_objects.is_empty();
+            let interval = if is_idle { IDLE_CHECK_INTERVAL } else { STAGING_CHECK_INTERVAL };
             let next_waiters = receiver.recv_many(&mut waiters, usize::MAX);
-            let deadline = self.runtime.now() + IDLE_CHECK_INTERVAL;
-            if self.runtime.run_until(deadline, next_waiters).await == Ok(0) {
+            if self.runtime.run_until(self.runtime.now() + interval, next_waiters).await == Ok(0) {
                 return;
             }
         }
     }
 
-    /// Returns the sequence of a head that includes every write acknowledged before this call.
-    async fn check_head(&self, name: &NamespaceName) -> Option<u64> {
+    /// Caches a head that includes every write acknowledged before this call.
+    async fn check_head(
+        &self,
+        name: &NamespaceName,
+        state: &mut FollowerState<'_>,
+    ) -> Option<CheckOutcome> {
         let (map, replica) = (self.cluster.get_map(), self.cluster.get_incarnation());
         let owner = map.find_owner(name.compute_slot())?;
         let request = self.engine.create_head_request(name);
-        let (known, load) = (request.get_known_version(), self.fairness.get_read_load(name));
+        let (load, loaded_names) = (self.fairness.get_read_load(name), state.load_staged_objects());
+        let report = Report { load, is_loaded: state.is_loaded, loaded_names };
+        let known = request.get_known_version().add_objects(state.working_set.list_staged_names());
         let message =
-            PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, load });
+            PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, report });
         let deadline = self.runtime.now() + CHECK_TIMEOUT;
-        let HeadCheckReply { update, server_count } =
-            self.send_message(owner, &message, deadline).await?;
-        self.replicas.counts.lock().set_count(name, server_count, self.runtime.now());
-        request.apply_update(update).ok()
+        let reply: HeadCheckReply = self.send_message(owner, &message, deadline).await?;
+
+        let received_names = reply.update.list_object_names();
+        let sequence = request.apply_update(reply.update).ok()?;
+        // After a cache loss, the owner decides when this node loads the namespace again.
+        let is_valid = !state.working_set.is_invalidated();
+        let servers = reply.servers.filter(|_| is_valid);
+        self.replicas.directory.set_list(name, servers, self.runtime.now());
+        let is_leaving = map.find_member(replica).is_none_or(|member| member.is_draining);
+        state.is_removed |=
+            reply.is_removed || !is_valid || is_leaving || owner.incarnation == replica;
+        state.is_loaded = is_valid && state.working_set.load_head_objects(&received_names);
+        state.staged_objects = reply.staged_objects;
+        state.load_staged_objects();
+        Some(if state.is_loaded { CheckOutcome::Confirmed(sequence) } else { CheckOutcome::Behind })
+    }
+}
+
+impl FollowerState<'_> {
+    /// Starts loading the staged objects, and returns the names of the loaded ones.
+    fn load_staged_objects(&mut self) -> Vec<SegmentName> {
+        let objects = self.staged_objects.iter();
+        objects.filter(|object| self.working_set.load_object(object)).map(|o| o.name).collect()
     }
 }

@@ -20,19 +20,19 @@ async fn start_cluster() -> (TestCluster, Vec<Client>) {
     (cluster, clients)
 }
 
-/// In virtual time a read costs 50 us, so this keeps about 0.8 cores busy.
+/// In virtual time a read costs 50 us, so this keeps about 1.1 cores busy.
 async fn make_hot(clients: &[Client]) {
-    for _ in 0..16 {
+    for _ in 0..40 {
         let reads = clients.iter().cycle().take(1600).map(Client::read_value);
         assert!(join_all(reads).await.iter().all(Result::is_ok));
         sleep(Duration::from_millis(70)).await;
     }
 }
 
-/// Returns how many nodes answer a read without forwarding it.
-async fn count_serving_nodes(cluster: &TestCluster, clients: &[Client]) -> usize {
+/// Returns how many nodes other than the owner answer a read without forwarding it.
+async fn count_replicas(cluster: &TestCluster, clients: &[Client]) -> usize {
     let mut count = 0;
-    for (index, client) in clients.iter().enumerate() {
+    for (index, client) in clients.iter().enumerate().skip(1) {
         let earlier_count = cluster.get_counter(index, "forwarded_requests").await;
         client.read_value().await.unwrap();
         count +=
@@ -44,12 +44,12 @@ async fn count_serving_nodes(cluster: &TestCluster, clients: &[Client]) -> usize
 #[tokio::test(start_paused = true)]
 async fn replicas_appear_under_load_and_disappear_after_it() {
     let (cluster, clients) = start_cluster().await;
-    assert_eq!(count_serving_nodes(&cluster, &clients).await, 1);
+    assert_eq!(count_replicas(&cluster, &clients).await, 0);
     make_hot(&clients).await;
-    assert_eq!(count_serving_nodes(&cluster, &clients).await, NODE_COUNT);
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
     cluster.run_for(Duration::from_secs(20)).await;
     cluster.run_for(Duration::from_secs(20)).await;
-    assert_eq!(count_serving_nodes(&cluster, &clients).await, 1);
+    assert_eq!(count_replicas(&cluster, &clients).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

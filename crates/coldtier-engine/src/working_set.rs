@@ -1,0 +1,132 @@
+//! Keeps exactly the current objects of a hot namespace in the cache of a node that serves it.
+//!
+//! The owner *stages* each new object: it lets the replicas load it before the commit that adds it,
+//! so their queries never wait for storage. See `journal/replicas.md`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_index::plan::SegmentName;
+use coldtier_runtime::Instant;
+use coldtier_storage::CachedObject;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::head::{HeadSegment, ObjectName};
+use crate::namespace::Namespace;
+use crate::{Engine, NamespaceName};
+
+/// An object stays cached for this long after it was last staged or part of the head. That covers
+/// the commit that follows the staging, and the queries on the previous head.
+const RETENTION_DURATION: Duration = Duration::from_secs(10);
+
+/// What a node needs to load the object of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentObject {
+    /// The name of the object.
+    pub name: SegmentName,
+    /// The length of the object, without checksums.
+    pub length: u64,
+    prefetch_ranges: Vec<Range<u64>>,
+}
+
+impl SegmentObject {
+    fn from_segment(segment: &HeadSegment) -> Option<Self> {
+        let (name, segment) = (segment.get_name()?, &segment.live.segment);
+        let (length, prefetch_ranges) = (segment.get_data_length(), segment.get_prefetch_ranges());
+        Some(Self { name, length, prefetch_ranges })
+    }
+}
+
+/// The objects of one namespace that this node has loaded or is loading.
+pub struct WorkingSet<'a> {
+    engine: &'a Engine,
+    namespace: Arc<Namespace>,
+    invalidation_count: u64,
+    entries: BTreeMap<SegmentName, Entry>,
+}
+
+struct Entry {
+    cached: CachedObject,
+    is_loaded: bool,
+    /// The object is or was part of the head.
+    is_committed: bool,
+    expires_at: Instant,
+}
+
+impl Engine {
+    /// Creates an empty working set of namespace `name`.
+    pub fn create_working_set(&self, name: &NamespaceName) -> WorkingSet<'_> {
+        let namespace = self.registry.open_namespace(name);
+        let invalidation_count = namespace.count_invalidations();
+        WorkingSet { engine: self, namespace, invalidation_count, entries: BTreeMap::new() }
+    }
+
+    /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
+    pub(crate) async fn stage_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        let objects = segments.iter().filter_map(SegmentObject::from_segment);
+        join_all(objects.map(|object| self.ownership.stage_object(name, object))).await;
+    }
+}
+
+impl WorkingSet<'_> {
+    /// Returns whether the node's caches were dropped since this set's creation.
+    pub fn is_invalidated(&self) -> bool {
+        self.namespace.count_invalidations() != self.invalidation_count
+    }
+
+    /// Starts loading the objects of the cached head, and evicts those that it has replaced. Returns
+    /// whether all are loaded, except for `received_names`, which are in memory already.
+    pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> bool {
+        let stored = self.namespace.get_cached_head().stored;
+        let mut is_loaded = true;
+        for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
+            let entry = self.open_entry(&object);
+            entry.is_committed = true;
+            entry.is_loaded |= received_names.contains(&object.name);
+            is_loaded &= self.load_object(&object);
+        }
+        let now = self.engine.runtime.now();
+        self.entries.retain(|&name, entry| {
+            let is_retained = now < entry.expires_at;
+            if !is_retained {
+                let key = ObjectName::Segment(name).get_key(&self.namespace.name);
+                self.engine.block_cache.remove(&key);
+            }
+            is_retained
+        });
+        is_loaded
+    }
+
+    /// Starts loading `object`, and returns whether it is loaded.
+    pub fn load_object(&mut self, object: &SegmentObject) -> bool {
+        let entry = self.open_entry(object);
+        if entry.is_loaded {
+            entry.cached.prefetch_after_miss(&object.prefetch_ranges);
+        } else {
+            // This repeats a failed prefetch, and does nothing after a successful one.
+            entry.cached.prefetch(&object.prefetch_ranges);
+            entry.is_loaded = !entry.cached.is_prefetching();
+        }
+        entry.is_loaded
+    }
+
+    /// Returns the loaded objects that no head has named yet.
+    pub fn list_staged_names(&self) -> impl Iterator<Item = SegmentName> {
+        let entries = self.entries.iter();
+        entries.filter(|(_, entry)| entry.is_loaded && !entry.is_committed).map(|(&name, _)| name)
+    }
+
+    fn open_entry(&mut self, object: &SegmentObject) -> &mut Entry {
+        let expires_at = self.engine.runtime.now() + RETENTION_DURATION;
+        let entry = self.entries.entry(object.name).or_insert_with(|| {
+            let key = ObjectName::Segment(object.name).get_key(&self.namespace.name);
+            let cached = self.engine.block_cache.open(&key, object.length);
+            Entry { cached, is_loaded: false, is_committed: false, expires_at }
+        });
+        entry.expires_at = expires_at;
+        entry
+    }
+}

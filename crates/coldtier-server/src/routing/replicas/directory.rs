@@ -1,0 +1,96 @@
+//! The nodes that serve each hot namespace, as this node last heard. Callers supply the time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_cluster::{Incarnation, Member, RoutingMap};
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::Instant;
+use http::{HeaderMap, HeaderName, HeaderValue};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// Holds a [`ServerList`] as JSON, in the responses of a hot namespace to peers.
+pub(in crate::routing) const SERVERS_HEADER: HeaderName =
+    HeaderName::from_static("x-coldtier-servers");
+
+/// In a large cluster, a node forwards a query of a hot namespace only every few seconds.
+const ENTRY_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The nodes that take the forwarded queries of one namespace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::routing) struct ServerList {
+    pub(super) servers: Vec<Incarnation>,
+    /// A server whose load of the namespace exceeds this many cores forwards its clients' queries.
+    pub(super) load_max: f64,
+}
+
+impl ServerList {
+    /// Returns whether `node`, whose load of the namespace is `load`, should answer its clients.
+    pub(in crate::routing) fn has_capacity(&self, node: Incarnation, load: f64) -> bool {
+        self.servers.contains(&node) && load <= self.load_max
+    }
+
+    /// Returns the server that `random_bits` select among the serving members other than `excluded`.
+    pub(in crate::routing) fn choose_server<'a>(
+        &self,
+        map: &'a RoutingMap,
+        excluded: Incarnation,
+        random_bits: u64,
+    ) -> Option<&'a Member> {
+        let mut members = (self.servers.iter())
+            .filter_map(|&server| map.find_member(server))
+            .filter(|member| member.incarnation != excluded && !member.is_draining);
+        members.nth((random_bits as usize).checked_rem(members.clone().count())?)
+    }
+}
+
+/// The latest list of each hot namespace, and when it expires.
+#[derive(Default)]
+pub(in crate::routing) struct Directory(Mutex<BTreeMap<NamespaceName, (Arc<ServerList>, Instant)>>);
+
+impl Directory {
+    pub(in crate::routing) fn get_list(
+        &self,
+        name: &NamespaceName,
+        now: Instant,
+    ) -> Option<Arc<ServerList>> {
+        let entries = self.0.lock();
+        let (list, expires_at) = entries.get(name)?;
+        (now < *expires_at).then(|| list.clone())
+    }
+
+    pub(super) fn set_list(&self, name: &NamespaceName, list: Option<ServerList>, now: Instant) {
+        let mut entries = self.0.lock();
+        let Some(list) = list else { return drop(entries.remove(name)) };
+        if entries.insert(name.clone(), (Arc::new(list), now + ENTRY_LIFETIME)).is_none() {
+            entries.retain(|_, (_, expires_at)| now < *expires_at);
+        }
+    }
+
+    /// Adds the list of namespace `name` to the `headers` of a response to a peer.
+    pub(in crate::routing) fn write_header(
+        &self,
+        name: &NamespaceName,
+        headers: &mut HeaderMap,
+        now: Instant,
+    ) {
+        let json = self.get_list(name, now).and_then(|list| serde_json::to_vec(&*list).ok());
+        if let Some(value) = json.and_then(|json| HeaderValue::try_from(json).ok()) {
+            headers.insert(SERVERS_HEADER, value);
+        }
+    }
+
+    /// Adopts the list in the `headers` of a peer's response, or its absence.
+    pub(in crate::routing) fn read_header(
+        &self,
+        name: &NamespaceName,
+        headers: &HeaderMap,
+        now: Instant,
+    ) {
+        let value = headers.get(SERVERS_HEADER);
+        let list = value.and_then(|value| serde_json::from_slice(value.as_bytes()).ok());
+        self.set_list(name, list, now);
+    }
+}

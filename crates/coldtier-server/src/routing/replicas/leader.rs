@@ -1,0 +1,159 @@
+//! The owner's side of replication: it adds replicas, answers their checks and stages new objects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_engine::{NamespaceName, SegmentObject};
+use coldtier_index::plan::SegmentName;
+use coldtier_runtime::{LoadAverage, Runtime};
+
+use super::Replicas;
+use super::follower::{HeadCheck, HeadCheckReply};
+use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
+use crate::routing::Routing;
+use crate::routing::peer::PeerMessage;
+
+/// The interval between decisions, each of which adds at most one replica.
+const DECISION_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The nodes that are asked to become replicas, in the order of the placement.
+const CANDIDATE_COUNT: usize = 2 * REPLICA_COUNT_MAX;
+
+/// A commit waits this long for the replicas to load an object, plus its transfer at this rate. A
+/// slower replica stops taking queries until it has caught up.
+const STAGING_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const STAGING_BYTES_PER_SECOND_MIN: f64 = 20e6;
+
+impl Replicas {
+    fn update_set<T>(
+        &self,
+        name: &NamespaceName,
+        update: impl FnOnce(&mut ReplicaSet) -> T,
+    ) -> Option<T> {
+        self.sets.lock().get_mut(name).map(update)
+    }
+
+    /// Waits until the replicas of namespace `name` have loaded `object`, or should have.
+    pub(in crate::routing) async fn stage_object(
+        &self,
+        runtime: &Runtime,
+        name: &NamespaceName,
+        object: SegmentObject,
+    ) {
+        let transfer_time = object.length as f64 / STAGING_BYTES_PER_SECOND_MIN;
+        let deadline = runtime.now() + STAGING_TIMEOUT_MIN + Duration::from_secs_f64(transfer_time);
+        let staging = Staging { replicas: self, name, object_name: object.name };
+        self.update_set(name, |set| set.staged_objects.push(object));
+        let _ = runtime.run_until(deadline, staging.wait_until_loaded()).await;
+    }
+}
+
+/// An entry of [`ReplicaSet::staged_objects`].
+struct Staging<'a> {
+    replicas: &'a Replicas,
+    name: &'a NamespaceName,
+    object_name: SegmentName,
+}
+
+impl Staging<'_> {
+    async fn wait_until_loaded(&self) {
+        loop {
+            let next_report = self.replicas.report_signal.notified();
+            match self.replicas.update_set(self.name, |set| set.is_object_loaded(self.object_name))
+            {
+                Some(false) => next_report.await,
+                _ => return,
+            }
+        }
+    }
+}
+
+impl Drop for Staging<'_> {
+    fn drop(&mut self) {
+        self.replicas.update_set(self.name, |set| {
+            set.staged_objects.retain(|object| object.name != self.object_name);
+        });
+    }
+}
+
+impl Routing {
+    /// Starts managing the replicas of namespace `name`, if this node owns it.
+    pub(in crate::routing) fn start_leader(self: &Arc<Self>, name: &NamespaceName) {
+        let mut sets = self.replicas.sets.lock();
+        if sets.contains_key(name) || !self.is_owner(name) {
+            return;
+        }
+        let set = ReplicaSet::new(self.fairness.config, self.runtime.now());
+        sets.insert(name.clone(), set);
+        let (routing, name) = (self.clone(), name.clone());
+        self.runtime.spawn(async move {
+            routing.run_leader(&name).await;
+            routing.replicas.directory.set_list(&name, None, routing.runtime.now());
+            routing.replicas.sets.lock().remove(&name);
+        });
+    }
+
+    pub(in crate::routing) fn is_owner(&self, name: &NamespaceName) -> bool {
+        let slot = self.cluster.get_map().get_slot(name.compute_slot());
+        slot.owner == Some(self.cluster.get_incarnation())
+    }
+
+    async fn run_leader(&self, name: &NamespaceName) {
+        let mut working_set = self.engine.create_working_set(name);
+        let mut refusal_count = 0;
+        let (mut process_load, mut cpu_time) =
+            (LoadAverage::default(), self.runtime.get_process_cpu_time());
+        while self.is_owner(name) && !working_set.is_invalidated() {
+            let is_loaded = working_set.load_head_objects(&[]);
+            let (load, now) = (self.fairness.get_read_load(name), self.runtime.now());
+            let previous_time =
+                std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
+            process_load.add_time(cpu_time.saturating_sub(previous_time), now);
+            let decision = self.replicas.update_set(name, |set| {
+                let is_needed = set.update_load(load, process_load.get_load(now), now);
+                let list = set.list_servers(self.cluster.get_incarnation());
+                is_needed.then(|| (list, set.should_grow(is_loaded, now)))
+            });
+            let Some((list, should_grow)) = decision.flatten() else { return };
+            self.replicas.directory.set_list(name, list, now);
+            // A staged object may have waited only for a replica that has now expired.
+            self.replicas.report_signal.notify_waiters();
+            if should_grow && self.add_replica(name, refusal_count).await.is_none() {
+                refusal_count += 1;
+            }
+            self.runtime.sleep_until(now + DECISION_INTERVAL).await;
+        }
+    }
+
+    /// Asks the first candidate after `skipped_count` others. Returns `None` if it does not accept.
+    async fn add_replica(&self, name: &NamespaceName, skipped_count: usize) -> Option<()> {
+        let map = self.cluster.get_map();
+        let mut candidates = map.select_replicas(name.compute_slot(), CANDIDATE_COUNT);
+        self.replicas.update_set(name, |set| {
+            candidates.retain(|member| !set.has_replica(member.incarnation));
+        });
+        let candidate = candidates[skipped_count.checked_rem(candidates.len())?];
+        let message = PeerMessage::Replicate { name: name.clone() };
+        let deadline = self.runtime.now() + DECISION_INTERVAL;
+        self.send_message::<bool>(candidate, &message, deadline).await?.then_some(())?;
+        let now = self.runtime.now();
+        self.replicas.update_set(name, |set| set.add_replica(candidate.incarnation, now))
+    }
+
+    pub(in crate::routing) async fn answer_head_check(
+        self: &Arc<Self>,
+        HeadCheck { name, known, replica, report }: HeadCheck,
+    ) -> coldtier_engine::Result<HeadCheckReply> {
+        self.start_leader(&name);
+        let membership = self.replicas.update_set(&name, |set| {
+            let is_needed = set.accept_report(replica, report, self.runtime.now());
+            let list = set.list_servers(self.cluster.get_incarnation());
+            (!is_needed, list, set.staged_objects.clone())
+        });
+        self.replicas.report_signal.notify_waiters();
+        // A previous owner has no set. The replica is about to learn of the new one.
+        let (is_removed, servers, staged_objects) = membership.unwrap_or_default();
+        let update = self.engine.export_current_head(&name, &known).await?;
+        Ok(HeadCheckReply { update, servers, staged_objects, is_removed })
+    }
+}

@@ -1,0 +1,162 @@
+//! The owner's record of the replicas of one namespace, and its decisions. Callers supply the time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coldtier_cluster::Incarnation;
+use coldtier_engine::SegmentObject;
+use coldtier_index::plan::SegmentName;
+use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use super::directory::ServerList;
+use crate::FairnessConfig;
+
+/// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
+pub(super) const REPLICA_COUNT_MAX: usize = 32;
+
+/// The nodes that may load a namespace at once, the owner included. They all read one bucket.
+const LOADING_COUNT_MAX: usize = 2;
+
+/// An owner that is still loading adds a replica only above this multiple of the target load.
+const OVERLOAD_RATIO: f64 = 2.0;
+
+/// The set shrinks only if the remaining servers stay below this multiple of the target load.
+const SHRINK_RATIO: f64 = 0.7;
+
+/// A server forwards its clients' queries above this multiple of the servers' mean load.
+const IMBALANCE_RATIO_MAX: f64 = 1.25;
+
+/// The set changes only after the load has required it for this long. A replica is costly to load.
+const GROWTH_DELAY: Duration = Duration::from_millis(500);
+const SHRINK_DELAY: Duration = Duration::from_secs(30);
+
+/// A replica that has not reported for this long is removed.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The state of a replica, as it reports in each check.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Report {
+    /// The cores that the namespace's reads keep busy.
+    pub(super) load: f64,
+    /// All objects of the replica's head are cached.
+    pub(super) is_loaded: bool,
+    /// The staged objects that are cached.
+    pub(super) loaded_names: Vec<SegmentName>,
+}
+
+pub(super) struct ReplicaSet {
+    config: FairnessConfig,
+    /// The cores that the namespace's reads keep busy on the owner.
+    owner_load: f64,
+    /// The owner's other busy cores, as for writes, compaction and other namespaces.
+    other_load: f64,
+    /// The latest report of each replica, and when it expires.
+    reports: BTreeMap<Incarnation, (Report, Instant)>,
+    may_grow_at: Instant,
+    may_shrink_at: Instant,
+    /// The objects whose commit waits for the replicas.
+    pub(super) staged_objects: Vec<SegmentObject>,
+}
+
+impl ReplicaSet {
+    pub(super) fn new(config: FairnessConfig, now: Instant) -> Self {
+        Self {
+            config,
+            other_load: 0.0,
+            owner_load: 0.0,
+            reports: BTreeMap::new(),
+            may_grow_at: now + GROWTH_DELAY,
+            may_shrink_at: now + SHRINK_DELAY,
+            staged_objects: Vec::new(),
+        }
+    }
+
+    /// Records the owner's load and removes silent replicas. Returns whether the set is still needed.
+    pub(super) fn update_load(&mut self, owner_load: f64, process_load: f64, now: Instant) -> bool {
+        self.owner_load = owner_load;
+        self.other_load = (process_load - owner_load).max(0.0);
+        self.reports.retain(|_, (_, expires_at)| now < *expires_at);
+        if self.count_required(1.0) <= self.reports.len() {
+            self.may_grow_at = now + GROWTH_DELAY;
+        }
+        if self.count_required(SHRINK_RATIO) >= self.reports.len() {
+            self.may_shrink_at = now + SHRINK_DELAY;
+        }
+        !self.reports.is_empty() || owner_load > SHRINK_RATIO * self.config.get_heavy_load()
+    }
+
+    /// Records the `report` of `replica`, and returns `false` if that node is no longer needed. An
+    /// unknown replica joins the set, so the replicas outlast a change of the owner.
+    pub(super) fn accept_report(
+        &mut self,
+        replica: Incarnation,
+        report: Report,
+        now: Instant,
+    ) -> bool {
+        self.reports.insert(replica, (report, now + REPORT_LIFETIME));
+        let is_needed =
+            now < self.may_shrink_at || self.count_required(SHRINK_RATIO) >= self.reports.len();
+        if !is_needed {
+            self.reports.remove(&replica);
+        }
+        is_needed
+    }
+
+    pub(super) fn has_replica(&self, replica: Incarnation) -> bool {
+        self.reports.contains_key(&replica)
+    }
+
+    /// Adds a `replica` that may not have reported yet.
+    pub(super) fn add_replica(&mut self, replica: Incarnation, now: Instant) {
+        self.reports.entry(replica).or_insert((Report::default(), now + REPORT_LIFETIME));
+    }
+
+    pub(super) fn should_grow(&self, is_owner_loaded: bool, now: Instant) -> bool {
+        let loading_count =
+            self.reports.len() - self.iter_loaded().count() + usize::from(!is_owner_loaded);
+        now >= self.may_grow_at
+            && self.count_required(1.0) > self.reports.len()
+            && loading_count < LOADING_COUNT_MAX
+            && (is_owner_loaded || self.owner_load > OVERLOAD_RATIO * self.config.target_load)
+    }
+
+    /// Returns whether every replica that takes queries has cached the staged object `name`.
+    pub(super) fn is_object_loaded(&self, name: SegmentName) -> bool {
+        self.iter_loaded().all(|(_, report)| report.loaded_names.contains(&name))
+    }
+
+    /// Lists the loaded replicas, and the owner if they do not suffice and would be busier than it.
+    /// Otherwise the owner keeps its cores for writes, compaction and head checks.
+    pub(super) fn list_servers(&self, owner: Incarnation) -> Option<ServerList> {
+        let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
+        if servers.len() < self.count_required(1.0).max(1)
+            && self.other_load * servers.len() as f64 <= self.sum_loads()
+        {
+            servers.push(owner);
+        }
+        let mean_load = self.sum_loads() / servers.len() as f64;
+        let load_max = IMBALANCE_RATIO_MAX * mean_load.max(self.config.target_load);
+        (!self.reports.is_empty()).then_some(ServerList { servers, load_max })
+    }
+
+    fn iter_loaded(&self) -> impl Iterator<Item = (Incarnation, &Report)> {
+        let reports = self.reports.iter().map(|(&replica, (report, _))| (replica, report));
+        reports.filter(|(_, report)| report.is_loaded)
+    }
+
+    fn sum_loads(&self) -> f64 {
+        self.owner_load + self.reports.values().map(|(report, _)| report.load).sum::<f64>()
+    }
+
+    /// Returns the number of replicas at which none exceeds `ratio` times the target load, or zero
+    /// if the owner alone has that much to spare.
+    fn count_required(&self, ratio: f64) -> usize {
+        let (config, load) = (&self.config, self.sum_loads() / ratio);
+        let spare_load = config.get_busy_load() - self.other_load;
+        if load <= spare_load.clamp(config.get_heavy_load(), config.target_load) {
+            return 0;
+        }
+        ((load / config.target_load).ceil() as usize).min(REPLICA_COUNT_MAX)
+    }
+}
