@@ -7,6 +7,7 @@
 //! [`traffic`] through a `driver`, which records a [`history`]. After the timed phase, the
 //! [`checker`] compares that history with the [`oracle`].
 
+mod affinity;
 pub mod checker;
 mod cli;
 pub mod client;

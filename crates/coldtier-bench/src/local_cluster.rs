@@ -11,6 +11,8 @@ use coldtier_simstore::admin::AdminClient;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::affinity::CoreAssignment;
+
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,6 +70,7 @@ pub struct LocalCluster {
     nodes: Vec<Process>,
     store: Process,
     config: LocalClusterConfig,
+    cores: Option<CoreAssignment>,
     data_directory: PathBuf,
     http: reqwest::Client,
     _temporary_directory: Option<TempDir>,
@@ -86,9 +89,12 @@ impl LocalCluster {
         fs::create_dir_all(&data_directory)
             .with_context(|| format!("creating {}", data_directory.display()))?;
         let names = (0..config.node_count).map(|index| format!("node-{index}"));
+        let assign_cores = |count| CoreAssignment::reserve_cores(config.node_count, count);
+        let cores = config.cores_per_node.map(assign_cores).transpose()?;
         let mut cluster = Self {
             nodes: names.map(|name| Process::new(&data_directory, &name)).collect::<Result<_>>()?,
             store: Process::new(&data_directory, "store")?,
+            cores,
             config,
             data_directory,
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
@@ -186,7 +192,7 @@ impl LocalCluster {
             }
         }
         for &index in node_indexes {
-            let command = self.build_node_command(index)?;
+            let command = self.build_node_command(index);
             self.nodes[index].spawn_child(command, &self.config.node_arguments)?;
         }
         for &index in node_indexes {
@@ -196,20 +202,11 @@ impl LocalCluster {
     }
 
     /// The node's name and access key id are `node-<index>`; a store fault can select the latter.
-    fn build_node_command(&self, node_index: usize) -> Result<Command> {
-        let mut command = Command::new(&self.config.executable);
-        if let Some(core_count) = self.config.cores_per_node {
-            let allowed_cores = list_allowed_cores()?;
-            let cores = allowed_cores.chunks_exact(core_count.max(1)).nth(node_index);
-            let cores = cores.with_context(|| {
-                let allowed_count = allowed_cores.len();
-                format!(
-                    "the affinity mask has {allowed_count} cores, too few for node {node_index}"
-                )
-            })?;
-            command = Command::new("taskset");
-            command.args(["--cpu-list", &cores.join(",")]).arg(&self.config.executable);
-        }
+    fn build_node_command(&self, node_index: usize) -> Command {
+        let mut command = match &self.cores {
+            Some(cores) => cores.create_node_command(node_index, &self.config.executable),
+            None => Command::new(&self.config.executable),
+        };
         let name = format!("node-{node_index}");
         let stores = self.config.stores.join(",");
         command.args(["serve", "--store", &stores, "--node-name", &name, "--cache-dir"]);
@@ -221,20 +218,8 @@ impl LocalCluster {
             ("AWS_ALLOW_HTTP", "true"),
         ]);
         command.envs(self.config.node_environment.iter().cloned());
-        Ok(command)
+        command
     }
-}
-
-/// Returns the numbers of the cores in this process's affinity mask.
-fn list_allowed_cores() -> Result<Vec<String>> {
-    let status = fs::read_to_string("/proc/self/status").context("reading the affinity mask")?;
-    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
-    let mut cores = Vec::new();
-    for range in list.context("/proc/self/status has no affinity mask")?.trim().split(',') {
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        cores.extend((first.parse::<usize>()?..=last.parse()?).map(|core| core.to_string()));
-    }
-    Ok(cores)
 }
 
 /// A child process that may be restarted on the same port and directory.

@@ -20,7 +20,7 @@ use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
 /// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
-const UPDATE_OBJECT_BYTES_MAX: u64 = 8 << 20;
+const UPDATE_OBJECT_BYTES_MAX: u64 = 3 << 20;
 
 /// The head that a receiver has already.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -81,8 +81,8 @@ impl Routing {
             return self.serve_final_read(request, header).await;
         }
 
-        // A relayed read must be answered, and only a follower's list is recent enough for that.
-        let may_choose = is_query && (header.is_none() || self.is_follower(&request.name));
+        // The receiver of a relayed read must answer it, and only the owner is certain to be loaded.
+        let may_choose = is_query && header.is_none();
         let server = may_choose.then(|| self.choose_server(&map, &request.name)).flatten();
         let peers: &[_] = match server {
             Some(server) if server.incarnation != owner.incarnation => &[server, owner],
