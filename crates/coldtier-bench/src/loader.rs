@@ -11,7 +11,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::client::{Client, encode_write};
+use crate::client::{Client, encode_bulk_write};
 use crate::corpus::Corpus;
 use crate::model::Write;
 use crate::progress::create_progress_bar;
@@ -35,6 +35,9 @@ pub(crate) struct LoaderArgs {
     #[arg(long, env = "COLDTIER_CONCURRENCY", default_value_t = 8)]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000))]
     pub concurrency: u32,
+    /// Send `disable_backpressure`, which saves rewrites at a cost to cold queries during the load.
+    #[arg(long, env = "COLDTIER_DISABLE_BACKPRESSURE")]
+    pub disable_backpressure: bool,
 }
 
 /// Replaces the shard's namespaces with the corpus, and waits until they have settled.
@@ -61,7 +64,7 @@ pub(crate) async fn write_corpus(
     arguments: &LoaderArgs,
 ) -> Result<()> {
     let progress = create_progress_bar("writing rows", corpus.count_shard_rows());
-    let LoaderArgs { batch_rows, concurrency } = *arguments;
+    let LoaderArgs { batch_rows, concurrency, disable_backpressure } = *arguments;
     let row_permits = Arc::new(Semaphore::new((batch_rows * concurrency) as usize));
     let namespaces: Vec<_> = corpus.get_shard_namespaces().collect();
     let groups = namespaces.chunks(concurrency as usize);
@@ -79,7 +82,7 @@ pub(crate) async fn write_corpus(
             let body = tokio::task::spawn_blocking(move || {
                 let upserts =
                     rows.map(|row_index| source.generate_document(row_index, 0)).collect();
-                encode_write(&Write { upserts, ..Write::default() })
+                encode_bulk_write(&Write { upserts, ..Write::default() }, disable_backpressure)
             });
             let result = client.write_with_retries(&name, body.await??).await;
             result.map(|()| row_count).with_context(|| format!("writing to namespace {name}"))

@@ -22,6 +22,8 @@ const FOREGROUND_ROW_COUNT_MAX: usize = 128;
 /// Estimates the header of a stored value, and its share of the id.
 const VALUE_OVERHEAD_BYTES: usize = 24;
 
+const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
+
 /// Returns the pool that builds a write of `row_count` rows.
 pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
     if row_count <= FOREGROUND_ROW_COUNT_MAX {
@@ -52,10 +54,15 @@ pub(crate) struct NewSegment {
 
 impl SegmentOutput {
     /// Builds a segment of `documents` in memory.
-    pub(crate) fn build(schema: Arc<Schema>, documents: Vec<Document>) -> Result<Self, IndexError> {
+    pub(crate) fn build(
+        schema: Arc<Schema>,
+        documents: Vec<Document>,
+        uncompressed_bytes_max: u64,
+    ) -> Result<Self, IndexError> {
         let values = documents.iter().flat_map(|document| &document.attributes);
         let byte_count = values.map(|(_, value)| value.get_logical_size() + VALUE_OVERHEAD_BYTES);
         let mut builder = SegmentBuilder::with_capacity(schema, byte_count.sum());
+        builder.skip_compression_up_to(uncompressed_bytes_max);
         documents.into_iter().try_for_each(|document| builder.add(&document))?;
         Self::finish(builder, None)
     }
@@ -91,9 +98,19 @@ impl Engine {
             return Ok(None);
         }
         let pool = select_build_pool(documents.len());
-        let build = move || SegmentOutput::build(schema, documents);
+        let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
+        let build = move || SegmentOutput::build(schema, documents, uncompressed_bytes_max);
         let output = self.runtime.run_blocking(pool, build).await?;
         Ok(Some(self.store_segment(namespace, output, context).await?))
+    }
+
+    /// Returns the size up to which a new segment is not worth compressing: a small part of
+    /// the namespace that the next flush rewrites.
+    pub(crate) fn get_uncompressed_bytes_max(&self, namespace: &Namespace) -> u64 {
+        let stored = namespace.get_cached_head().stored;
+        let stored_bytes: u64 =
+            stored.head.get_segments().iter().map(HeadSegment::get_stored_bytes).sum();
+        self.config.tail_bytes.min(stored_bytes / UNCOMPRESSED_SHARE_DIVISOR)
     }
 
     /// Gives `output` a location. The commit must check the generation of an uploaded segment.
@@ -120,7 +137,9 @@ impl Engine {
                 DataLocation::Object(name)
             }
         };
-        if let OutputData::File(file, _) = data {
+        if let OutputData::File(file, path) = data {
+            // The last reference frees the file's pages, which must not block an async thread.
+            drop(path);
             let verify = move || file.verify_checksum().map_err(IndexError::from);
             self.runtime.run_blocking(BlockingClass::Bulk, verify).await?;
         }

@@ -15,6 +15,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 
+pub(crate) use self::wire::encode_bulk_write;
 pub use self::wire::{Performance, QueryResponse, decode_rows, encode_query, encode_write};
 use crate::model::Query;
 use crate::random::Random;

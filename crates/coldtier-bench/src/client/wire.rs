@@ -46,6 +46,8 @@ pub fn decode_rows(body: &[u8]) -> Result<Vec<ResultRow>, RequestError> {
 
 #[derive(Serialize)]
 struct WriteBody<'a> {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    disable_backpressure: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     delete_by_filter: Option<Value>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
@@ -70,6 +72,13 @@ struct UpsertRow<'a> {
 
 /// Encodes a write as the SDKs do, with vectors as base64 of `f32`.
 pub fn encode_write(write: &Write) -> Result<Bytes, RequestError> {
+    encode_bulk_write(write, false)
+}
+
+pub(crate) fn encode_bulk_write(
+    write: &Write,
+    disable_backpressure: bool,
+) -> Result<Bytes, RequestError> {
     let encode_row = |document| UpsertRow { document, vector: encode_vector(document) };
     let upserts = write.upserts.first().map(|first| Upserts {
         distance_metric: "cosine_distance",
@@ -80,7 +89,8 @@ pub fn encode_write(write: &Write) -> Result<Bytes, RequestError> {
         upsert_rows: write.upserts.iter().map(encode_row).collect(),
     });
     let delete_by_filter = write.delete_filter.as_ref().map(encode_filter);
-    let body = WriteBody { delete_by_filter, deletes: &write.deleted_ids, upserts };
+    let body =
+        WriteBody { delete_by_filter, deletes: &write.deleted_ids, upserts, disable_backpressure };
     Ok(serde_json::to_vec(&body)?.into())
 }
 

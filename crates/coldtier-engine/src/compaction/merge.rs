@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_index::model::{IndexError, Schema};
-use coldtier_index::segment::SegmentBuilder;
+use coldtier_index::plan::try_join_all;
+use coldtier_index::segment::{Segment, SegmentBuilder};
 use coldtier_runtime::{BlockingClass, TaskClass};
 use coldtier_storage::{RequestContext, StorageError};
 use futures::stream::{self, StreamExt};
@@ -21,7 +22,7 @@ use crate::{Engine, EngineError, Result, WriteOutcome};
 /// Together these bound the rows that a merge holds outside its builder.
 const BATCH_BYTES: u64 = 3 << 20;
 const READ_AHEAD_BATCH_COUNT_MIN: usize = 4;
-const READ_AHEAD_BATCH_COUNT_MAX: usize = 12;
+const READ_AHEAD_BATCH_COUNT_MAX: usize = 24;
 
 /// Read-ahead may take this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
@@ -77,11 +78,12 @@ impl Engine {
     ) -> Result<NewSegment> {
         let started_at = self.runtime.now();
         let mut builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
+        builder.skip_compression_up_to(self.get_uncompressed_bytes_max(namespace));
 
         let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
-        let batches: Vec<_> = inputs.iter().flat_map(split_batches).collect();
-        let start_read = |(segment, ordinals)| {
-            let read = read_batch(executor.clone(), schema.clone(), segment, ordinals);
+        let batches = split_batches(inputs);
+        let start_read = |batch| {
+            let read = read_batch(executor.clone(), schema.clone(), batch);
             self.runtime.spawn_scoped(TaskClass::Normal, read)
         };
         let read_ahead_count = (batches.len() / READ_AHEAD_DIVISOR)
@@ -119,27 +121,47 @@ fn is_scratch_failure(error: &EngineError) -> bool {
     )
 }
 
-/// Splits the live rows of `segment` into batches of consecutive ordinals.
-fn split_batches(segment: &HeadSegment) -> Vec<(HeadSegment, Vec<u32>)> {
-    let batch_size = (segment.count_rows() * BATCH_BYTES).div_ceil(segment.get_stored_bytes());
-    let ordinals: Vec<u32> = segment.list_live_ordinals().iter().collect();
-    ordinals.chunks(batch_size as usize).map(|batch| (segment.clone(), batch.to_vec())).collect()
+/// Consecutive live rows that one task reads and stages.
+#[derive(Default)]
+struct Batch {
+    rows: Vec<(Arc<Segment>, Vec<u32>)>,
+    stored_bytes: u64,
+}
+
+/// Splits the live rows of `inputs` into batches. Small inputs share one.
+fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
+    let (mut batches, mut batch) = (Vec::new(), Batch::default());
+    for input in inputs {
+        let row_bytes = input.get_stored_bytes() / input.count_rows();
+        let ordinals: Vec<u32> = input.list_live_ordinals().iter().collect();
+        for ordinals in ordinals.chunks(BATCH_BYTES.div_ceil(row_bytes) as usize) {
+            let stored_bytes = row_bytes * ordinals.len() as u64;
+            if !batch.rows.is_empty() && batch.stored_bytes + stored_bytes > BATCH_BYTES {
+                batches.push(std::mem::take(&mut batch));
+            }
+            batch.rows.push((input.live.segment.clone(), ordinals.to_vec()));
+            batch.stored_bytes += stored_bytes;
+        }
+    }
+    batches.push(batch);
+    batches
 }
 
 async fn read_batch(
     mut executor: Executor,
     schema: Arc<Schema>,
-    segment: HeadSegment,
-    ordinals: Vec<u32>,
+    batch: Batch,
 ) -> Result<SegmentBuilder> {
-    // Decompression enlarges the rows.
-    let byte_count =
-        segment.get_stored_bytes() / segment.count_rows() * ordinals.len() as u64 * 5 / 4;
     let stage_rows = |reader| async move {
-        let rows = segment.live.segment.read_rows(&reader, &ordinals).await?;
-        let mut batch = SegmentBuilder::with_capacity(schema, byte_count as usize);
-        rows.into_iter().try_for_each(|row| batch.add(&row.decode_document(|_| true)?))?;
-        Ok(batch)
+        let reads =
+            batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
+        let rows = try_join_all(reads.collect::<Vec<_>>()).await?;
+        // Decompression enlarges the rows.
+        let mut staged = SegmentBuilder::with_capacity(schema, batch.stored_bytes as usize * 5 / 4);
+        rows.into_iter()
+            .flatten()
+            .try_for_each(|row| staged.add(&row.decode_document(|_| true)?))?;
+        Ok(staged)
     };
     executor.run_plan(stage_rows).await
 }

@@ -87,9 +87,10 @@ impl Engine {
         let pool = select_build_pool(request.upserts.len());
         let build = {
             let base_schema = base_schema.clone();
+            let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
             move || {
                 let _reservation = reservation;
-                build_write(base_schema.as_deref(), request)
+                build_write(base_schema.as_deref(), request, uncompressed_bytes_max)
             }
         };
         let (schema, operations, output) = self.runtime.run_blocking(pool, build).await?;
@@ -108,12 +109,14 @@ impl Engine {
 fn build_write(
     base_schema: Option<&Schema>,
     request: WriteRequest,
+    uncompressed_bytes_max: u64,
 ) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
     let (schema, mut bound) = bind_write(base_schema, &request)?;
     let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
     let operations = RowOperations::new(bound, &documents, &request);
     drop(request);
-    let output = (!documents.is_empty()).then(|| SegmentOutput::build(schema.clone(), documents));
+    let output = (!documents.is_empty())
+        .then(|| SegmentOutput::build(schema.clone(), documents, uncompressed_bytes_max));
     Ok((schema, operations, output.transpose()?))
 }
 

@@ -26,8 +26,9 @@ use crate::{BackendError, ETag, RequestContext, StorageError};
 const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
 const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
-/// 480 MB/s, with about 90 MiB of buffers.
-const CONCURRENT_PARTS_MAX: usize = 10;
+/// A part in flight gives 48 MB/s. An upload of many parts takes the larger count.
+const CONCURRENT_PARTS_MIN: usize = 10;
+const CONCURRENT_PARTS_MAX: usize = 16;
 /// Bounds the threads and source buffers of an upload.
 const CONCURRENT_PREPARATIONS_MAX: usize = 2;
 
@@ -146,9 +147,10 @@ impl Upload<'_> {
         let write_part = |(index, range)| {
             self.write_part(upload_id, index, range).map_ok(move |etag| (index, etag))
         };
+        let concurrency =
+            ((length / part_length / 4) as usize).clamp(CONCURRENT_PARTS_MIN, CONCURRENT_PARTS_MAX);
         // A slow part does not hold up later ones.
-        let parts =
-            stream::iter(ranges.enumerate()).map(write_part).buffer_unordered(CONCURRENT_PARTS_MAX);
+        let parts = stream::iter(ranges.enumerate()).map(write_part).buffer_unordered(concurrency);
         let parts = parts.try_collect::<BTreeMap<_, _>>().await?.into_values().collect();
         match self
             .execute(Operation::CompleteUpload { upload_id: upload_id.to_owned(), parts })

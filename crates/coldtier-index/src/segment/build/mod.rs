@@ -97,6 +97,12 @@ impl SegmentBuilder {
         builder
     }
 
+    /// Leaves the strings uncompressed if the rows have at most `byte_count` bytes. Training a
+    /// compressor takes as long as building 40 rows.
+    pub fn skip_compression_up_to(&mut self, byte_count: u64) {
+        self.rows.uncompressed_size_max = byte_count;
+    }
+
     /// Adds a document, without the attributes that the schema lacks.
     pub fn add(&mut self, document: &Document) -> Result<()> {
         let id_type = match document.id {

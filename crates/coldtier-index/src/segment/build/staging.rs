@@ -24,11 +24,16 @@ pub(super) struct StagedRows {
     pub(super) spill: SpillBuffer,
     /// The start of each row, and the end of the last.
     offsets: Vec<u64>,
+    pub(super) uncompressed_size_max: u64,
 }
 
 impl StagedRows {
     pub(super) fn new(scratch_directory: Option<PathBuf>) -> Self {
-        Self { spill: SpillBuffer::new(scratch_directory), offsets: vec![0] }
+        Self {
+            spill: SpillBuffer::new(scratch_directory),
+            offsets: vec![0],
+            uncompressed_size_max: 0,
+        }
     }
 
     pub(super) fn get_row_count(&self) -> u32 {
@@ -66,7 +71,9 @@ impl StagedRows {
 
     /// Returns a compressor for the strings of the rows, or `None` if there are too few.
     pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
-        if self.get_size(0..self.get_row_count()) < SAMPLE_SIZE_MIN as u64 {
+        if self.get_size(0..self.get_row_count())
+            <= self.uncompressed_size_max.max(SAMPLE_SIZE_MIN as u64)
+        {
             return Ok(None);
         }
         let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
