@@ -9,7 +9,7 @@ use crate::segment::{Field, KeyRange, encode_key};
 
 /// A range is evaluated on the column unless its term blocks are this many times smaller, since
 /// decoding terms costs more per byte than scanning ranks.
-const TERM_SCAN_COST_FACTOR: u64 = 2;
+const TERM_SCAN_COST_FACTOR: u64 = 4;
 
 /// Matches a row if its value, or some array element, has one of `keys`.
 pub(in crate::query) struct ValueCondition {

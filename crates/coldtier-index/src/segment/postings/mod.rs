@@ -55,14 +55,19 @@ impl SkipEntry {
 /// Reads the posting after the one with `previous_ordinal`, which is 0 for the first.
 #[inline(always)]
 pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) -> Result<Posting> {
-    // The lengths are unpredictable, so a gap of up to 2 bytes and a frequency of 1 byte are
+    // The lengths are unpredictable, so a code of up to 4 bytes and a frequency of 1 byte are
     // decoded without branching on them.
-    if let Some(word) = decoder.remaining.first_chunk().copied().map(u32::from_le_bytes) {
-        let (is_long, has_frequency) = (word >> 7 & 1, word & 1);
-        let gap = (word >> 1 & 0x3f) | ((word >> 2 & 0x1fc0) * is_long);
-        let frequency = (word >> (8 + 8 * is_long) & 0xff) * has_frequency + (1 - has_frequency);
-        if (word >> 15 & is_long) | (frequency >> 7) == 0 {
-            decoder.remaining = &decoder.remaining[(1 + is_long + has_frequency) as usize..];
+    if let Some(word) = decoder.remaining.first_chunk().copied().map(u64::from_le_bytes) {
+        let code_bit_count = (!word as u32 & 0x8080_8080).trailing_zeros() + 1;
+        let code = (word & ((1 << code_bit_count) - 1)) as u32;
+        let gap = (code >> 1 & 0x3f)
+            | (code >> 2 & 0x7f << 6)
+            | (code >> 3 & 0x7f << 13)
+            | (code >> 4 & 0x7f << 20);
+        let has_frequency = code & 1;
+        let frequency = ((word >> code_bit_count) as u32 & 0xff) * has_frequency + (1 - has_frequency);
+        if code_bit_count <= u32::BITS && frequency < 0x80 {
+            decoder.remaining = &decoder.remaining[(code_bit_count / 8 + has_frequency) as usize..];
             return Ok(Posting { ordinal: previous_ordinal.wrapping_add(gap), frequency });
         }
     }
