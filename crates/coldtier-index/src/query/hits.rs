@@ -110,6 +110,12 @@ pub(super) fn request_id_ranks(context: Context<'_>) {
     }
 }
 
+/// Reports whether [`request_id_ranks`] omits a column.
+pub(super) fn has_large_id_column(context: Context<'_>) -> bool {
+    let mut fields = context.iter_segments().map(|segment| segment.open_id_field(context.reader));
+    fields.any(|field| field.get_column().get_size() > SMALL_ID_COLUMN_SIZE)
+}
+
 /// Orders tied hits by segment and then by id, without reading an id, and drops those that cannot
 /// be among the first `count`. Ties then remain unresolved only between segments.
 pub(super) async fn order_ties_by_id_rank(

@@ -18,6 +18,9 @@ use crate::vector::{VectorSearch, search_vectors};
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
 
+/// Reading this many rows for each result costs less than a further round.
+const TIED_ROWS_PER_RESULT_MAX: usize = 4;
+
 /// Reports whether `ranking` reads the rows of all its hits, to compute exact distances.
 pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
     matches!(ranking, Ranking::ApproximateNearest(_) | Ranking::ExactNearest(_))
@@ -100,7 +103,7 @@ async fn find_first_hits(
     Ok(hits)
 }
 
-/// Reads ids only for the ties that span segments.
+/// Reads ids only for the ties that span segments, or where that saves the round for their ranks.
 async fn order_ties(
     context: Context<'_>,
     hits: &[Hit],
@@ -108,11 +111,17 @@ async fn order_ties(
     id_source: IdSource,
     prefetch_range: Range<usize>,
 ) -> Result<Vec<Hit>> {
-    let hits = hits::order_ties_by_id_rank(context, hits, count).await?;
-    let spans_segments =
-        |group: &[Hit]| group.iter().any(|hit| hit.segment_index != group[0].segment_index);
+    let skips_ranks = hits.len() <= TIED_ROWS_PER_RESULT_MAX * prefetch_range.len()
+        && hits::has_large_id_column(context);
+    let hits = match skips_ranks {
+        true => hits.to_vec(),
+        false => hits::order_ties_by_id_rank(context, hits, count).await?,
+    };
+    let needs_ids = |group: &[Hit]| {
+        group[1..].iter().any(|hit| skips_ranks || hit.segment_index != group[0].segment_index)
+    };
     let (ordered_hits, _) = futures::try_join!(
-        hits::order_ties_by_id(context, &hits, id_source, spans_segments),
+        hits::order_ties_by_id(context, &hits, id_source, needs_ids),
         hits::read_rows(context, slice_hits(&hits, prefetch_range)),
     )?;
     Ok(ordered_hits)

@@ -65,7 +65,8 @@ pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) 
             | (code >> 3 & 0x7f << 13)
             | (code >> 4 & 0x7f << 20);
         let has_frequency = code & 1;
-        let frequency = ((word >> code_bit_count) as u32 & 0xff) * has_frequency + (1 - has_frequency);
+        let frequency =
+            ((word >> code_bit_count) as u32 & 0xff) * has_frequency + (1 - has_frequency);
         if code_bit_count <= u32::BITS && frequency < 0x80 {
             decoder.remaining = &decoder.remaining[(code_bit_count / 8 + has_frequency) as usize..];
             return Ok(Posting { ordinal: previous_ordinal.wrapping_add(gap), frequency });

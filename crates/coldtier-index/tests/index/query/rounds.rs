@@ -158,3 +158,19 @@ fn large_segments_equal_a_linear_scan() {
         assert_results_match(actual, reference.execute_request(&request), &format!("{request:?}"));
     }
 }
+
+#[test]
+fn few_ties_take_no_round_for_the_ranks_of_a_large_id_column() {
+    let schema = create_schema(ScalarType::Uint);
+    let text = (schema.attributes["text"].id, Value::String("tied".into()));
+    let create_row = |id| Document {
+        id: Id::Uint(id),
+        attributes: Vec::from_iter((id % 20_000 == 0).then(|| text.clone())),
+    };
+    let mut namespace = Namespace::new(schema.clone());
+    namespace.add_segment(&Vec::from_iter((0..450_000).rev().map(create_row)), &[], false);
+    let query = add_attributes(create_query(Ranking::Score(create_bm25("tied")), None));
+    let ids = namespace.query_rows(query.clone()).unwrap().into_iter().map(|row| row.id);
+    assert!(ids.eq((0..10).map(|index| Id::Uint(20_000 * index))));
+    assert_eq!(namespace.run_request(&create_request(vec![query])).1.len(), 2);
+}
