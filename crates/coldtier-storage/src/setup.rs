@@ -1,8 +1,10 @@
 //! Builds the backend from the command line and the `AWS_*` environment variables.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::Runtime;
+use futures::future::join_all;
 use url::Url;
 
 use crate::{
@@ -12,6 +14,10 @@ use crate::{
 /// The buckets share these. An idle connection keeps a read buffer of up to 408 KiB.
 const IDLE_CONNECTIONS_MAX: usize = 256;
 const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 12;
+/// The buckets share these. They cover the first rounds of six cold queries.
+const INITIAL_CONNECTIONS: usize = 48;
+const INITIAL_CONNECTIONS_PER_BUCKET_MIN: usize = 3;
+const INITIAL_CONNECTIONS_TIMEOUT: Duration = Duration::from_millis(500);
 
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -83,11 +89,15 @@ pub enum SetupError {
 impl StoreArgs {
     /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
-        let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
+        let mut backends = Vec::new();
         for config in self.parse_configs(|name| std::env::var(name).ok())? {
-            buckets.push(Arc::new(S3Backend::new(&config)?));
+            backends.push(Arc::new(S3Backend::new(&config)?));
         }
+        let buckets: Vec<_> = backends.iter().map(|backend| backend.clone() as _).collect();
         verify_store(&buckets, runtime).await?;
+        let count = (INITIAL_CONNECTIONS / backends.len()).max(INITIAL_CONNECTIONS_PER_BUCKET_MIN);
+        let requests = join_all(backends.iter().map(|backend| backend.open_connections(count)));
+        runtime.run_until(runtime.now() + INITIAL_CONNECTIONS_TIMEOUT, requests).await.ok();
         Ok(Arc::new(BucketRouter::new(buckets)))
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldtier_runtime::Runtime;
 
 use crate::backend::{Operation, PutCondition, Response};
-use crate::scheduler::{Pressure, Promotion, Scheduler};
+use crate::scheduler::{Pressure, Promotion, Scheduler, WaitingQuery};
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
     StorageMetrics,
@@ -204,6 +204,11 @@ impl Storage {
     /// Returns which resources are scarce for reads of `key` now.
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         self.scheduler.get_pressure(key)
+    }
+
+    /// Records that a query waits for promoted reads of `key`, which gives them more bandwidth.
+    pub(crate) fn register_waiting_query(&self, key: &str) -> WaitingQuery<'_> {
+        self.scheduler.register_waiting_query(key)
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {

@@ -15,24 +15,26 @@ use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_simstore::SharedLink;
 use coldtier_storage::{
     Backend, BlockCache, BucketRouter, CacheConfig, MemoryBackend, Priority, RequestContext,
-    Storage, StorageConfig, UploadSource,
+    Storage, StorageConfig, StorageMetrics, UploadSource,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use store::{PARTITION_COUNT, Path, Store};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use workload::{Namespace, Node, Size};
 
 const NODE_QUERIES_PER_SECOND: f64 = 67.0;
 const BURST_PROBABILITY: f64 = 0.03;
 const BURST_QUERY_COUNT: usize = 6;
 const THROTTLED_NODE_READS_PER_SECOND: usize = 294;
+/// The time between the first load of the caches and their loss.
+const IDLE_DURATION: Duration = Duration::from_secs(30);
 /// The nodes that answer the queries of the namespace of 1M rows.
-const LARGE_REPLICA_COUNT: usize = 3;
+const LARGE_REPLICA_COUNT: usize = 2;
 
 /// The queries that are sent. A subset, around the hottest segment, saves time and memory.
 #[derive(Clone, Copy)]
@@ -55,6 +57,8 @@ struct Scenario {
     scope: Scope,
     /// `--floor` sends only first queries and prefetches nothing, which gives the floor of their latency.
     is_floor: bool,
+    /// With `--restart`, the nodes have measured no transfer before the loss.
+    is_restart: bool,
     is_throttled: bool,
     has_latency_tail: bool,
     /// In MB/s.
@@ -72,6 +76,7 @@ const SCALED: Scenario = Scenario {
     has_large_namespace: false,
     scope: Scope::All,
     is_floor: false,
+    is_restart: false,
     is_throttled: false,
     has_latency_tail: false,
     node_bandwidth: 1250,
@@ -107,7 +112,7 @@ const SHARDED_300: Scenario = Scenario {
     duration: Duration::from_secs(30),
     ..SHARDED_12
 };
-const SCENARIOS: [(&str, Scenario); 16] = [
+const SCENARIOS: [(&str, Scenario); 17] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
@@ -122,6 +127,7 @@ const SCENARIOS: [(&str, Scenario); 16] = [
     ("small-cache", Scenario { cache_capacity: 512 << 20, ..PRODUCTION }),
     ("sharded-12-dense", SHARDED_12),
     ("sharded-300-scaled", SHARDED_300),
+    ("sharded-300-throttled", Scenario { is_throttled: true, ..SHARDED_300 }),
     ("sharded-300-large", Scenario { has_large_namespace: true, seed_count: 1, ..SHARDED_300 }),
     (
         "sharded-300-dense",
@@ -145,9 +151,12 @@ struct Sample {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let filters: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
-    let is_floor = std::env::args().any(|argument| argument == "--floor");
+    let [is_floor, is_restart] =
+        ["--floor", "--restart"].map(|flag| std::env::args().any(|argument| argument == flag));
     let medium = encode_segment(Size::Medium).await;
-    println!("p50/p99 in ms: first queries | first to 50,000 rows | all to segments; per run");
+    println!(
+        "p50, p90, p99 in ms: first queries | first to 50,000 rows | all to segments; per run"
+    );
     for (name, scenario) in SCENARIOS {
         if filters.is_empty() || filters.iter().any(|filter| name.contains(filter)) {
             let large = match scenario.has_large_namespace {
@@ -155,7 +164,7 @@ async fn main() {
                 false => Bytes::new(),
             };
             let contents = [medium.clone(), medium.clone(), large];
-            let scenario = Scenario { is_floor, ..scenario };
+            let scenario = Scenario { is_floor, is_restart, ..scenario };
             println!("{name:27}{}", measure_scenario(scenario, &contents).await);
         }
     }
@@ -177,15 +186,19 @@ async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
     let (mut samples, mut totals) = (Vec::new(), [0; 4]);
     for seed in 0..scenario.seed_count {
         let (nodes, router) = create_nodes(scenario, contents.clone());
-        let random = SmallRng::seed_from_u64(seed);
-        samples.extend(send_queries(scenario, &nodes, &router, random).await);
+        let mut random = SmallRng::seed_from_u64(seed);
+        let namespaces = create_namespaces(scenario, &nodes, &router, &mut random);
+        if !scenario.is_restart {
+            join_all(namespaces.iter().flatten().map(|namespace| namespace.load_segment())).await;
+            join_all(nodes.iter().map(|node| node.cache.clear())).await;
+            sleep(IDLE_DURATION).await;
+        }
+        let earlier_counts = sum_counts(&nodes);
+        samples.extend(send_queries(scenario, &namespaces, random).await);
+        for (index, count) in sum_counts(&nodes).into_iter().enumerate() {
+            totals[index] += count - earlier_counts[index];
+        }
         for node in nodes {
-            let metrics = node.storage.get_metrics();
-            let (reads, resend_count) =
-                (metrics.get, metrics.hedge_count + metrics.get.failure_count);
-            let counts =
-                [reads.request_count, reads.throttle_count, resend_count, reads.byte_count];
-            totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
             node.cache.clear().await;
         }
     }
@@ -193,8 +206,9 @@ async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
         let mut latencies: Vec<_> =
             samples.iter().filter(is_selected).map(|sample| sample.latency_ms).collect();
         latencies.sort_by(f64::total_cmp);
-        let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
-        format!("{p50:4.0}/{p99:<5.0}")
+        let [p50, p90, p99] =
+            [50, 90, 99].map(|percent| latencies[latencies.len() * percent / 100]);
+        format!("{p50:4.0} {p90:5.0} {p99:5.0}")
     };
     let [request_count, throttle_count, resend_count, byte_count] =
         totals.map(|sum| sum / scenario.seed_count);
@@ -209,18 +223,33 @@ async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
     )
 }
 
+/// Returns the numbers of GETs, of 503s, of hedges and timeouts, and of bytes.
+fn sum_counts(nodes: &[Arc<Node>]) -> [u64; 4] {
+    let list_counts = |node: &Arc<Node>| {
+        let StorageMetrics { get, hedge_count, .. } = node.storage.get_metrics();
+        [get.request_count, get.throttle_count, hedge_count + get.failure_count, get.byte_count]
+    };
+    std::array::from_fn(|index| nodes.iter().map(|node| list_counts(node)[index]).sum())
+}
+
 /// Returns the nodes, and a router that maps keys to buckets as theirs do.
 fn create_nodes(scenario: Scenario, contents: [Bytes; 3]) -> (Vec<Arc<Node>>, BucketRouter) {
     let reads_per_second = match scenario.is_throttled {
-        true => THROTTLED_NODE_READS_PER_SECOND * scenario.node_count / PARTITION_COUNT,
+        true => {
+            THROTTLED_NODE_READS_PER_SECOND * scenario.node_count
+                / PARTITION_COUNT
+                / scenario.bucket_count
+        }
         false => usize::MAX,
     };
-    let store = Store::new(contents, reads_per_second, scenario.has_latency_tail);
-    let bucket_links: Vec<_> =
-        (0..scenario.bucket_count).map(|_| SharedLink::new(scenario.bucket_bandwidth)).collect();
+    let create_bucket = |_| {
+        let store = Store::new(contents.clone(), reads_per_second, scenario.has_latency_tail);
+        (store, SharedLink::new(scenario.bucket_bandwidth))
+    };
+    let buckets: Vec<_> = (0..scenario.bucket_count).map(create_bucket).collect();
     let create_router = || {
         let node_link = SharedLink::new(scenario.node_bandwidth);
-        let paths = bucket_links.iter().map(|bucket_link| -> Arc<dyn Backend> {
+        let paths = buckets.iter().map(|(store, bucket_link)| -> Arc<dyn Backend> {
             Arc::new(Path { store: store.clone(), links: [bucket_link.clone(), node_link.clone()] })
         });
         BucketRouter::new(paths.collect())
@@ -253,16 +282,17 @@ fn list_weights(scenario: Scenario) -> Vec<(f64, Size)> {
     weights
 }
 
-async fn send_queries(
+/// Returns the namespaces in the order of [`list_weights`], or `None` for one outside the scope.
+fn create_namespaces(
     scenario: Scenario,
     nodes: &[Arc<Node>],
     router: &BucketRouter,
-    mut random: SmallRng,
-) -> Vec<Sample> {
+    random: &mut SmallRng,
+) -> Vec<Option<Arc<Namespace>>> {
     let weights = list_weights(scenario);
     let create_namespace = |&(_, size): &(f64, Size)| {
         let replica_count = if size == Size::Large { LARGE_REPLICA_COUNT } else { 1 };
-        let replicas = nodes.choose_multiple(&mut random, replica_count);
+        let replicas = nodes.choose_multiple(random, replica_count);
         let replicas = replicas.map(|node| (node.clone(), Default::default())).collect();
         let is_prefetched = !scenario.is_floor;
         Arc::new(Namespace {
@@ -281,12 +311,23 @@ async fn send_queries(
         Scope::Bucket => router.select_bucket(&namespace.get_key()),
     };
     let sent_subset = select_subset(&namespaces[0]);
+    let filter_scope =
+        |namespace: Arc<_>| (select_subset(&namespace) == sent_subset).then_some(namespace);
+    namespaces.into_iter().map(filter_scope).collect()
+}
+
+async fn send_queries(
+    scenario: Scenario,
+    namespaces: &[Option<Arc<Namespace>>],
+    mut random: SmallRng,
+) -> Vec<Sample> {
+    let weights = list_weights(scenario);
     let popularity = WeightedIndex::new(weights.iter().map(|(weight, _)| weight)).unwrap();
     let (start, mut offset, mut queries) = (Instant::now(), Duration::ZERO, Vec::new());
     while offset < scenario.duration {
         let namespace = &namespaces[popularity.sample(&mut random)];
         let query_count = if random.random_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 1 };
-        for _ in (0..query_count).filter(|_| select_subset(namespace) == sent_subset) {
+        for namespace in std::iter::repeat_n(namespace, query_count).flatten() {
             sleep_until(start + offset).await;
             let is_first = !namespace.is_queried.swap(true, Ordering::Relaxed);
             let (namespace, random) = (namespace.clone(), SmallRng::from_rng(&mut random));
@@ -294,7 +335,7 @@ async fn send_queries(
                 queries.push(tokio::spawn(time_query(namespace, is_first, random)));
             }
         }
-        let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * nodes.len() as f64);
+        let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * scenario.node_count as f64);
         offset += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * mean_gap);
     }
     try_join_all(queries).await.unwrap()

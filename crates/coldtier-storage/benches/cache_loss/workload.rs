@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::OnceCell;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const SAMPLE_STRIDE: usize = 16 << 10;
 
 /// The size of a namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,18 @@ impl Namespace {
         format!("{:016x}/{}", self.id, self.size as usize)
     }
 
+    /// Loads the segment on every replica.
+    pub(crate) async fn load_segment(&self) {
+        let length = self.size.get_segment_length();
+        for (node, _) in &self.replicas {
+            let object = node.cache.open(&self.get_key(), length);
+            object.prefetch(&self.size.list_sections());
+            while object.is_prefetching() {
+                node.runtime.sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+
     /// Reads what the engine reads for one query, and prefetches after a miss as the engine does.
     pub(crate) async fn execute_query(&self, mut random: SmallRng) -> Result<(), StorageError> {
         let (node, head) = self.replicas.choose(&mut random).unwrap();
@@ -69,7 +82,9 @@ impl Namespace {
         }
         let object = cache.open(&key, self.size.get_segment_length());
         for mut ranges in generate_rounds(self.size, &mut random) {
-            ranges.retain(|range| object.get_range(range.clone()).is_none());
+            // Sampling single bytes avoids copying the contents of cached ranges.
+            let is_missing = |offset| object.get_range(offset..offset + 1).is_none();
+            ranges.retain(|range| range.clone().step_by(SAMPLE_STRIDE).any(is_missing));
             object.fetch_ranges(&ranges, &context).await?;
         }
         if self.is_prefetched && context.counters.count_storage_waits() > 0 {
@@ -85,8 +100,10 @@ fn generate_rounds(size: Size, random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
     let [row_section, terms, codes] = size.list_sections();
     let factor = if size == Size::Large { 8 } else { 1 };
     let kind = random.random_range(0..5);
-    let mut generate_ranges = |count, length, section: &Range<u64>| {
-        let starts = (0..count).map(|_| random.random_range(section.start..section.end - length));
+    let mut generate_ranges = |count, length: u64, section: &Range<u64>| {
+        let item_count = (section.end - section.start) / length;
+        let starts =
+            (0..count).map(|_| section.start + length * random.random_range(0..item_count));
         starts.map(|start| start..start + length).collect::<Vec<_>>()
     };
     let (mut index, mut rows) = (Vec::new(), Vec::new());

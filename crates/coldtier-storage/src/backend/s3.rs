@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::{FutureExt, poll_fn};
+use futures::future::{FutureExt, join_all, poll_fn};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, AwsCredentialProvider};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
@@ -29,6 +29,13 @@ use crate::{Priority, SetupError};
 
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Below the 350 s after which an AWS NAT gateway forgets a connection.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
+/// A few rows or posting lists. Under congestion, one query sends dozens of such reads at once.
+const SHORT_READ_LENGTH_MAX: u64 = 32 << 10;
+const SHORT_READ_POOL_FACTOR: usize = 4;
+/// No object has this key.
+const WARM_UP_KEY: &str = "warm-up";
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
 const INLINE_SIGNED_LENGTH_MAX: usize = 2 << 20;
@@ -71,6 +78,8 @@ pub struct S3Config {
 /// A [`Backend`] for one S3 bucket.
 pub struct S3Backend {
     data_client: AmazonS3,
+    /// A connection keeps a read buffer as large as its responses, so this pool can be larger.
+    short_read_client: AmazonS3,
     /// A connection's I/O runs on the executor that opened it. Lease requests come from the control
     /// thread, so a pool of their own keeps them off the loaded executor.
     lease_client: AmazonS3,
@@ -87,11 +96,24 @@ impl S3Backend {
         };
         let prefix = Path::parse(&config.prefix).map_err(|error| convert(error.into()))?;
         let credentials = build_credentials(config).map_err(convert)?;
+        let create_client = |factor| {
+            build_client(config, credentials.clone(), factor * config.max_idle_connections)
+                .map_err(convert)
+        };
         Ok(Self {
-            data_client: build_client(config, credentials.clone()).map_err(convert)?,
-            lease_client: build_client(config, credentials).map_err(convert)?,
+            data_client: create_client(1)?,
+            short_read_client: create_client(SHORT_READ_POOL_FACTOR)?,
+            lease_client: create_client(1)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })
+    }
+
+    /// Opens about `connection_count` connections, so that the first queries need no handshake.
+    pub async fn open_connections(&self, connection_count: usize) {
+        let Ok(path) = self.resolve_path(WARM_UP_KEY) else { return };
+        let clients = [&self.data_client, &self.data_client, &self.short_read_client];
+        let requests = clients.iter().cycle().map(|client| client.get(&path));
+        join_all(requests.take(connection_count)).await;
     }
 
     fn resolve_path(&self, key: &str) -> Result<Path, BackendError> {
@@ -127,8 +149,15 @@ impl S3Backend {
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
         let Request { key, operation, priority, observer } = request;
-        let client =
-            if priority == Priority::Lease { &self.lease_client } else { &self.data_client };
+        let client = match &operation {
+            _ if priority == Priority::Lease => &self.lease_client,
+            Operation::Get { range: Some(range), .. }
+                if range.end - range.start <= SHORT_READ_LENGTH_MAX =>
+            {
+                &self.short_read_client
+            }
+            _ => &self.data_client,
+        };
         let path = &self.resolve_path(&key)?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
@@ -184,13 +213,15 @@ fn build_credentials(config: &S3Config) -> object_store::Result<AwsCredentialPro
 fn build_client(
     config: &S3Config,
     credentials: AwsCredentialProvider,
+    max_idle_connections: usize,
 ) -> object_store::Result<AmazonS3> {
     let is_plain_http = config.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
     let options = ClientOptions::new()
         .with_allow_http(config.allow_http)
         .with_no_system_certificates(is_plain_http)
         .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_pool_max_idle_per_host(config.max_idle_connections)
+        .with_pool_max_idle_per_host(max_idle_connections)
+        .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .with_timeout_disabled();
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&config.bucket)

@@ -18,12 +18,14 @@ const DECAY_SECONDS: f64 = 1.0;
 const IDLE_REQUEST_COUNT: f64 = 0.5;
 /// A little more than the GETs of one cold query.
 const ALLOWED_REQUESTS_MIN: f64 = 16.0;
+/// The GETs of two cold queries that read no unneeded bytes.
+const CONGESTED_REQUESTS_MIN: f64 = 60.0;
 /// A query waits longer for a chunk than for its ranges, so a chunk costs as much as this many GETs.
 const REQUESTS_PER_CHUNK: f64 = 1.25;
 /// The GETs that are worth a wait of one second behind the chunks of other queries.
 const REQUESTS_PER_BACKLOG_SECOND: f64 = 160.0;
-/// No wait is worth more GETs than this, a third of what a partition serves in a second.
-const WAIT_REQUESTS_MAX: f64 = 2000.0;
+/// No wait is worth more GETs than this, a fifth of what a partition serves in a second.
+const WAIT_REQUESTS_MAX: f64 = 1000.0;
 /// Scales the allowed GETs while the partition throttles.
 const THROTTLING_FACTOR: f64 = 0.125;
 /// Scales the allowed GETs while the active objects exceed the cache.
@@ -39,6 +41,8 @@ const THROTTLED_CHUNK_LENGTH: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct LoadCost {
     pub(super) byte_count: u64,
+    /// The bytes of its chunks that queries already wait for.
+    pub(super) pending_bytes: u64,
     pub(super) evicts_active_data: bool,
 }
 
@@ -72,14 +76,13 @@ impl Demand {
     pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
         let Pressure { bandwidth, .. } = pressure;
         let chunk_count = cost.byte_count.div_ceil(select_chunk_length(pressure));
-        // The backlog includes this object's chunks as soon as it is hot.
-        let own_seconds = cost.byte_count as f64 / bandwidth.bytes_per_second;
-        let wait_seconds = match bandwidth.is_congested() {
-            true => bandwidth.backlog_seconds.max(own_seconds),
-            false => (bandwidth.backlog_seconds - own_seconds).max(0.0),
-        };
-        let allowance = ALLOWED_REQUESTS_MIN.max(chunk_count as f64 * REQUESTS_PER_CHUNK)
-            + (wait_seconds * REQUESTS_PER_BACKLOG_SECOND).min(WAIT_REQUESTS_MAX);
+        let backlog_bytes = bandwidth.backlog_bytes.saturating_sub(cost.pending_bytes);
+        let wait_requests =
+            backlog_bytes as f64 / bandwidth.bytes_per_second * REQUESTS_PER_BACKLOG_SECOND;
+        let min_requests =
+            if bandwidth.is_congested { CONGESTED_REQUESTS_MIN } else { ALLOWED_REQUESTS_MIN };
+        let allowance = min_requests.max(chunk_count as f64 * REQUESTS_PER_CHUNK)
+            + wait_requests.min(WAIT_REQUESTS_MAX);
         let factor = match (pressure.is_throttled, cost.evicts_active_data) {
             (true, _) => THROTTLING_FACTOR,
             (false, true) => EVICTION_FACTOR,
@@ -95,7 +98,7 @@ impl Demand {
 }
 
 fn select_chunk_length(pressure: Pressure) -> u64 {
-    match (pressure.is_throttled, pressure.bandwidth.is_congested()) {
+    match (pressure.is_throttled, pressure.bandwidth.is_congested) {
         (_, true) => CONGESTED_CHUNK_LENGTH,
         (true, false) => THROTTLED_CHUNK_LENGTH,
         (false, false) => CHUNK_LENGTH,

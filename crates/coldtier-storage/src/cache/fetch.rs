@@ -23,11 +23,12 @@ const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
 const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
-/// Under congestion, the bytes that a GET is worth fall with this power of the transfer rate.
-const REQUEST_COST_EXPONENT: f64 = 4.0;
+/// Beyond this many pending reads of one object, ranges arrive no sooner than chunks.
+const PENDING_READS_MAX: usize = 512;
 
 /// The GETs that one round waits for.
 struct RoundReads {
+    kind: ReadKind,
     own: Vec<SharedRead>,
     joined: Vec<SharedRead>,
 }
@@ -76,15 +77,20 @@ impl CachedObject {
     }
 
     /// Returns whether reading all of the object is cheaper than serving its misses one by one.
-    pub(super) fn is_hot(&self, pressure: Pressure) -> bool {
+    pub(super) fn is_hot(&self, pressure: Pressure, pending: &PendingReads) -> bool {
         let (storage, length) = (&self.tiers.storage, self.object.length);
         let now = storage.get_runtime().now();
+        let pending_bytes = pending.sum_promoted_bytes();
         let cost = LoadCost {
+            pending_bytes,
             byte_count: length,
-            evicts_active_data: !self.tiers.fill_budget.can_afford(length, now),
+            // Pending chunks have been charged to the budget.
+            evicts_active_data: pending_bytes == 0
+                && !self.tiers.fill_budget.can_afford(length, now),
         };
         length <= self.tiers.get_fill_limits().total_bytes
-            && self.object.demand.lock().is_hot(cost, pressure, now)
+            && (self.object.demand.lock().is_hot(cost, pressure, now)
+                || pending.count_reads() > PENDING_READS_MAX)
     }
 
     /// Returns blocks that cover `ranges`, which are sorted, disjoint and page-aligned.
@@ -130,7 +136,9 @@ impl CachedObject {
         context: &RequestContext,
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
-        let RoundReads { own, joined } = self.start_round(ranges, token, context, blocks);
+        let RoundReads { kind, own, joined } = self.start_round(ranges, token, context, blocks);
+        let _waiting = (kind == ReadKind::Chunk)
+            .then(|| self.tiers.storage.register_waiting_query(&self.object.key));
         context.counters.record_shared_reads(joined.len() as u64);
         let [own, joined] = [own, joined].map(|reads| {
             reads.into_iter().map(|read| wait_for_blocks(read, ranges)).collect::<Vec<_>>()
@@ -201,7 +209,7 @@ impl CachedObject {
         if has_demand {
             self.object.demand.lock().record_round(reads.len(), context.deadline, now);
         }
-        if is_later && self.is_hot(pressure) {
+        if is_later && self.is_hot(pressure, &pending) {
             kind = ReadKind::Chunk;
             let (mut missing, joined_chunks) = join_reads(&pending, kind, &missing);
             joined_chunks.iter().for_each(PendingRead::promote_read);
@@ -220,7 +228,7 @@ impl CachedObject {
             read.read
         };
         let joined = joined.into_iter().map(|pending| pending.read).collect();
-        RoundReads { own: reads.into_iter().map(start_read).collect(), joined }
+        RoundReads { kind, own: reads.into_iter().map(start_read).collect(), joined }
     }
 
     fn build_timeout_error(&self) -> StorageError {
@@ -236,16 +244,15 @@ fn select_cost_model(
     pressure: Pressure,
 ) -> CostModel {
     let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
-    if bandwidth.is_congested() && !is_throttled {
-        let request_cost =
-            context.request_cost as f64 * bandwidth.rate_ratio.powf(REQUEST_COST_EXPONENT);
-        return CostModel::for_foreground(
-            ranges,
-            REQUEST_OVERHEAD_BYTES.max(request_cost as u64),
-            false,
-        );
-    }
-    CostModel::for_foreground(ranges, context.request_cost, is_throttled || is_connection_limited)
+    let factor = match context.priority {
+        _ if is_throttled => 1.0,
+        Priority::LaterQuery if bandwidth.is_congested => 0.0,
+        _ => bandwidth.request_cost_factor,
+    };
+    let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
+    let request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
+    let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
+    CostModel::for_foreground(ranges, request_cost, is_request_limited)
 }
 
 /// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.

@@ -26,7 +26,8 @@ const ACTIVE_OBJECTS_MAX: usize = 1024;
 const RUNNING_OBJECTS_MAX: usize = 4;
 /// Bounds the reads that are in flight or wait for the disk, and so their memory.
 const CONCURRENT_READS_MAX: usize = 16;
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// Includes the wait for a congested bucket.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The limits that all prefetches share.
 pub(super) struct Prefetcher {
@@ -135,7 +136,8 @@ impl CachedObject {
         let storage = &self.tiers.storage;
         if trigger == Trigger::Miss
             && !self.tiers.fill_budget.can_afford(length, storage.get_runtime().now())
-            && !self.is_hot(storage.get_pressure(&self.object.key))
+            && !self
+                .is_hot(storage.get_pressure(&self.object.key), &self.object.pending_reads.lock())
         {
             return Ok(false);
         }

@@ -98,6 +98,16 @@ impl PendingReads {
         reads
     }
 
+    pub(super) fn count_reads(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn sum_promoted_bytes(&self) -> u64 {
+        let is_promoted =
+            |entry: &&Entry| entry.kind == ReadKind::Chunk && entry.promotion.initialized();
+        self.0.iter().filter(is_promoted).map(|entry| get_length(&entry.range)).sum()
+    }
+
     pub(super) fn remove_finished(&mut self) {
         // A running task and each `PendingRead` hold the promotion.
         self.0.retain(|entry| Arc::strong_count(&entry.promotion) > 1);

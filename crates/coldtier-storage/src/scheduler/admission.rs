@@ -66,13 +66,14 @@ impl Admission {
             requests: config.max_in_flight_requests,
             bytes: config.max_in_flight_bytes,
             background_bytes: BACKGROUND_BYTES,
+            waiting_query_count: 0,
             queue_length: config.max_queued_requests,
         };
         let partition = Limits { bytes: u64::MAX, background_bytes: u64::MAX, ..connections };
         let create_gates = |_| array::from_fn(|_| array::from_fn(|_| Gate::new(partition)));
         Self {
             partitions: (0..bucket_count).map(create_gates).collect(),
-            bandwidth: BandwidthLimiter::new(runtime, bucket_count, config.max_queued_requests),
+            bandwidth: BandwidthLimiter::new(runtime, bucket_count),
             config,
             connections: Gate::new(connections),
         }

@@ -5,29 +5,29 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
-use super::congestion::{Measurement, READ_WEIGHT_MAX, RateMeter, Window};
+use super::congestion::{Capacity, Measurement, READ_WEIGHT_MAX, RateMeter, Window};
 use super::gate::{Claim, Class, Gate, Limits, Permit};
 
 /// The work of a request, as the bytes that the store could send instead.
 pub(crate) const REQUEST_OVERHEAD_BYTES: u64 = 16 << 10;
 /// The duration of a read of [`READ_WEIGHT_MAX`] at the target rate, and so of one window.
 const WINDOW_DURATION: Duration = Duration::from_millis(170);
+/// Leaves time for the next read before the measurement of the last one expires.
+const PACING_DELAY_MAX: Duration = Duration::from_millis(1200);
+/// A link of this capacity does not slow the seven long reads of a cold query's round.
+const AMPLE_BYTES_PER_SECOND: f64 = 630e6;
 
 /// What the congestion windows say about the reads of one bucket.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BandwidthEstimate {
-    /// The transfer rate of a connection divided by its target, up to 1.
-    pub(crate) rate_ratio: f64,
+    /// The transfer rate was below its target recently.
+    pub(crate) is_congested: bool,
+    /// Scales the unneeded bytes that are worth reading to save a request, from 0 to 1.
+    pub(crate) request_cost_factor: f64,
     /// The rate that the windows allow this node.
     pub(crate) bytes_per_second: f64,
-    /// The time until the chunks that queries already wait for have been read.
-    pub(crate) backlog_seconds: f64,
-}
-
-impl BandwidthEstimate {
-    pub(crate) fn is_congested(self) -> bool {
-        self.rate_ratio < 1.0
-    }
+    /// The weight of the chunks that queries already wait for.
+    pub(crate) backlog_bytes: u64,
 }
 
 /// A bucket or the link.
@@ -61,19 +61,38 @@ pub(super) struct BandwidthLimiter {
     runtime: Runtime,
     buckets: Vec<Bottleneck>,
     link: Bottleneck,
+    capacity: Mutex<Capacity>,
+}
+
+/// Counts a query as waiting for promoted reads until it is dropped.
+pub(crate) struct WaitingQuery<'a>([&'a Gate; 2]);
+
+impl Drop for WaitingQuery<'_> {
+    fn drop(&mut self) {
+        for gate in self.0 {
+            gate.update_limits(|limits, _| limits.waiting_query_count -= 1);
+        }
+    }
 }
 
 impl BandwidthLimiter {
-    pub(super) fn new(runtime: Runtime, bucket_count: usize, queue_length: usize) -> Self {
+    pub(super) fn new(runtime: Runtime, bucket_count: usize) -> Self {
         let create_bottleneck = || {
             let window = Window::new();
             let background_bytes = window.get_bytes(runtime.now());
-            let limits =
-                Limits { requests: u64::MAX, bytes: u64::MAX, background_bytes, queue_length };
+            // The permits of the partitions bound the queues.
+            let queue_length = usize::MAX;
+            let limits = Limits {
+                requests: u64::MAX,
+                bytes: u64::MAX,
+                background_bytes,
+                queue_length,
+                waiting_query_count: 0,
+            };
             Bottleneck { gate: Gate::new(limits), meter: Mutex::default(), window: window.into() }
         };
         let buckets = (0..bucket_count).map(|_| create_bottleneck()).collect();
-        Self { buckets, link: create_bottleneck(), runtime }
+        Self { buckets, link: create_bottleneck(), capacity: Mutex::default(), runtime }
     }
 
     /// Returns the permits of a read if they are available without waiting.
@@ -92,14 +111,22 @@ impl BandwidthLimiter {
         let (bucket, claim) = (&self.buckets[bucket_index], weigh_claim(claim));
         let bucket_permit = bucket.gate.acquire(claim).await?;
         // One read from each of many nodes can exceed a bucket's bandwidth, so a window below one
-        // read becomes a delay between reads.
+        // read becomes a delay between reads. It grows steeply, because their number is unknown.
         let window_count = claim.bytes as f64 / bucket.update_gate(self.runtime.now()) as f64;
         if window_count > 1.0 && !claim.class.has_waiting_client() {
-            let delay = WINDOW_DURATION.mul_f64(window_count - 1.0);
+            let delay = WINDOW_DURATION.mul_f64(window_count.powi(2) - 1.0).min(PACING_DELAY_MAX);
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
         }
         self.link.update_gate(self.runtime.now());
         Some([bucket_permit, self.link.gate.acquire(claim).await?])
+    }
+
+    pub(super) fn register_waiting_query(&self, bucket_index: usize) -> WaitingQuery<'_> {
+        let gates = [&self.buckets[bucket_index].gate, &self.link.gate];
+        for gate in gates {
+            gate.update_limits(|limits, _| limits.waiting_query_count += 1);
+        }
+        WaitingQuery(gates)
     }
 
     /// Records that one connection received `byte_count` bytes of a body in `duration`.
@@ -120,23 +147,23 @@ impl BandwidthLimiter {
             .fold(link_measurement.bytes_per_second, f64::max);
         let link_measurement = Measurement { bytes_per_second, ..link_measurement };
         self.link.window.lock().apply_measurement(link_measurement, now);
+        self.capacity.lock().apply_measurement(link_measurement, now);
         bucket.update_gate(now);
         self.link.update_gate(now);
     }
 
     pub(super) fn estimate_bandwidth(&self, bucket_index: usize) -> BandwidthEstimate {
         let (bucket, now) = (&self.buckets[bucket_index], self.runtime.now());
-        let [(bucket_ratio, bucket_bytes), (link_ratio, link_bytes)] =
-            [bucket, &self.link].map(|bottleneck| {
-                let window = bottleneck.window.lock();
-                (window.get_rate_ratio(now), window.get_bytes(now))
-            });
-        let bytes_per_second = bucket_bytes.min(link_bytes) as f64 / WINDOW_DURATION.as_secs_f64();
+        let (bucket_window, link_window) = (*bucket.window.lock(), *self.link.window.lock());
+        let window_bytes = bucket_window.get_bytes(now).min(link_window.get_bytes(now));
+        let bytes_per_second = window_bytes as f64 / WINDOW_DURATION.as_secs_f64();
+        let rate_ratio = bucket_window.get_rate_ratio(now).min(link_window.get_rate_ratio(now));
+        let capacity_ratio = self.capacity.lock().get_bytes_per_second() / AMPLE_BYTES_PER_SECOND;
         BandwidthEstimate {
-            rate_ratio: bucket_ratio.min(link_ratio),
+            is_congested: bucket_window.was_congested(now) || link_window.was_congested(now),
+            request_cost_factor: rate_ratio.powi(4).min(capacity_ratio.powi(2)),
             bytes_per_second,
-            backlog_seconds: bucket.gate.sum_pending_bytes(Class::Promoted) as f64
-                / bytes_per_second,
+            backlog_bytes: bucket.gate.sum_pending_bytes(Class::Promoted),
         }
     }
 

@@ -18,6 +18,7 @@ pub(super) const READ_WEIGHT_MAX: u64 = 4 << 20;
 const INITIAL_WINDOW_BYTES: f64 = 4.0 * READ_WEIGHT_MAX as f64;
 /// One long read in about 1.4 s.
 const WINDOW_BYTES_MIN: f64 = READ_WEIGHT_MAX as f64 / 8.0;
+const WINDOW_INCREASE_PER_SECOND: f64 = 4.0 * READ_WEIGHT_MAX as f64;
 /// The target rate of a connection, as a share of its uncongested rate.
 const TARGET_RATE_SHARE: f64 = 0.5;
 /// The mean age of the transfers in a measurement.
@@ -32,12 +33,16 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(5);
 /// The least transfer time, summed over connections, that gives a measurement.
 const MEASURED_SECONDS_MIN: f64 = 0.02;
+/// The highest total rate is the node's capacity once long reads were congested for this long.
+const SATURATED_SECONDS_MIN: f64 = 1.0;
 
 /// The mean transfer rate of one connection, and the mean weight of the reads in flight.
 #[derive(Clone, Copy)]
 pub(super) struct Measurement {
     pub(super) bytes_per_second: f64,
     pub(super) in_flight_weight: f64,
+    /// The rate of all connections together.
+    pub(super) total_bytes_per_second: f64,
 }
 
 /// Exponentially decaying sums over the parts of response bodies.
@@ -71,15 +76,19 @@ impl RateMeter {
         (seconds >= MEASURED_SECONDS_MIN).then(|| Measurement {
             bytes_per_second: self.bytes / seconds,
             in_flight_weight: self.weighted_bytes / self.bytes,
+            total_bytes_per_second: self.bytes / RATE_DECAY_SECONDS,
         })
     }
 }
 
 /// The congestion window of one bucket, or of the node's link.
+#[derive(Clone, Copy)]
 pub(super) struct Window {
     bytes: f64,
     base_rate: f64,
     rate_ratio: f64,
+    /// When the measured rate was last below its target.
+    congested_at: Option<Instant>,
     /// The time and the rate of the last measurement.
     last_rate: Option<(Instant, f64)>,
 }
@@ -90,6 +99,7 @@ impl Window {
             bytes: INITIAL_WINDOW_BYTES,
             base_rate: CONNECTION_BYTES_PER_SECOND,
             rate_ratio: 1.0,
+            congested_at: None,
             last_rate: None,
         }
     }
@@ -110,12 +120,16 @@ impl Window {
         (self.rate_ratio + age.as_secs_f64() / RATIO_RECOVERY_SECONDS).min(1.0)
     }
 
+    pub(super) fn was_congested(&self, now: Instant) -> bool {
+        self.congested_at.is_some_and(|time| now - time < MEASUREMENT_LIFETIME)
+    }
+
     pub(super) fn is_update_due(&self, now: Instant) -> bool {
         self.get_rate(MEASUREMENT_INTERVAL, now).is_none()
     }
 
     pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
-        let Measurement { bytes_per_second, in_flight_weight } = measurement;
+        let Measurement { bytes_per_second, in_flight_weight, .. } = measurement;
         let previous_bytes = self.get_bytes(now) as f64;
         let previous_ratio = self.get_rate_ratio(now);
         let previous = self.last_rate.replace((now, bytes_per_second));
@@ -127,14 +141,43 @@ impl Window {
         // This weight would bring the rate to its target, if every node scaled its own alike.
         self.bytes = (in_flight_weight * ratio).max(WINDOW_BYTES_MIN);
         if ratio >= 1.0 {
-            self.bytes = self.bytes.max(previous_bytes);
-        }
-        if self.rate_ratio >= 1.0 {
-            self.bytes = self.bytes.max((ratio - 1.0) * INITIAL_WINDOW_BYTES);
+            // Reads are indivisible, so spare bandwidth accumulates until it allows one more.
+            let increase = (ratio - 1.0) * age.as_secs_f64() * WINDOW_INCREASE_PER_SECOND;
+            let probe_bytes = (previous_bytes + increase).min(self.bytes + READ_WEIGHT_MAX as f64);
+            self.bytes = self.bytes.max(previous_bytes).max(probe_bytes);
+        } else {
+            self.congested_at = Some(now);
         }
     }
 
     fn get_target_rate(&self) -> f64 {
         self.base_rate * TARGET_RATE_SHARE
+    }
+}
+
+/// The total rate that this node can receive. Unlike a window, it does not expire, so that the
+/// first reads after a cache loss already suit the link.
+#[derive(Default)]
+pub(super) struct Capacity {
+    peak_rate: f64,
+    saturated_seconds: f64,
+    updated_at: Option<Instant>,
+}
+
+impl Capacity {
+    pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
+        let age = self.updated_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        if measurement.in_flight_weight >= READ_WEIGHT_MAX as f64
+            && measurement.bytes_per_second < CONNECTION_BYTES_PER_SECOND * TARGET_RATE_SHARE
+        {
+            let seconds = age.as_secs_f64().min(RATE_DECAY_SECONDS);
+            self.saturated_seconds += seconds;
+            self.peak_rate *= (-seconds / BASE_RATE_DECAY_SECONDS).exp();
+        }
+        self.peak_rate = self.peak_rate.max(measurement.total_bytes_per_second);
+    }
+
+    pub(super) fn get_bytes_per_second(&self) -> f64 {
+        if self.saturated_seconds >= SATURATED_SECONDS_MIN { self.peak_rate } else { f64::INFINITY }
     }
 }

@@ -12,8 +12,8 @@ use super::fair_queue::{FairQueue, Ticket};
 const CLASSES: [Class; 6] = [
     Class::Query,
     Class::Commit,
-    Class::LaterQuery,
     Class::Promoted,
+    Class::LaterQuery,
     Class::Prefetch,
     Class::Compaction,
 ];
@@ -22,6 +22,10 @@ const BACKGROUND_REQUESTS: u64 = 32;
 const BUSY_DIVISOR: u64 = 8;
 /// Later queries may always have this many bytes in flight, which covers the rows of a few.
 const LATER_QUERY_RESERVE_BYTES: u64 = 1 << 20;
+/// Promoted reads exceed the byte limit when many queries wait for them: this many allow a second
+/// read, and four times as many a third.
+const WAITING_QUERIES_PER_READ: u64 = 12;
+const PROMOTED_RESERVE_MAX: u64 = 4;
 /// Commits may always use this fraction of the limits, so that queries cannot starve them.
 const COMMIT_RESERVE_DIVISOR: u64 = 8;
 /// Callers that have already been served may fill this multiple of the queue length.
@@ -32,16 +36,17 @@ const ADMITTED_QUEUE_FACTOR: usize = 16;
 pub(super) enum Class {
     Query,
     Commit,
-    LaterQuery,
     /// A large read that the queries of a hot object wait for.
     Promoted,
+    /// The ranges of a query that is not the first of its object.
+    LaterQuery,
     Prefetch,
     Compaction,
 }
 
 impl Class {
     pub(super) fn has_waiting_client(self) -> bool {
-        self <= Self::Promoted
+        self < Self::Prefetch
     }
 }
 
@@ -52,6 +57,8 @@ pub(super) struct Limits {
     pub(super) bytes: u64,
     /// The bound on the bytes of a class after commits, plus those of the more urgent traffic.
     pub(super) background_bytes: u64,
+    /// The queries that wait for promoted reads.
+    pub(super) waiting_query_count: u64,
     /// The queue length of one class at which new callers are refused.
     pub(super) queue_length: usize,
 }
@@ -190,23 +197,40 @@ impl State {
 impl Limits {
     fn allow_start(&self, usages: &[Usage; CLASSES.len()], class: Class, bytes: u64) -> bool {
         let own = usages[class as usize];
-        let more_urgent = sum_usages(&usages[..class.min(Class::Prefetch) as usize]);
-        // One request of any size starts, so no class starves. Only prefetch leaves a busy link
-        // entirely, since the queries that fill it load what they need.
-        let is_yielding =
-            class == Class::Prefetch && more_urgent.bytes > self.background_bytes / BUSY_DIVISOR;
+        let foreground = sum_usages(&usages[..=Class::Commit as usize]);
+        let more_urgent = match class.has_waiting_client() {
+            true => foreground,
+            false => sum_usages(&usages[..Class::Prefetch as usize]),
+        };
+        // One request of any size starts, so that writes and hot objects make progress. But a
+        // throttled partition is left to first queries, and prefetch leaves a busy link entirely,
+        // since the queries that fill it load what they need.
+        let is_yielding = match class {
+            Class::Query | Class::Commit | Class::Compaction => false,
+            _ if usages[Class::Query as usize].requests >= self.requests => true,
+            Class::Promoted | Class::LaterQuery => false,
+            Class::Prefetch => more_urgent.bytes > self.background_bytes / BUSY_DIVISOR,
+        };
         if own.requests == 0 && !is_yielding {
             return true;
         }
         if class > Class::Commit {
-            let fits_bytes = own.bytes + more_urgent.bytes + bytes <= self.background_bytes;
-            return own.requests + more_urgent.requests < self.requests
-                && match class {
-                    Class::LaterQuery => fits_bytes || own.bytes < LATER_QUERY_RESERVE_BYTES,
-                    _ => fits_bytes && own.requests < BACKGROUND_REQUESTS,
-                };
+            let used_bytes = own.bytes + more_urgent.bytes;
+            let has_bytes = match class {
+                // Rounding the limit up lets hot objects take bandwidth from other nodes' prefetch.
+                Class::Promoted if used_bytes < self.background_bytes => true,
+                Class::Promoted => {
+                    own.requests < PROMOTED_RESERVE_MAX
+                        && own.requests.pow(2) * WAITING_QUERIES_PER_READ
+                            <= self.waiting_query_count
+                }
+                Class::LaterQuery if own.bytes < LATER_QUERY_RESERVE_BYTES => true,
+                _ => used_bytes + bytes <= self.background_bytes,
+            };
+            return has_bytes
+                && own.requests + more_urgent.requests < self.requests
+                && (class == Class::LaterQuery || own.requests < BACKGROUND_REQUESTS);
         }
-        let foreground = sum_usages(&usages[..=Class::Commit as usize]);
         let is_in_reserve = class == Class::Commit
             && own.requests < self.requests / COMMIT_RESERVE_DIVISOR
             && own.bytes + bytes <= self.bytes / COMMIT_RESERVE_DIVISOR;

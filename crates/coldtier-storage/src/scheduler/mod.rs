@@ -22,7 +22,7 @@ use tokio::sync::SetOnce;
 
 use self::admission::{Admission, Partition, Permits};
 use self::bandwidth::BandwidthEstimate;
-pub(crate) use self::bandwidth::REQUEST_OVERHEAD_BYTES;
+pub(crate) use self::bandwidth::{REQUEST_OVERHEAD_BYTES, WaitingQuery};
 use self::gate::{Claim, Class, Permit};
 use self::health::Health;
 use self::outage::OutageDetector;
@@ -177,6 +177,10 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn register_waiting_query(&self, key: &str) -> WaitingQuery<'_> {
+        self.admission.bandwidth.register_waiting_query(self.backend.select_bucket(key))
+    }
+
     pub(crate) fn get_metrics(&self) -> StorageMetrics {
         let (in_flight_request_count, queued_request_count) = self.admission.count_requests();
         StorageMetrics { in_flight_request_count, queued_request_count, ..*self.metrics.lock() }
@@ -284,7 +288,7 @@ impl Scheduler {
 
     /// A congested path gets no hedge, which would be as slow and add to the congestion.
     fn admit_hedge(&self, call: &Call) -> Option<Permits<'_>> {
-        if self.admission.bandwidth.estimate_bandwidth(call.partition.bucket_index).is_congested() {
+        if self.admission.bandwidth.estimate_bandwidth(call.partition.bucket_index).is_congested {
             return None;
         }
         let permits = self.admission.try_acquire(call.partition, call.create_claim())?;

@@ -75,3 +75,18 @@ async fn slow_transfer_is_neither_hedged_nor_restarted_nor_an_outage() {
     tokio::join!(object.fetch_ranges(&[0..2 * MIB], &context), read_later).0.unwrap();
     assert_eq!(storage.get_metrics().retry_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn saturated_link_is_remembered_until_it_carries_more() {
+    let fixture = Fixture::new(128 * MIB).await;
+    for (megabytes_per_second, expected_count) in [(60, 2), (2000, 1)] {
+        fixture.store.limit_bandwidth(megabytes_per_second);
+        for object in [(); 2].map(|()| fixture.open_uncached()) {
+            object.prefetch(&[0..128 * MIB]);
+            wait_for_prefetch(&object).await;
+        }
+        sleep(Duration::from_secs(3600)).await;
+        let ranges = [0..100, MIB / 2..MIB / 2 + 100];
+        assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, expected_count);
+    }
+}
