@@ -1,6 +1,9 @@
 //! Splits the rows of a segment into groups, one part of the group key at a time.
 
+use std::sync::OnceLock;
+
 use super::context::AttributeRef;
+use super::row_set::RowSet;
 use super::values::KeyTuple;
 use crate::model::{Result, ValueType};
 use crate::segment::{ColumnValues, Dictionary, Field};
@@ -17,11 +20,17 @@ pub(super) struct KeyColumn {
 
 enum KeyElements {
     Scalar(ColumnValues),
-    /// The elements of each row, in a run of `elements` that starts at its entry of `starts`.
+    /// The postings are transposed on first use; the first part of a key does not need that.
     Array {
-        starts: Vec<usize>,
-        elements: Vec<u32>,
+        row_count: u32,
+        transposed: OnceLock<Result<RowElements>>,
     },
+}
+
+/// The elements of each row, in a run of `elements` that starts at its entry of `starts`.
+struct RowElements {
+    starts: Vec<usize>,
+    elements: Vec<u32>,
 }
 
 /// The rows that have one element, in ascending order.
@@ -41,7 +50,13 @@ pub(super) fn for_each_group(
         return visit(prefix, rows).map(|()| 1);
     };
     let mut group_count = 0;
-    for (element, rows) in key.partition_rows(rows, limit) {
+    let partitions = match key.elements {
+        KeyElements::Array { row_count, .. } if prefix.is_empty() => {
+            partition_by_postings(&key.dictionary, row_count, rows, limit)?
+        }
+        _ => key.partition_rows(rows, limit)?,
+    };
+    for (element, rows) in partitions {
         let rank = element.checked_sub(1);
         prefix.push(rank.map(|rank| key.dictionary.get_key(rank)).transpose()?);
         group_count += for_each_group(later_keys, prefix, &rows, limit - group_count, visit)?;
@@ -62,7 +77,8 @@ impl KeyColumn {
     ) -> Result<Self> {
         if matches!(attribute.value_type, ValueType::Array(_)) {
             let dictionary = field.read_dictionary().await?;
-            return Ok(Self { elements: transpose_postings(&dictionary, row_count)?, dictionary });
+            let elements = KeyElements::Array { row_count, transposed: OnceLock::new() };
+            return Ok(Self { elements, dictionary });
         }
         let column = field.get_column();
         let (dictionary, column) = futures::try_join!(field.read_dictionary(), column.read_all())?;
@@ -70,14 +86,18 @@ impl KeyColumn {
     }
 
     /// Returns the partitions of the `limit` smallest elements of `rows`, in ascending order.
-    fn partition_rows(&self, rows: &[u32], limit: usize) -> Vec<Partition> {
-        match &self.elements {
+    fn partition_rows(&self, rows: &[u32], limit: usize) -> Result<Vec<Partition>> {
+        Ok(match &self.elements {
             KeyElements::Scalar(column) => {
                 let mut elements = vec![0; rows.len()];
                 column.gather_elements(rows, &mut elements);
                 partition_pairs(&elements, rows, limit)
             }
-            KeyElements::Array { starts, elements: all_elements } => {
+            KeyElements::Array { row_count, transposed } => {
+                let transposed =
+                    transposed.get_or_init(|| transpose_postings(&self.dictionary, *row_count));
+                let RowElements { starts, elements: all_elements } =
+                    transposed.as_ref().map_err(Clone::clone)?;
                 let (mut elements, mut ordinals) = (Vec::new(), Vec::new());
                 for &row in rows {
                     let run = &all_elements[starts[row as usize]..starts[row as usize + 1]];
@@ -88,11 +108,40 @@ impl KeyColumn {
                 }
                 partition_pairs(&elements, &ordinals, limit)
             }
-        }
+        })
     }
 }
 
-fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<KeyElements> {
+/// Like [`KeyColumn::partition_rows`], in one pass over all postings of an array attribute.
+fn partition_by_postings(
+    dictionary: &Dictionary,
+    row_count: u32,
+    rows: &[u32],
+    limit: usize,
+) -> Result<Vec<Partition>> {
+    let [mut selected, mut non_empty] = [row_count; 2].map(RowSet::create_empty);
+    selected.insert_rows(rows);
+    let mut partitions = Vec::new();
+    dictionary.for_each_term(|term| {
+        let mut members = Vec::new();
+        term.postings.for_each_block(|ordinals| {
+            non_empty.insert_rows(ordinals);
+            if partitions.len() < limit {
+                members.extend(ordinals.iter().filter(|&&ordinal| selected.contains(ordinal)));
+            }
+        })?;
+        partitions.extend((!members.is_empty()).then_some((term.rank + 1, members)));
+        Ok(())
+    })?;
+    let null_rows = non_empty.into_complement().into_intersection(&selected).list_rows();
+    if !null_rows.is_empty() {
+        partitions.insert(0, (0, null_rows));
+        partitions.truncate(limit);
+    }
+    Ok(partitions)
+}
+
+fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<RowElements> {
     // The entry after a row's is first its count, then its write position, and so finally its end.
     let mut starts = vec![0; row_count as usize + 1];
     dictionary.for_each_term(|term| {
@@ -110,7 +159,7 @@ fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<KeyElem
             }
         })
     })?;
-    Ok(KeyElements::Array { starts, elements })
+    Ok(RowElements { starts, elements })
 }
 
 /// Groups the ascending `ordinals` by the corresponding `elements`, and keeps the first `limit`.

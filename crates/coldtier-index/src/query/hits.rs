@@ -26,14 +26,14 @@ pub(super) enum IdSource {
 }
 
 /// Sorts `hits` by descending score, and keeps the first `count` and those tied with the last.
+/// Ties keep their order, so that sorting many of them by ordinal takes linear time.
 pub(super) fn retain_best_hits(hits: &mut Vec<Hit>, count: usize) {
     if hits.len() > count {
-        let (_, last, _) =
-            hits.select_nth_unstable_by(count - 1, |a, b| b.score.total_cmp(&a.score));
-        let threshold = last.score;
+        let mut scores: Vec<_> = hits.iter().map(|hit| hit.score).collect();
+        let threshold = *scores.select_nth_unstable_by(count - 1, |a, b| b.total_cmp(a)).1;
         hits.retain(|hit| hit.score >= threshold);
     }
-    hits.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
+    hits.sort_by(|a, b| b.score.total_cmp(&a.score));
 }
 
 /// Splits hits into ascending ordinals per segment, and restores their order afterwards.
@@ -57,10 +57,11 @@ impl SegmentBatches {
 
     /// Converts a value per ordinal of each batch to a value per hit.
     pub(super) fn restore_order<T>(&self, values: Vec<Vec<T>>) -> Vec<T> {
-        let mut entries: Vec<_> =
-            self.hit_indexes.iter().zip(values.into_iter().flatten()).collect();
-        entries.sort_unstable_by_key(|&(index, _)| index);
-        entries.into_iter().map(|(_, value)| value).collect()
+        let mut restored: Vec<_> = self.hit_indexes.iter().map(|_| None).collect();
+        for (&index, value) in self.hit_indexes.iter().zip(values.into_iter().flatten()) {
+            restored[index] = Some(value);
+        }
+        restored.into_iter().flatten().collect()
     }
 }
 
@@ -129,15 +130,23 @@ pub(super) async fn order_ties_by_id_rank(
         segment.open_id_field(context.reader).get_column().read_values(&ordinals).await
     })
     .await?;
-    let keys = tied_hits.iter().map(|hit| hit.segment_index).zip(ranks);
-    let mut sorted = hits.to_vec();
-    sort_tied_hits(&mut sorted, is_selected, keys);
-    let (mut retained, mut preceding_count) = (Vec::new(), 0);
-    for group in sorted.chunk_by(|a, b| a.score == b.score) {
-        for run in group.chunk_by(|a, b| a.segment_index == b.segment_index) {
-            retained.extend(run.iter().take(count.saturating_sub(preceding_count)));
+    let mut entries = tied_hits.into_iter().zip(ranks);
+    let (mut retained, mut remaining_count) = (Vec::new(), count);
+    for group in hits.chunk_by(|a, b| a.score == b.score) {
+        if !is_selected(group) {
+            retained.extend(group.iter().take(remaining_count));
+        } else {
+            let mut group: Vec<_> = entries.by_ref().take(group.len()).collect();
+            group.sort_unstable_by_key(|(hit, _)| hit.segment_index);
+            for mut run in group.chunk_by_mut(|a, b| a.0.segment_index == b.0.segment_index) {
+                if remaining_count < run.len() {
+                    run = run.select_nth_unstable_by_key(remaining_count, |&(_, rank)| rank).0;
+                }
+                run.sort_unstable_by_key(|&(_, rank)| rank);
+                retained.extend(run.iter().map(|&(hit, _)| hit));
+            }
         }
-        preceding_count += group.len();
+        remaining_count = remaining_count.saturating_sub(group.len());
     }
     Ok(retained)
 }

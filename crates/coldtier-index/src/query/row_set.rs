@@ -84,13 +84,15 @@ impl RowSet {
     }
 
     pub(super) fn insert_postings(&mut self, postings: &Postings) -> Result<()> {
+        postings.for_each_block(|ordinals| self.insert_rows(ordinals))
+    }
+
+    #[inline]
+    pub(super) fn insert_rows(&mut self, ordinals: &[u32]) {
         let words = self.0.as_mut_slice();
-        postings.for_each_block(|ordinals| {
-            for &ordinal in ordinals {
-                words[ordinal as usize / WORD_ROW_COUNT] |=
-                    1 << (ordinal as usize % WORD_ROW_COUNT);
-            }
-        })
+        for &ordinal in ordinals {
+            words[ordinal as usize / WORD_ROW_COUNT] |= 1 << (ordinal as usize % WORD_ROW_COUNT);
+        }
     }
 
     pub(super) fn remove(&mut self, ordinal: u32) {

@@ -1,4 +1,4 @@
-//! The values of a scalar attribute by row, for scores and sums.
+//! The values of a numeric or datetime attribute by row, for scores and sums.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -71,11 +71,11 @@ impl<T: Copy> ValueColumn<T> {
         let mut values = Vec::with_capacity(self.dictionary.get_term_count() as usize + 1);
         values.push(self.find_value(0)?);
         self.dictionary
-            .for_each_key(|key| self.convert_key(key).map(|value| values.push(value)))?;
+            .for_each_word_key(|key| self.convert_key(&key).map(|value| values.push(value)))?;
         Ok(self.values_by_element.get_or_init(|| values))
     }
 
-    #[inline]
+    #[inline(always)]
     fn convert_key(&self, key: &[u8]) -> Result<T> {
         decode_key(self.scalar_type, key).map(|value| (self.convert_value)(&value))
     }

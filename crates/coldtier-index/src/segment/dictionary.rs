@@ -1,7 +1,7 @@
 //! A field's whole dictionary, decoded on demand.
 
 use super::encoding::create_corruption_error;
-use super::term_block::{Term, TermBlock, TermCursor};
+use super::term_block::{Term, TermBlock};
 use crate::model::Result;
 
 /// The term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
@@ -24,24 +24,21 @@ impl Dictionary {
         }
     }
 
-    /// Calls `visit` with each key, in ascending order.
-    pub(crate) fn for_each_key(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        self.for_each_entry(|key, _| visit(key))
+    /// Calls `visit` with each key, in ascending order. All keys must have 8 bytes.
+    #[inline]
+    pub(crate) fn for_each_word_key(
+        &self,
+        mut visit: impl FnMut([u8; 8]) -> Result<()>,
+    ) -> Result<()> {
+        self.0.iter().try_for_each(|block| block.for_each_word_key(&mut visit))
     }
 
     /// Calls `visit` with each term, in ascending order of key.
     pub(crate) fn for_each_term(&self, mut visit: impl FnMut(Term) -> Result<()>) -> Result<()> {
-        self.for_each_entry(|_, cursor| visit(cursor.get_term()?))
-    }
-
-    fn for_each_entry(
-        &self,
-        mut visit: impl FnMut(&[u8], &TermCursor<'_>) -> Result<()>,
-    ) -> Result<()> {
         for block in &self.0 {
             let mut cursor = block.open_cursor(0)?;
-            while let Some(key) = cursor.get_key() {
-                visit(key, &cursor)?;
+            while cursor.get_key().is_some() {
+                visit(cursor.get_term()?)?;
                 cursor.advance()?;
             }
         }

@@ -186,6 +186,31 @@ impl TermBlock {
         Ok(cursor.key)
     }
 
+    /// Calls `visit` with each key, in a block whose keys all have 8 bytes. The key stays in a
+    /// register, which is several times faster than a cursor.
+    #[inline]
+    pub(super) fn for_each_word_key(
+        &self,
+        mut visit: impl FnMut([u8; 8]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut decoder, mut key) = (self.decode_restart(0)?, 0);
+        for rank in self.ranks.clone() {
+            let Entry { shared_length, suffix, .. } = Entry::read(&mut decoder)?;
+            if suffix.is_empty() || shared_length + suffix.len() != size_of::<u64>() {
+                return Err(create_corruption_error(format!("key {rank} does not have 8 bytes")));
+            }
+            // The 8 bytes that end with the suffix, which saves a copy of variable length.
+            let end = suffix.as_ptr_range().end.addr() - self.bytes.as_ptr().addr();
+            let word = u64::from_be_bytes(
+                Decoder::open_at(&self.bytes, end.wrapping_sub(8))?.read_array()?,
+            );
+            let suffix_mask = u64::MAX >> (8 * shared_length);
+            key = key & !suffix_mask | word & suffix_mask;
+            visit(key.to_be_bytes())?;
+        }
+        Ok(())
+    }
+
     /// Returns the last restart whose key is at most `key`, or else the first.
     fn find_restart(&self, key: &[u8]) -> Result<u32> {
         find_partition_point(self.get_restart_count().saturating_sub(1), |restart| {

@@ -4,6 +4,7 @@
 //! folded to ASCII and checked against `max_token_length`, in that order.
 
 mod language;
+mod search;
 mod split;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::borrow::Cow;
 
 use rust_stemmers::Stemmer;
 
+pub(crate) use self::search::find_token_candidate;
 use crate::model::{FullTextOptions, TokenizerKind, Value};
 
 /// Converts text to the tokens that are indexed and searched. Construction does not allocate.

@@ -5,7 +5,7 @@ use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyRange};
-use crate::text::Tokenizer;
+use crate::text::{Tokenizer, find_token_candidate};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -52,24 +52,34 @@ impl TokenCondition {
     }
 
     fn matches_sequence(&self, value: &Value) -> bool {
-        if let Value::Array(elements) = value
-            && !self.is_pre_tokenized
-        {
-            return elements.iter().any(|element| self.matches_sequence(element));
-        }
-        // The lengths of the query's prefixes that end at the current token.
-        let (mut matched_lengths, mut is_match) = (Vec::new(), false);
-        self.tokenizer.for_each_value_token(value, |token| {
-            if !is_match {
-                matched_lengths.push(0);
-                matched_lengths.retain_mut(|length| {
-                    *length += 1;
-                    self.query.matches_token(*length - 1, token)
-                });
-                is_match = matched_lengths.first() == Some(&self.query.count_tokens());
+        let mut matcher = SequenceMatcher::new(&self.query);
+        match value {
+            Value::Array(elements) if !self.is_pre_tokenized => {
+                return elements.iter().any(|element| self.matches_sequence(element));
             }
-        });
-        is_match
+            Value::String(text) if self.tokenizer.is_searchable(text) => {
+                self.search_text(text, &mut matcher);
+            }
+            _ => self.tokenizer.for_each_value_token(value, |token| matcher.add_token(token)),
+        }
+        matcher.is_match
+    }
+
+    /// Tokenizes only those pieces of `text`, between whitespace, that may start or continue a match.
+    fn search_text(&self, text: &str, matcher: &mut SequenceMatcher<'_>) {
+        let (bytes, first_token) = (text.as_bytes(), self.query.exact[0].as_bytes());
+        let mut start = 0;
+        while start < bytes.len() && !matcher.is_match {
+            if matcher.matched_lengths.is_empty() {
+                let Some(offset) = find_token_candidate(bytes, first_token, start) else { return };
+                let preceding = bytes[start..offset].iter().rposition(u8::is_ascii_whitespace);
+                start += preceding.map_or(0, |index| index + 1);
+            }
+            let length = bytes[start..].iter().position(u8::is_ascii_whitespace);
+            let end = length.map_or(bytes.len(), |length| start + length);
+            self.tokenizer.for_each_token(&text[start..end], |token| matcher.add_token(token));
+            start = end + 1;
+        }
     }
 
     /// Returns the matching rows in at most one round. It ignores the order of a sequence.
@@ -94,6 +104,31 @@ impl TokenCondition {
     }
 }
 
+/// Finds a sequence in a stream of tokens.
+struct SequenceMatcher<'a> {
+    query: &'a QueryTokens,
+    /// The lengths of the query's prefixes that end at the last token, longest first.
+    matched_lengths: Vec<usize>,
+    is_match: bool,
+}
+
+impl<'a> SequenceMatcher<'a> {
+    fn new(query: &'a QueryTokens) -> Self {
+        Self { query, matched_lengths: Vec::new(), is_match: false }
+    }
+
+    fn add_token(&mut self, token: &str) {
+        if !self.is_match {
+            self.matched_lengths.push(0);
+            self.matched_lengths.retain_mut(|length| {
+                *length += 1;
+                self.query.matches_token(*length - 1, token)
+            });
+            self.is_match = self.matched_lengths.first() == Some(&self.query.count_tokens());
+        }
+    }
+}
+
 /// Returns the rows that have a token that starts with `prefix`.
 pub(in crate::query) async fn read_prefix_rows(
     field: Field<'_>,
@@ -111,4 +146,42 @@ async fn read_intersection(field: Field<'_>, tokens: &[String], row_count: u32) 
         rows.insert_postings(&term.postings)?;
         Ok(intersection.into_intersection(&rows))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::{Index, select};
+
+    use super::*;
+    use crate::model::TextInput;
+
+    const KINDS: [TokenizerKind; 4] = [
+        TokenizerKind::Code,
+        TokenizerKind::WordV4,
+        TokenizerKind::WordV2,
+        TokenizerKind::Whitespace,
+    ];
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4096))]
+        #[test]
+        fn searching_equals_tokenizing_the_whole_text(
+            text in "([aAtT1]{1,3}[ _.'\n\x0b]{0,2}){0,60}",
+            (kind, flags) in (select(&KINDS), any::<[bool; 3]>()),
+            (start, length) in (any::<Index>(), 2..12usize),
+        ) {
+            let [case_sensitive, remove_stopwords, last_as_prefix] = flags;
+            let options =
+                FullTextOptions { case_sensitive, remove_stopwords, ..FullTextOptions::new(kind) };
+            let phrase = text.chars().skip(start.index(text.len() + 1)).take(length).collect();
+            let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix };
+            let condition = TokenCondition::new(&options, &query, TokenMode::Sequence);
+            if condition.needs_positions() {
+                let mut expected = SequenceMatcher::new(&condition.query);
+                condition.tokenizer.for_each_token(&text, |token| expected.add_token(token));
+                prop_assert_eq!(condition.matches_value(&Value::String(text)), expected.is_match);
+            }
+        }
+    }
 }

@@ -1,0 +1,61 @@
+//! Finds where a token may occur in a text, many times faster than tokenizing it.
+
+use super::Tokenizer;
+use crate::model::TokenizerKind;
+use crate::vector::{Simd, iterate_set_bits};
+
+/// The number of offsets that are tested at once.
+const CHUNK_LENGTH: usize = 64;
+/// A chunk, the longest token and the byte after it.
+const WINDOW_LENGTH: usize = CHUNK_LENGTH + u8::MAX as usize + 1;
+
+/// The bit by which the two cases of an ASCII letter differ.
+const CASE_BIT: u8 = 0x20;
+
+impl Tokenizer {
+    /// Reports whether each token of `text` is a substring of it, up to case, and whether the
+    /// pieces between its whitespace can be tokenized separately.
+    pub(crate) fn is_searchable(&self, text: &str) -> bool {
+        self.stemmer.is_none() && self.kind != TokenizerKind::PreTokenizedArray && text.is_ascii()
+    }
+}
+
+/// Returns the first offset from `start` on at which a searchable `text` may have the non-empty
+/// `token`. No tokenizer splits between an alphanumeric character and a lowercase letter or digit.
+pub(crate) fn find_token_candidate(text: &[u8], token: &[u8], start: usize) -> Option<usize> {
+    let last_index = token.len() - 1;
+    let [first, last] = [token[0] | CASE_BIT, token[last_index] | CASE_BIT];
+    let may_continue = !token[last_index].is_ascii_alphanumeric();
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || {
+            for chunk_start in (start..text.len()).step_by(CHUNK_LENGTH) {
+                let (mut window, mut padded) = (&text[chunk_start..], None);
+                if window.len() < CHUNK_LENGTH + token.len() {
+                    let padded = padded.insert([0; WINDOW_LENGTH]);
+                    padded[..window.len()].copy_from_slice(window);
+                    window = padded;
+                }
+                let firsts = &window[..CHUNK_LENGTH];
+                let lasts = &window[last_index..][..CHUNK_LENGTH];
+                let nexts = &window[token.len()..][..CHUNK_LENGTH];
+                let mut mask = 0;
+                for index in 0..CHUNK_LENGTH {
+                    let next = nexts[index];
+                    let continues = next.is_ascii_lowercase() | next.is_ascii_digit();
+                    let is_candidate = (firsts[index] | CASE_BIT == first)
+                        & (lasts[index] | CASE_BIT == last)
+                        & (may_continue | !continues);
+                    mask |= u64::from(is_candidate) << index;
+                }
+                for index in iterate_set_bits(mask).map(|index| index as usize) {
+                    let source = text.get(chunk_start + index..chunk_start + index + token.len());
+                    if source.is_some_and(|source| source.eq_ignore_ascii_case(token)) {
+                        return Some(chunk_start + index);
+                    }
+                }
+            }
+            None
+        },
+    )
+}
