@@ -24,6 +24,10 @@ impl SegmentCache for SegmentObjects {
     fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         self.0[&name].get_ranges(ranges)
     }
+
+    fn is_local(&self, name: SegmentName, range: &Range<u64>) -> bool {
+        self.0[&name].is_on_disk(range.clone())
+    }
 }
 
 /// Runs plans on one set of segments.

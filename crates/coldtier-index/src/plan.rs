@@ -61,6 +61,11 @@ pub enum DataLocation {
 pub trait SegmentCache: Send + Sync {
     /// Returns the bytes of each range, or `None` for a range that is not wholly cached.
     fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>>;
+
+    /// Reports whether a round would read all of `range` from this node, in under a millisecond.
+    fn is_local(&self, _name: SegmentName, _range: &Range<u64>) -> bool {
+        false
+    }
 }
 
 /// A cache that holds nothing.
@@ -220,10 +225,12 @@ impl SegmentReader<'_> {
         }
     }
 
-    /// Adds `range` to the next round, if the plan needs one, without waiting for it.
+    /// Adds `range` to the next round, if the plan needs one, without waiting for it. A local range
+    /// is left out, since a further round for the needed parts costs less than reading all of it.
     pub fn request_range(&self, range: Range<u64>) {
         if let DataLocation::Object(name) = self.location
             && self.get_cached_ranges(std::slice::from_ref(&range))[0].is_none()
+            && !self.reader.cache.is_local(*name, &range)
         {
             let mut state = self.reader.state.lock();
             state.requested_starts.insert((*name, range.start));

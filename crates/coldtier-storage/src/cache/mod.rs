@@ -200,6 +200,12 @@ impl CachedObject {
         self.tiers.memory.get_ranges(&self.object, ranges)
     }
 
+    /// Returns whether all of `range` is in the disk cache.
+    pub fn is_on_disk(&self, range: Range<u64>) -> bool {
+        let disk = self.tiers.disk.as_ref();
+        disk.is_some_and(|disk| disk.find_missing(self.object.id, vec![range]).is_empty())
+    }
+
     fn check_range(&self, range: &Range<u64>) -> Result<(), StorageError> {
         let Object { key, length, .. } = &*self.object;
         if range.start <= range.end && range.end <= *length {

@@ -67,6 +67,9 @@ impl DiskCache {
             Geometry { data_size: config.capacity.saturating_sub(index_size), slot_count };
         fs::create_dir_all(&config.directory)?;
         let data_file = open_file(&config.directory.join("blocks.data"), geometry.data_size)?;
+        // Read-ahead would fetch the pages of unrelated rows.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&data_file, 0, None, rustix::fs::Advice::Random).ok();
         let mut index_file = open_file(&config.directory.join("blocks.index"), index_size)?;
         let mut slots = Vec::new();
         index_file.read_to_end(&mut slots)?;
