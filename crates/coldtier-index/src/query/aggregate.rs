@@ -118,15 +118,9 @@ impl Summand {
         let field = attribute.open_value_field(&live.segment, context.reader)?;
         let scalar_type = attribute.get_scalar_type()?;
         if scalar_type == ScalarType::Float {
-            let convert = |value: &Value| if let Value::Float(x) = value { *x } else { 0.0 };
-            return ValueColumn::read(field, scalar_type, convert).await.map(Self::Float);
+            return ValueColumn::read(field, scalar_type).await.map(Self::Float);
         }
-        let convert = |value: &Value| match *value {
-            Value::Int(value) => i128::from(value),
-            Value::Uint(value) => i128::from(value),
-            _ => 0,
-        };
-        ValueColumn::read(field, scalar_type, convert).await.map(Self::Integer)
+        ValueColumn::read(field, scalar_type).await.map(Self::Integer)
     }
 
     fn compute_total(&self, rows: &[u32]) -> Result<Total> {
@@ -138,7 +132,8 @@ impl Summand {
                     total.integer += column.get_values(batch)?.into_iter().sum::<i128>();
                 }
                 Self::Float(column) => {
-                    column.get_values(batch)?.into_iter().for_each(|value| total.add_float(value));
+                    let values = column.get_values(batch)?.into_iter().filter(|x| !x.is_nan());
+                    values.for_each(|value| total.add_float(value));
                 }
             }
         }

@@ -12,29 +12,55 @@ const LOOKUP_COST: usize = 16;
 /// A batch of this many rows is a part of a scan.
 const SCAN_BATCH_ROW_COUNT_MIN: usize = 4096;
 
+/// A type in which scores or sums are computed.
+pub(super) trait Number: Copy {
+    /// Converts a stored value, which is null if it is missing.
+    fn from_value(value: &Value) -> Self;
+}
+
+/// A missing value is NaN.
+impl Number for f64 {
+    #[inline(always)]
+    fn from_value(value: &Value) -> Self {
+        match *value {
+            Value::Int(value) | Value::Datetime(value) => value as f64,
+            Value::Uint(value) => value as f64,
+            Value::Float(value) => value,
+            _ => f64::NAN,
+        }
+    }
+}
+
+/// A missing value is 0.
+impl Number for i128 {
+    #[inline(always)]
+    fn from_value(value: &Value) -> Self {
+        match *value {
+            Value::Int(value) => value.into(),
+            Value::Uint(value) => value.into(),
+            _ => 0,
+        }
+    }
+}
+
 /// The values of a segment, converted to `T`. It looks values up one by one until that has cost as
 /// much as decoding the whole dictionary, so a few rows of a large segment stay cheap.
 pub(super) struct ValueColumn<T> {
     ranks: ColumnValues,
     dictionary: Dictionary,
     scalar_type: ScalarType,
-    convert_value: fn(&Value) -> T,
     lookup_count: AtomicUsize,
     /// The missing value, then the value of each rank.
     values_by_element: OnceLock<Vec<T>>,
 }
 
-impl<T: Copy> ValueColumn<T> {
-    /// Reads the whole field in at most one round. `convert_value` gets null for a missing value.
-    pub(super) async fn read(
-        field: Field<'_>,
-        scalar_type: ScalarType,
-        convert_value: fn(&Value) -> T,
-    ) -> Result<Self> {
+impl<T: Number> ValueColumn<T> {
+    /// Reads the whole field in at most one round.
+    pub(super) async fn read(field: Field<'_>, scalar_type: ScalarType) -> Result<Self> {
         let column = field.get_column();
         let (dictionary, ranks) = futures::try_join!(field.read_dictionary(), column.read_all())?;
         let (lookup_count, values_by_element) = Default::default();
-        Ok(Self { ranks, dictionary, scalar_type, convert_value, lookup_count, values_by_element })
+        Ok(Self { ranks, dictionary, scalar_type, lookup_count, values_by_element })
     }
 
     /// Returns the value of each of `ordinals`.
@@ -60,7 +86,7 @@ impl<T: Copy> ValueColumn<T> {
     fn find_value(&self, element: u32) -> Result<T> {
         match element.checked_sub(1) {
             Some(rank) => self.convert_key(&self.dictionary.get_key(rank)?),
-            None => Ok((self.convert_value)(&Value::Null)),
+            None => Ok(T::from_value(&Value::Null)),
         }
     }
 
@@ -77,6 +103,6 @@ impl<T: Copy> ValueColumn<T> {
 
     #[inline(always)]
     fn convert_key(&self, key: &[u8]) -> Result<T> {
-        decode_key(self.scalar_type, key).map(|value| (self.convert_value)(&value))
+        decode_key(self.scalar_type, key).map(|value| T::from_value(&value))
     }
 }

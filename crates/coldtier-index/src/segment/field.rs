@@ -103,7 +103,7 @@ impl<'a> Field<'a> {
         }
         let indexes = keys.iter().map(|key| self.layout.blocks.find_block(key.as_ref()));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
-        keys.iter().zip(blocks.iter()).map(|(key, block)| block.find_term(key.as_ref())).collect()
+        TermBlock::find_terms(&Vec::from_iter(blocks.iter().zip(keys.iter().map(K::as_ref))))
     }
 
     /// Calls `visit` with each key in `range` and its term, in key order.

@@ -11,6 +11,7 @@ use super::compression::SymbolTable;
 use super::encoding::{Decoder, create_corruption_error, write_slice, write_varint};
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
+use crate::vector::prefetch_bytes;
 
 mod tag {
     pub(super) const NULL: u8 = 0;
@@ -138,6 +139,13 @@ pub struct Row<'a> {
 }
 
 impl Row<'_> {
+    /// Starts loading the id and the end of the row, where the attributes other than vectors are.
+    pub(crate) fn prefetch_attributes(&self) {
+        const PREFETCHED_BYTES_MAX: usize = 384;
+        prefetch_bytes(self.bytes.get(..1).unwrap_or_default());
+        prefetch_bytes(&self.bytes[self.bytes.len().saturating_sub(PREFETCHED_BYTES_MAX)..]);
+    }
+
     /// Decodes the id.
     pub(crate) fn get_id(&self) -> Result<Id> {
         convert_to_id(self.decode_element(Decoder::new(&self.bytes).read_slice()?)?)

@@ -13,6 +13,7 @@ use super::encoding::{PackedArray, create_corruption_error, read_offset};
 use super::row::Row;
 use crate::model::Result;
 use crate::plan::SegmentReader;
+use crate::vector::prefetch_bytes;
 
 /// The most row bytes that a scan reads from a segment in one round.
 const SCAN_BATCH_SIZE: u64 = 32 << 20;
@@ -96,7 +97,9 @@ impl RowLayout {
         let mut locations = Vec::with_capacity(ordinals.len());
         for (run, block) in runs.into_iter().zip(&contents) {
             for &ordinal in run {
-                locations.push((block, self.locate_row(block, ordinal)?));
+                let range = self.locate_row(block, ordinal)?;
+                prefetch_bytes(&block[range.start..range.end.min(range.start + 1)]);
+                locations.push((block, range));
             }
         }
         let rows = locations.into_iter().map(|(block, range)| block.slice(range));

@@ -15,8 +15,12 @@ use super::encoding::{
 };
 use super::postings::Postings;
 use crate::model::Result;
+use crate::vector::prefetch_bytes;
 
 pub(super) const RESTART_INTERVAL: u32 = 16;
+
+/// A lookup prefetches this much of a restart interval, which has the postings of its terms.
+const PREFETCHED_INTERVAL_BYTES: usize = 512;
 
 /// The sparse index of one dictionary. Each array has an element per block and one for the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,9 +147,40 @@ pub(super) struct TermBlock {
 }
 
 impl TermBlock {
-    /// Returns the term of `key`, without assembling the keys that precede it.
-    pub(super) fn find_term(&self, key: &[u8]) -> Result<Option<Term>> {
-        let restart = self.find_restart(key)?;
+    /// Returns the term of each key in its block. The binary searches advance in lockstep, so that
+    /// their cache misses overlap.
+    pub(super) fn find_terms(lookups: &[(&Self, &[u8])]) -> Result<Vec<Option<Term>>> {
+        lookups.iter().for_each(|(block, _)| block.prefetch_range(0, block.get_entries_start()));
+        let mut searches: Vec<_> = lookups
+            .iter()
+            .map(|&(block, key)| (block, key, 0..block.get_restart_count()))
+            .collect();
+        while searches.iter().any(|(.., restarts)| restarts.len() > 1) {
+            for (block, _, restarts) in &searches {
+                block.prefetch_range(
+                    block.locate_restart(restarts.start.midpoint(restarts.end))?,
+                    1,
+                );
+            }
+            for (block, key, restarts) in &mut searches {
+                block.bisect_restarts(restarts, key)?;
+            }
+        }
+        for (block, _, restarts) in &searches {
+            block.prefetch_range(block.locate_restart(restarts.start)?, PREFETCHED_INTERVAL_BYTES);
+        }
+        searches.iter().map(|(block, key, restarts)| block.find_term(restarts.start, key)).collect()
+    }
+
+    fn prefetch_range(&self, start: usize, length: usize) {
+        prefetch_bytes(
+            self.bytes.get(start..self.bytes.len().min(start + length)).unwrap_or_default(),
+        );
+    }
+
+    /// Returns the term of `key` in the interval of `restart`, without assembling the keys that
+    /// precede it.
+    fn find_term(&self, restart: u32, key: &[u8]) -> Result<Option<Term>> {
         let mut decoder = self.decode_restart(restart)?;
         let ranks = self.ranks.start + restart * RESTART_INTERVAL..self.ranks.end;
         // The previous key is less than `key`, and has this many bytes in common with it.
@@ -170,7 +205,11 @@ impl TermBlock {
 
     /// Returns a cursor at the first term whose key is at least `key`.
     pub(super) fn seek_key(&self, key: &[u8]) -> Result<TermCursor<'_>> {
-        let mut cursor = self.open_cursor(self.find_restart(key)?)?;
+        let mut restarts = 0..self.get_restart_count();
+        while restarts.len() > 1 {
+            self.bisect_restarts(&mut restarts, key)?;
+        }
+        let mut cursor = self.open_cursor(restarts.start)?;
         while cursor.get_key().is_some_and(|current| compare_keys(current, key).1.is_lt()) {
             cursor.advance()?;
         }
@@ -211,13 +250,18 @@ impl TermBlock {
         Ok(())
     }
 
-    /// Returns the last restart whose key is at most `key`, or else the first.
-    fn find_restart(&self, key: &[u8]) -> Result<u32> {
-        find_partition_point(self.get_restart_count().saturating_sub(1), |restart| {
-            let mut decoder = self.decode_restart(restart + 1)?;
+    /// Keeps the half of `restarts` that has the last one whose key is at most `key`, or else the
+    /// first.
+    #[inline]
+    fn bisect_restarts(&self, restarts: &mut Range<u32>, key: &[u8]) -> Result<()> {
+        let middle = restarts.start.midpoint(restarts.end);
+        if middle > restarts.start {
+            let mut decoder = self.decode_restart(middle)?;
             let _shared_length = decoder.read_varint()?;
-            Ok(compare_keys(decoder.read_slice()?, key).1.is_le())
-        })
+            let is_later = compare_keys(decoder.read_slice()?, key).1.is_le();
+            *restarts = if is_later { middle..restarts.end } else { restarts.start..middle };
+        }
+        Ok(())
     }
 
     fn create_term(&self, rank: u32, document_count: u32, postings: &[u8]) -> Result<Term> {
@@ -229,10 +273,18 @@ impl TermBlock {
         (self.ranks.end - self.ranks.start).div_ceil(RESTART_INTERVAL)
     }
 
+    fn get_entries_start(&self) -> usize {
+        self.get_restart_count() as usize * size_of::<u32>()
+    }
+
+    #[inline(always)]
+    fn locate_restart(&self, restart: u32) -> Result<usize> {
+        Ok(self.get_entries_start() + read_offset(&self.bytes, restart as usize)?)
+    }
+
     #[inline(always)]
     fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
-        let entries_start = self.get_restart_count() as usize * size_of::<u32>();
-        Decoder::open_at(&self.bytes, entries_start + read_offset(&self.bytes, restart as usize)?)
+        Decoder::open_at(&self.bytes, self.locate_restart(restart)?)
     }
 
     pub(super) fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {

@@ -266,7 +266,14 @@ mod tests {
                 let centroid_distance = compute_distance(&query, &centroid);
                 let coefficients = tables.get_coefficients(centroid_distance, 0.0);
                 let mut scores = [0.0; BLOCK_ROW_COUNT];
-                simd.score_block(block, tables.get_groups(), &coefficients, 0.0, &mut scores);
+                simd.score_block(
+                    block,
+                    block,
+                    tables.get_groups(),
+                    &coefficients,
+                    0.0,
+                    &mut scores,
+                );
                 let error = scores[0] - compute_distance(&query_residual, &residual);
                 let predicted = get_scale(block, 0) * tables.compute_unit_error(centroid_distance);
                 relative_errors.push(error / predicted);

@@ -36,16 +36,20 @@ pub(super) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8])
     bytes
 }
 
-/// Returns the squared distance from `query` to the centroid of `cluster`, and its row blocks.
-/// `cluster` holds the bytes of a range that [`Directory::get_byte_range`] returned.
-pub(super) fn decode_cluster<'a>(cluster: &'a [u8], query: &[f32]) -> (f32, &'a [u8]) {
+/// Splits `cluster`, the bytes of a range that [`Directory::get_byte_range`] returned, into its
+/// centroid and its row blocks.
+pub(super) fn split_cluster(cluster: &[u8], bit_count: usize) -> (&[u8], &[u8]) {
+    cluster.split_at(4 + bit_count)
+}
+
+/// Returns the squared distance from `query` to the centroid of `cluster`.
+#[inline(always)]
+pub(super) fn compute_centroid_distance(cluster: &[u8], query: &[f32]) -> f32 {
     let step = f32::from_le_bytes(cluster.as_chunks().0[0]);
-    let (centroid, blocks) = cluster[4..].split_at(query.len());
-    let distance = Simd::detect().sum_terms(query, centroid, move |x, element| {
+    Simd::detect().sum_terms(query, &cluster[4..][..query.len()], move |x, element| {
         let difference = x - step * f32::from(element.cast_signed());
         difference * difference
-    });
-    (distance, blocks)
+    })
 }
 
 /// Returns `query` minus the centroid of `cluster`.
@@ -152,7 +156,7 @@ impl<'a> Directory<'a> {
         let mut keys = Vec::with_capacity(self.boundaries.len() + BLOCK_ROW_COUNT);
         let mut scores = [0.0; BLOCK_ROW_COUNT];
         for block in iterate_blocks(self.centroid_blocks, self.bit_count) {
-            simd.score_block(block, tables.get_groups(), &coefficients, 0.0, &mut scores);
+            simd.score_block(block, block, tables.get_groups(), &coefficients, 0.0, &mut scores);
             let indexes = keys.len() as u32..;
             keys.extend(scores.iter().zip(indexes).map(|(&score, index)| pack_key(score, index)));
         }

@@ -21,5 +21,5 @@ pub(crate) use build::{VectorLayout, VectorSource};
 pub(crate) use distance::ExactScorer;
 pub(crate) use index::VectorIndex;
 pub use search::{Neighbor, VectorSearch, search_vectors};
-pub(crate) use simd::{Simd, compute_mask, iterate_set_bits};
+pub(crate) use simd::{Simd, compute_mask, iterate_set_bits, prefetch_bytes};
 pub(crate) use space::{VectorClass, classify_vector};

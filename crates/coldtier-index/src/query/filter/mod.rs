@@ -18,7 +18,10 @@ use crate::model::{
     AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
 };
 use crate::plan::Reader;
-use crate::segment::{LiveSegment, Segment};
+use crate::segment::{LiveSegment, Row, Segment};
+
+/// The number of rows by which prefetching precedes the verification of a token sequence.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns, for each segment, the live rows that match `filter`. It takes at most one round, or
 /// two with a token sequence.
@@ -137,7 +140,10 @@ impl<'a> CompiledFilter<'a> {
         let mut matches = superset.without_deleted_rows(live);
         let undecided = subset.into_complement().into_intersection(&matches).list_rows();
         for batch in segment.split_scan(&undecided) {
-            for (&ordinal, row) in batch.iter().zip(segment.read_rows(reader, batch).await?) {
+            let rows = segment.read_rows(reader, batch).await?;
+            let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
+            for (&ordinal, row) in batch.iter().zip(&rows) {
+                upcoming_rows.next().into_iter().for_each(Row::prefetch_attributes);
                 if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?, None)
                 {
                     matches.remove(ordinal);

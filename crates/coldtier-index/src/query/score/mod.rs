@@ -2,6 +2,9 @@
 //!
 //! Sums and products of BM25 scores and filters are flattened to one [`WeightedSum`], whose best
 //! rows [`max_score`] finds without scoring the others. Other expressions score every row.
+//!
+//! A row that lacks an attribute scores NaN. That propagates through `Product`, `Dist`, `Saturate`
+//! and `Decay`, and counts as 0 elsewhere.
 
 mod bm25;
 mod max_score;
@@ -15,16 +18,13 @@ use super::context::Context;
 use super::filter::read_matches;
 use super::hits::{Hit, SegmentBatches, retain_best_hits};
 use super::row_set::RowSet;
-use super::value_column::ValueColumn;
-use crate::model::{Curve, Result, Score, Value};
+use super::value_column::{Number, ValueColumn};
+use crate::model::{Curve, Result, Score};
 use crate::plan::try_join_all;
+use crate::vector::Simd;
 
 /// The number of rows that exhaustive scoring evaluates at once.
 const BATCH_ROW_COUNT: usize = 8192;
-
-/// The score of a row that lacks an attribute. It propagates through `Product`, `Dist`, `Saturate`
-/// and `Decay`, and counts as 0 elsewhere.
-const MISSING: f64 = f64::NAN;
 
 /// A [`Score`] with everything that it needs from every segment.
 pub(super) enum Scorer {
@@ -65,7 +65,7 @@ impl Scorer {
                 Score::Max(scores) => return Ok(Self::Max(read_all(scores).await?)),
                 Score::Product(weight, score) => (score, Function::Product { weight: *weight }),
                 Score::Distance(score, origin) => {
-                    (score, Function::Distance { origin: convert_to_number(origin) })
+                    (score, Function::Distance { origin: f64::from_value(origin) })
                 }
                 Score::Saturate(score, curve) => (score, Function::Saturate(*curve)),
                 Score::Decay(score, curve) => (score, Function::Decay(*curve)),
@@ -84,7 +84,7 @@ impl Scorer {
         let attribute = context.find_attribute(name)?;
         let columns = context.join_segments(|live| async move {
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            ValueColumn::read(field, attribute.get_scalar_type()?, convert_to_number).await
+            ValueColumn::read(field, attribute.get_scalar_type()?).await
         });
         Ok(Self::Attribute(columns.await?))
     }
@@ -147,12 +147,14 @@ impl Scorer {
     }
 
     fn evaluate_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
-        let fold_operands = |operands: &[Self], combine: fn(f64, f64) -> f64| {
+        let fold_operands = |operands: &[Self]| {
             let mut totals = vec![0.0; ordinals.len()];
             for operand in operands {
                 let scores = operand.evaluate_rows(segment_index, ordinals)?;
-                for (total, score) in totals.iter_mut().zip(scores).filter(|(_, s)| !s.is_nan()) {
-                    *total = combine(*total, score);
+                let pairs = totals.iter_mut().zip(scores);
+                match self {
+                    Self::Max(_) => pairs.for_each(|(total, score)| *total = score.max(*total)),
+                    _ => pairs.for_each(|(total, s)| *total += if s.is_nan() { 0.0 } else { s }),
                 }
             }
             Ok(totals)
@@ -160,48 +162,43 @@ impl Scorer {
         match self {
             Self::Weighted(sum) => sum.score_rows(segment_index, ordinals),
             Self::Attribute(columns) => columns[segment_index].get_values(ordinals),
-            Self::Sum(operands) => fold_operands(operands, |total, score| total + score),
-            Self::Max(operands) => fold_operands(operands, f64::max),
+            Self::Sum(operands) | Self::Max(operands) => fold_operands(operands),
             Self::Function(operand, function) => {
-                let scores = operand.evaluate_rows(segment_index, ordinals)?;
-                Ok(scores.into_iter().map(|score| function.apply_to(score)).collect())
+                let mut scores = operand.evaluate_rows(segment_index, ordinals)?;
+                function.apply_to(&mut scores);
+                Ok(scores)
             }
         }
     }
 }
 
 impl Function {
-    fn apply_to(self, score: f64) -> f64 {
-        // The curves treat a negative operand as 0. `clamp` preserves `MISSING`.
-        let non_negative = score.clamp(0.0, f64::INFINITY).abs();
-        // The default exponent is 1, for which `powf` is exact but slow.
-        let raise = |base: f64, exponent: f64| match exponent {
-            1.0 => base,
-            _ => raise_to_power(base, exponent),
-        };
-        match self {
-            Self::Product { weight } => weight * score,
-            Self::Distance { origin } => (score - origin).abs(),
+    fn apply_to(self, scores: &mut [f64]) {
+        // The curves treat a negative operand as 0. `clamp` preserves NaN.
+        let clamp = |score: f64| score.clamp(0.0, f64::INFINITY).abs();
+        let exponent = match self {
+            Self::Product { weight } => return map_scores(scores, |score| weight * score),
+            Self::Distance { origin } => return map_scores(scores, |score| (score - origin).abs()),
             Self::Saturate(Curve { midpoint, exponent }) => {
-                1.0 / (1.0 + raise(midpoint / non_negative, exponent))
+                map_scores(scores, |score| midpoint / clamp(score));
+                exponent
             }
             Self::Decay(Curve { midpoint, exponent }) => {
-                1.0 / (1.0 + raise(non_negative / midpoint, exponent))
+                map_scores(scores, |score| clamp(score) / midpoint);
+                exponent
             }
+        };
+        // The default exponent is 1, for which `powf` is exact but slow.
+        if exponent != 1.0 {
+            map_scores(scores, |ratio| ratio.powf(exponent));
         }
+        map_scores(scores, |power| 1.0 / (1.0 + power));
     }
 }
 
-/// `black_box` keeps the compiler from calling this speculatively, whatever the exponent.
-fn raise_to_power(base: f64, exponent: f64) -> f64 {
-    std::hint::black_box(base).powf(exponent)
-}
-
-fn convert_to_number(value: &Value) -> f64 {
-    match *value {
-        Value::Int(value) | Value::Datetime(value) => value as f64,
-        Value::Uint(value) => value as f64,
-        Value::Float(value) => value,
-        _ => MISSING,
-    }
+fn map_scores(scores: &mut [f64], function: impl Fn(f64) -> f64) {
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || scores.iter_mut().for_each(|score| *score = function(*score)),
+    );
 }

@@ -134,6 +134,9 @@ impl WeightedSum {
     pub(super) fn open_cursors(&self, segment_index: usize) -> Vec<ClauseCursor<'_>> {
         let cursors = self.clauses.iter().filter_map(|clause| {
             let source = clause.sources[segment_index].as_ref()?;
+            if let Source::Term(postings, _) = source {
+                postings.prefetch_start();
+            }
             Some(ClauseCursor { weight: clause.weight, source, postings: None })
         });
         cursors.collect()

@@ -11,6 +11,7 @@ pub(crate) use self::cursor::PostingCursor;
 pub(super) use self::writer::{write_postings, write_varint_postings};
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
+use crate::vector::prefetch_bytes;
 
 /// The number of postings in a full block.
 pub(crate) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
@@ -102,6 +103,12 @@ impl Postings {
     /// Returns the number of postings, which is at least 1.
     pub fn get_document_count(&self) -> u32 {
         self.document_count
+    }
+
+    /// Starts loading the list's first bytes. Most lists end before the hardware prefetcher starts.
+    pub(crate) fn prefetch_start(&self) {
+        const PREFETCHED_BYTES_MAX: usize = 2048;
+        prefetch_bytes(&self.bytes[..self.bytes.len().min(PREFETCHED_BYTES_MAX)]);
     }
 
     /// Returns a cursor at the first posting.

@@ -44,10 +44,12 @@ impl CandidateCollector {
     pub(super) fn add_candidate(&mut self, candidate: Candidate, upper_bound: f32) {
         self.candidates.push(candidate);
         if upper_bound < self.threshold {
-            if self.upper_bounds.len() == self.neighbor_count {
-                self.upper_bounds.pop();
+            let bits = upper_bound.max(f32::MIN_POSITIVE).to_bits();
+            if self.upper_bounds.len() < self.neighbor_count {
+                self.upper_bounds.push(bits);
+            } else if let Some(mut largest) = self.upper_bounds.peek_mut() {
+                *largest = bits;
             }
-            self.upper_bounds.push(upper_bound.max(f32::MIN_POSITIVE).to_bits());
             if self.upper_bounds.len() == self.neighbor_count
                 && let Some(&bits) = self.upper_bounds.peek()
             {

@@ -8,11 +8,13 @@ use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
 use super::extents::{RankedCluster, retain_cheap_clusters};
 use crate::model::Result;
-use crate::vector::codes::{LookupTables, get_block_length, get_scale, iterate_blocks};
+use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
 use crate::vector::depth::{ProbeDepths, ProbeProgress};
-use crate::vector::directory::{Directory, decode_cluster, subtract_centroid};
+use crate::vector::directory::{
+    Directory, compute_centroid_distance, split_cluster, subtract_centroid,
+};
 use crate::vector::rotation::rotate_vector;
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, iterate_set_bits, prefetch_bytes};
+use crate::vector::simd::{BLOCK_ROW_COUNT, Block, Simd, iterate_set_bits, prefetch_bytes};
 use crate::vector::space::add_scaled;
 
 /// The number of blocks by which prefetching precedes the scan. Clusters are scattered and only a
@@ -123,42 +125,91 @@ impl Probe {
         let error_factor = error_sample
             .compute_error_factor(&subtract_centroid(nearest, &self.query))
             .unwrap_or(1.0);
+        let centroid_distances = self.compute_centroid_distances();
+        let blocks = self.list_matching_blocks(rows);
+        let mut upcoming_blocks = blocks.iter().skip(PREFETCH_DISTANCE);
         let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
-        // A cluster has a chunk for each block, and one more because of its centroid.
-        let block_length = get_block_length(self.query.len());
-        let mut chunks = self.clusters.iter().flat_map(|cluster| cluster.chunks(block_length));
-        let mut prefetch_chunk = || prefetch_bytes(chunks.next().unwrap_or_default());
-        (0..PREFETCH_DISTANCE).for_each(|_| prefetch_chunk());
-        for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
-            prefetch_chunk();
-            let (centroid_distance, blocks) = decode_cluster(cluster, &self.query);
-            let unit_error =
-                self.tables.compute_unit_error(error_factor * error_factor * centroid_distance);
-            let coefficients =
-                self.tables.get_coefficients(centroid_distance, lower_error_count * unit_error);
-            let unit_width = (lower_error_count + error_count) * unit_error;
+        simd.vectorize(
+            #[inline(always)]
+            || {
+                for cluster in blocks.chunk_by(|a, b| a.cluster_index == b.cluster_index) {
+                    let centroid_distance = centroid_distances[cluster[0].cluster_index as usize];
+                    let unit_error = self
+                        .tables
+                        .compute_unit_error(error_factor * error_factor * centroid_distance);
+                    let coefficients = self
+                        .tables
+                        .get_coefficients(centroid_distance, lower_error_count * unit_error);
+                    let unit_width = (lower_error_count + error_count) * unit_error;
 
-            let block_starts = positions.clone().step_by(BLOCK_ROW_COUNT);
-            for (block, start) in iterate_blocks(blocks, self.query.len()).zip(block_starts) {
-                prefetch_chunk();
+                    for &MatchingBlock { block, start, row_bits, .. } in cluster {
+                        let upcoming =
+                            upcoming_blocks.next().map_or(block, |upcoming| upcoming.block);
+                        prefetch_bytes(upcoming.offsets);
+                        prefetch_bytes(upcoming.scales);
+                        let threshold = collector.get_threshold();
+                        let near_bits = simd.score_block(
+                            block,
+                            upcoming,
+                            tables,
+                            &coefficients,
+                            threshold,
+                            &mut lower_bounds,
+                        );
+                        for row_index in iterate_set_bits((row_bits & near_bits).into()) {
+                            let lower_bound = lower_bounds[row_index as usize];
+                            let width = unit_width * get_scale(block, row_index as usize);
+                            let position = start + row_index;
+                            let candidate = Candidate { lower_bound, column_index, position };
+                            collector.add_candidate(candidate, lower_bound + width);
+                        }
+                    }
+                }
+            },
+        );
+    }
+
+    fn compute_centroid_distances(&self) -> Vec<f32> {
+        let mut upcoming_clusters = self.clusters.iter().skip(PREFETCH_DISTANCE);
+        let compute_distance = |cluster: &Bytes| {
+            if let Some(upcoming) = upcoming_clusters.next() {
+                prefetch_bytes(split_cluster(upcoming, self.query.len()).0);
+            }
+            compute_centroid_distance(cluster, &self.query)
+        };
+        self.clusters.iter().map(compute_distance).collect()
+    }
+
+    /// Lists the blocks before the scan, so that it prefetches only those that it scores.
+    fn list_matching_blocks(&self, rows: &MatchingRows<'_>) -> Vec<MatchingBlock<'_>> {
+        let bit_count = self.query.len();
+        let block_count =
+            self.positions.iter().map(|all| all.len().div_ceil(BLOCK_ROW_COUNT)).sum();
+        let mut matching = Vec::with_capacity(block_count);
+        for ((positions, cluster), cluster_index) in
+            self.positions.iter().zip(&self.clusters).zip(0..)
+        {
+            let blocks = iterate_blocks(split_cluster(cluster, bit_count).1, bit_count);
+            for (block, start) in blocks.zip(positions.clone().step_by(BLOCK_ROW_COUNT)) {
                 let padding_count =
                     BLOCK_ROW_COUNT.saturating_sub((positions.end - start) as usize);
-                let mut row_bits = u16::MAX >> padding_count;
-                row_bits &= rows.mask.as_ref().map_or(u16::MAX, |mask| mask.get_block_bits(start));
-                if row_bits == 0 {
-                    continue;
-                }
-                let threshold = collector.get_threshold();
-                row_bits &=
-                    simd.score_block(block, tables, &coefficients, threshold, &mut lower_bounds);
-                for row_index in iterate_set_bits(row_bits.into()) {
-                    let lower_bound = lower_bounds[row_index as usize];
-                    let width = unit_width * get_scale(block, row_index as usize);
-                    let position = start + row_index;
-                    let candidate = Candidate { lower_bound, column_index, position };
-                    collector.add_candidate(candidate, lower_bound + width);
+                let row_bits = u16::MAX >> padding_count
+                    & rows.mask.as_ref().map_or(u16::MAX, |mask| mask.get_block_bits(start));
+                if row_bits != 0 {
+                    matching.push(MatchingBlock { block, cluster_index, start, row_bits });
                 }
             }
         }
+        matching
     }
+}
+
+/// A block of codes that has a matching row.
+struct MatchingBlock<'a> {
+    block: Block<'a>,
+    /// The index in [`Probe::clusters`].
+    cluster_index: u32,
+    /// The position of the first row.
+    start: u32,
+    row_bits: u16,
 }

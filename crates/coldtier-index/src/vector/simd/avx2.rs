@@ -38,8 +38,10 @@ pub(super) fn separate_row_sums(pair_sums: __m256i, odd_sums: __m256i) -> [__m12
 }
 
 #[target_feature(enable = "avx2")]
+#[inline]
 pub(super) fn score_block(
     block: Block<'_>,
+    upcoming: Block<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
@@ -47,7 +49,8 @@ pub(super) fn score_block(
 ) -> u16 {
     let nibble_mask = _mm256_set1_epi8(15);
     let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-    for (codes, group) in block.codes.iter().zip(tables) {
+    for ((codes, group), upcoming) in block.codes.iter().zip(tables).zip(upcoming.codes) {
+        super::prefetch_bytes(upcoming);
         for half in 0..2 {
             let codes = load_register(&codes.as_chunks::<32>().0[half]);
             let low_nibbles = _mm256_and_si256(codes, nibble_mask);

@@ -28,8 +28,10 @@ fn load_register<T: Copy>(value: &T) -> __m512i {
 }
 
 #[target_feature(enable = "avx512bw")]
+#[inline]
 pub(super) fn score_block(
     block: Block<'_>,
+    upcoming: Block<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
@@ -37,7 +39,8 @@ pub(super) fn score_block(
 ) -> u16 {
     let nibble_mask = _mm512_set1_epi8(15);
     let (mut pair_sums, mut odd_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
-    for (codes, group) in block.codes.iter().zip(tables) {
+    for ((codes, group), upcoming) in block.codes.iter().zip(tables).zip(upcoming.codes) {
+        super::prefetch_bytes(upcoming);
         let codes = load_register(codes);
         let low_nibbles = _mm512_and_si512(codes, nibble_mask);
         let high_nibbles = _mm512_and_si512(_mm512_srli_epi16::<4>(codes), nibble_mask);

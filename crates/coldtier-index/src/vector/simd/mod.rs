@@ -112,17 +112,19 @@ impl Simd {
     }
 
     /// Writes the score of each row of `block`, and returns a mask of those at most `threshold`.
-    /// A row's table sum must fit in 16 bits.
-    #[inline]
+    /// A row's table sum must fit in 16 bits. It prefetches the codes of `upcoming` one line at a
+    /// time, since a burst of prefetches would stall the computation.
+    #[inline(always)]
     pub(super) fn score_block(
         self,
         block: Block<'_>,
+        upcoming: Block<'_>,
         tables: &[TableGroup],
         coefficients: &ScoreCoefficients,
         threshold: f32,
         scores: &mut [f32; BLOCK_ROW_COUNT],
     ) -> u16 {
-        dispatch!(self, score_block(block, tables, coefficients, threshold, scores))
+        dispatch!(self, score_block(block, upcoming, tables, coefficients, threshold, scores))
     }
 
     /// Computes the dot product of two byte vectors whose elements are in `-127..=127`.
@@ -164,8 +166,12 @@ impl Simd {
                 let (right_chunks, right_rest) = right.as_chunks::<LANE_COUNT>();
                 let mut sums = [0.0; LANE_COUNT];
                 for (left, right) in left_chunks.iter().zip(right_chunks) {
-                    for lane in 0..LANE_COUNT {
-                        sums[lane] += compute_term(left[lane], right[lane]);
+                    // One loop over all lanes is not unrolled in time to keep `sums` in registers.
+                    for lane in 0..LANE_COUNT / 4 {
+                        for start in [0, 16, 32, 48] {
+                            sums[start + lane] +=
+                                compute_term(left[start + lane], right[start + lane]);
+                        }
                     }
                 }
                 // Indexing `sums` by a variable count would keep it in memory in the loop above.
@@ -212,7 +218,7 @@ pub(crate) fn iterate_set_bits(mut word: u64) -> impl Iterator<Item = u32> {
 
 /// Starts loading `bytes` into the processor's cache.
 #[inline]
-pub(super) fn prefetch_bytes(bytes: &[u8]) {
+pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
     for line in bytes.chunks(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

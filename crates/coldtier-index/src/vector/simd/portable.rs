@@ -13,6 +13,7 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 
 pub(super) fn score_block(
     block: Block<'_>,
+    _upcoming: Block<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
