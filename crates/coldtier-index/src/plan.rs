@@ -196,16 +196,24 @@ pub struct SegmentReader<'a> {
 impl SegmentReader<'_> {
     /// Returns the bytes of each range that is available without a storage round.
     pub fn get_cached_ranges(&self, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
-        match self.location {
-            DataLocation::Inline(data) => ranges.iter().map(|r| slice_range(data, r)).collect(),
-            DataLocation::Object(name) => {
-                let mut results = self.reader.cache.get_ranges(*name, ranges);
-                if results.iter().any(Option::is_none) {
-                    self.fill_from_supplied(*name, ranges, &mut results);
-                }
-                results
+        let name = match self.location {
+            DataLocation::Inline(data) => {
+                return ranges.iter().map(|r| slice_range(data, r)).collect();
             }
+            DataLocation::Object(name) => *name,
+        };
+        if self.reader.state.lock().supplied.is_empty() && !ranges.iter().any(Range::is_empty) {
+            return self.reader.cache.get_ranges(name, ranges);
         }
+        // Supplied bytes come first, since the cache takes a second read for a sign of reuse.
+        let mut results = vec![None; ranges.len()];
+        self.fill_from_supplied(name, ranges, &mut results);
+        let missing =
+            ranges.iter().cloned().zip(&mut results).filter(|(_, result)| result.is_none());
+        let (ranges, slots): (Vec<_>, Vec<_>) = missing.unzip();
+        let cached = self.reader.cache.get_ranges(name, &ranges);
+        slots.into_iter().zip(cached).for_each(|(slot, bytes)| *slot = bytes);
+        results
     }
 
     fn fill_from_supplied(

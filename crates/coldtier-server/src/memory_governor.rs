@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use coldtier_engine::Engine;
 
-/// The resident bytes beyond the configured cache size at which memory is reclaimed. The other
-/// 192 MiB absorb the allocations between two polls.
+/// The bound on resident memory beyond the configured cache size.
+const OVERHEAD_BYTES_MAX: u64 = 512 << 20;
+/// Memory is reclaimed above this overhead. The rest absorbs the allocations between two polls.
 const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
-/// Reclaiming stops, and the caches grow, this far beyond the configured cache size.
+/// Reclaiming stops, and the caches grow, at this overhead.
 const LOW_WATERMARK_BYTES: u64 = 256 << 20;
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The next poll precedes the time at which this rate of allocation would reach the bound.
+const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
 
 /// Starts a thread that runs until `engine` is dropped, or not at all on a system without `/proc`.
 pub(crate) fn start_governor(
@@ -27,6 +29,7 @@ pub(crate) fn start_governor(
         let mut limit = CacheLimit { configured_bytes, current_bytes: configured_bytes };
         loop {
             let (engine, mut resident_bytes) = (engine.upgrade()?, read_resident_bytes()?);
+            let was_constrained = limit.is_constrained();
             if limit.is_above_high_watermark(resident_bytes) {
                 purge_freed_memory();
                 resident_bytes = read_resident_bytes()?;
@@ -37,12 +40,14 @@ pub(crate) fn start_governor(
                 limit.grow_into_free_memory(resident_bytes, engine.get_cached_bytes());
                 engine.resize_caches(limit.current_bytes);
             }
-            // The kernel refills the purged parts of huge pages, which the allocator does not
-            // notice. That would displace the caches without limit.
-            #[cfg(target_os = "linux")]
-            rustix::thread::disable_transparent_huge_pages(limit.is_constrained()).ok();
+            if limit.is_constrained() != was_constrained {
+                // The kernel refills the purged parts of huge pages, which the allocator does not
+                // notice. That would displace the caches without limit.
+                #[cfg(target_os = "linux")]
+                rustix::thread::disable_transparent_huge_pages(limit.is_constrained()).ok();
+            }
             drop(engine);
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(limit.compute_poll_interval(resident_bytes));
         }
     };
     let builder = std::thread::Builder::new().name("memory-governor".into());
@@ -67,7 +72,12 @@ impl CacheLimit {
         resident_bytes.saturating_sub(HIGH_WATERMARK_BYTES) > self.configured_bytes
     }
 
-    #[cfg(target_os = "linux")]
+    fn compute_poll_interval(&self, resident_bytes: u64) -> Duration {
+        let bound = self.configured_bytes.saturating_add(OVERHEAD_BYTES_MAX);
+        let milliseconds = bound.saturating_sub(resident_bytes) / BYTES_PER_MILLISECOND_MAX;
+        Duration::from_millis(milliseconds.clamp(10, 100))
+    }
+
     fn is_constrained(&self) -> bool {
         self.current_bytes < self.configured_bytes / 4 * 3
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
-/// A slow disk would start 512 threads for file I/O, each with its own allocator pages.
+/// A burst would start 512 blocking threads, each of which keeps about 5 MiB of allocator pages.
 const BLOCKING_THREAD_COUNT_MAX: usize = 128;
 
 /// Options of every command.

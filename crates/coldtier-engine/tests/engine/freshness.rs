@@ -110,6 +110,8 @@ async fn head_cache_is_bounded() {
         node.select_namespace(&format!("n{index}")).write_rows(create_upsert(0..1)).await.unwrap();
     }
     assert!(node.engine.get_metrics().cached_head_bytes < 110_000);
+    node.engine.resize_caches(40_000);
+    assert!(node.engine.get_cached_bytes() <= 40_000);
     node.select_namespace("n0").assert_ids(0..1).await;
 }
 

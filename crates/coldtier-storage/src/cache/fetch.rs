@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use super::CachedObject;
 use super::demand::{ChunkGrid, LoadCost};
 use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
-use super::memory::{QueueKind, concatenate_blocks};
+use super::memory::concatenate_blocks;
 use super::object::FillToken;
 use super::pages::{Block, align_range};
 use super::planner::CostModel;
@@ -170,8 +170,7 @@ impl CachedObject {
             .counters
             .record_disk_bytes(found.iter().map(|block| block.bytes.len() as u64).sum());
         if context.priority != Priority::Compaction {
-            // A disk hit is a second use, so it skips probation.
-            self.tiers.memory.insert_blocks(token, &found, QueueKind::Protected);
+            self.tiers.memory.insert_blocks(token, &found);
         }
         blocks.extend_from_slice(&found);
         index_blocks(found).subtract_from(&ranges, |_, _| {})

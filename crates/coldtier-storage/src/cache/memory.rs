@@ -23,7 +23,7 @@ const BLOCK_OVERHEAD: u64 = 320;
 const OBJECT_OVERHEAD: u64 = 1536;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum QueueKind {
+enum QueueKind {
     Probation,
     Protected,
 }
@@ -118,13 +118,13 @@ impl MemoryCache {
         extents.subtract_from(ranges, |_, extent| blocks.push(extent.value.block.clone()))
     }
 
-    pub(super) fn insert_blocks(&self, token: &FillToken, blocks: &[Block], queue: QueueKind) {
+    pub(super) fn insert_blocks(&self, token: &FillToken, blocks: &[Block]) {
         let mut queues = self.queues.lock();
         if !token.is_valid() {
             return;
         }
         for block in blocks {
-            queues.insert_block(&token.object, block.clone(), queue);
+            queues.insert_block(&token.object, block.clone());
         }
         queues.evict_blocks(self.limit.load(Ordering::Relaxed));
     }
@@ -165,7 +165,7 @@ impl MemoryCache {
         }
         let joined = Block { start: span.start, bytes: concatenate_blocks(&blocks, &span) };
         if get_length(&span) <= self.capacity / 4 {
-            self.insert_blocks(&token, slice::from_ref(&joined), QueueKind::Probation);
+            self.insert_blocks(&token, slice::from_ref(&joined));
         }
         Some(joined.slice(range))
     }
@@ -196,16 +196,21 @@ impl Queues {
         }
     }
 
-    fn insert_block(&mut self, object: &Arc<Object>, block: Block, kind: QueueKind) {
+    fn insert_block(&mut self, object: &Arc<Object>, block: Block) {
         let mut extents = object.extents.write();
         let overhead = BLOCK_OVERHEAD + if extents.is_empty() { OBJECT_OVERHEAD } else { 0 };
         let (range, id) = (block.get_range(), self.next_id);
-        let entry = MemoryEntry { block, id, queue: kind, is_referenced: AtomicBool::new(false) };
+        let entry = MemoryEntry {
+            block,
+            id,
+            queue: QueueKind::Probation,
+            is_referenced: AtomicBool::new(false),
+        };
         let Some(replaced) = extents.insert(range.clone(), entry) else { return };
         replaced.iter().for_each(|extent| self.release_bytes(extent));
         self.next_id += 1;
         let entry = QueueEntry { object: object.clone(), start: range.start, id, overhead };
-        self.select_queue(kind).push_entry(entry, get_length(&range));
+        self.probation.push_entry(entry, get_length(&range));
     }
 
     fn release_bytes(&mut self, extent: &Extent<MemoryEntry>) {

@@ -9,7 +9,6 @@ use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
 
 use super::CachedObject;
 use super::extent_map::{ExtentMap, get_length, overlaps_any};
-use super::memory::QueueKind;
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
 use crate::scheduler::Promotion;
@@ -132,7 +131,7 @@ impl CachedObject {
         let read = async move {
             let blocks = handle.read_from_store(read_range, &context, &read_promotion).await?;
             if fill != Fill::Nothing {
-                handle.tiers.memory.insert_blocks(&token, &blocks, QueueKind::Probation);
+                handle.tiers.memory.insert_blocks(&token, &blocks);
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
                 disk.queue_write(token, blocks.clone());

@@ -14,7 +14,6 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::extent_map::get_length;
-use super::memory::QueueKind;
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, Block, PageCodec, compute_encoded_length, split_at_multiples};
 use super::{BlockCache, CachedObject, UploadSource};
@@ -107,7 +106,7 @@ impl CachedObject {
         if contents.len() as u64 == self.object.length {
             let blocks = Block { start: 0, bytes: contents }.split_for_cache();
             let token = FillToken::new(&self.object);
-            self.tiers.memory.insert_blocks(&token, &blocks, QueueKind::Probation);
+            self.tiers.memory.insert_blocks(&token, &blocks);
         }
     }
 }
@@ -205,7 +204,7 @@ impl Upload<'_> {
         let (pages, blocks) =
             tiers.storage.get_runtime().run_blocking(BlockingClass::Disk, encode).await;
         if end <= limits.memory_bytes {
-            tiers.memory.insert_blocks(&self.token, &blocks, QueueKind::Probation);
+            tiers.memory.insert_blocks(&self.token, &blocks);
         }
         if let Some(disk) = &tiers.disk {
             disk.queue_write(self.token.clone(), blocks);

@@ -32,9 +32,12 @@ async fn survives_a_restart_and_promotes_hits() {
     let cache = start_cache(&fixture, directory.path(), 64 * MIB);
     let (object, range) = (fixture.open_object(&cache), MIB + 5000..MIB + 6000);
     assert_eq!(object.get_range(range.clone()), None);
+    assert!(object.is_on_disk(range.clone()) && !object.is_on_disk(0..range.end));
     let counters = fixture.check_fetch(&object, std::slice::from_ref(&range)).await.counters;
     assert_eq!((counters.get_request_count(), counters.get_disk_bytes()), (0, 4096));
-    assert!(object.get_range(range).is_some());
+    assert!(object.get_range(range.clone()).is_some());
+    cache.set_memory_limit(0);
+    assert_eq!((object.get_range(range), cache.get_metrics().memory_bytes), (None, 0));
     cache.clear().await;
     assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await, 1);
 }

@@ -32,7 +32,9 @@ const BYTES_PER_SLOT: u64 = 32 << 10;
 const SLOT_COUNT_MAX: u64 = 1 << 18;
 /// Background writes beyond this many queued bytes are dropped.
 const WRITE_BACKLOG_MAX: usize = 192 << 20;
-const READS_PER_JOB: usize = 16;
+const READS_PER_JOB: usize = 64;
+/// Up to 512 reads reach the device at once. More threads would only keep more allocator pages.
+const CONCURRENT_READ_JOBS_MAX: usize = 8;
 /// After this time the store is faster than a stalled disk.
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -43,9 +45,10 @@ pub(super) struct DiskCache {
     index_file: File,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
-    /// Held during a queued write. The kernel serializes the writes to a file, so concurrent ones
-    /// would only take cores from the query that fetched their blocks.
-    queued_writer: Semaphore,
+    /// Held during a write. The kernel serializes the writes to a file, so concurrent ones would
+    /// only take threads, and cores from the query that fetched their blocks.
+    writer: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
     /// Held while records are moved.
     retention: Arc<Semaphore>,
     read_bytes: AtomicU64,
@@ -80,7 +83,8 @@ impl DiskCache {
             index_file,
             index: Mutex::new(DiskIndex::recover(geometry, &slots)),
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
-            queued_writer: Semaphore::new(1),
+            writer: Arc::new(Semaphore::new(1)),
+            readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             retention: Arc::new(Semaphore::new(1)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
@@ -121,21 +125,34 @@ impl DiskCache {
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
             let read_all = move || disk.read_batch(&reads);
-            self.runtime
-                .run_until(deadline, self.runtime.run_blocking(BlockingClass::Disk, read_all))
+            self.runtime.run_until(deadline, self.run_job(&self.readers, read_all))
         });
         join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
     }
 
     /// Stores consecutive `blocks` as one record.
     pub(super) async fn write_blocks(self: Arc<Self>, token: FillToken, blocks: Vec<Block>) {
-        let runtime = self.runtime.clone();
+        let disk = self.clone();
         let write = move || {
-            if let Err(error) = self.write_record(&token, &blocks) {
-                self.report_error("write", &error);
+            if let Err(error) = disk.write_record(&token, &blocks) {
+                disk.report_error("write", &error);
             }
         };
-        runtime.run_blocking(BlockingClass::Disk, write).await;
+        self.run_job(&self.writer, write).await;
+    }
+
+    /// Runs `job` with one of `permits`, which it keeps even if the caller stops waiting.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let permit = permits.clone().acquire_owned().await;
+        let run = move || {
+            let _permit = permit;
+            job()
+        };
+        self.runtime.run_blocking(BlockingClass::Disk, run).await
     }
 
     /// Stores consecutive `blocks` in the background, unless the disk is behind.
@@ -144,8 +161,7 @@ impl DiskCache {
         if let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length) {
             let disk = self.clone();
             self.runtime.spawn(async move {
-                let _writer = disk.queued_writer.acquire().await;
-                disk.clone().write_blocks(token, blocks).await;
+                disk.write_blocks(token, blocks).await;
                 drop(backlog);
             });
         }
