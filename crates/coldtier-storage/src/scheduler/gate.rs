@@ -18,9 +18,9 @@ const CLASSES: [Class; 6] = [
     Class::Compaction,
 ];
 const BACKGROUND_REQUESTS: u64 = 32;
-/// A resource is busy when clients wait for this fraction of its background bytes.
+/// A resource is busy when more urgent classes use this fraction of its background bytes.
 const BUSY_DIVISOR: u64 = 8;
-/// Later queries may always have this many bytes in flight, which covers the rows of a few.
+/// Unless it is busy, later queries may have this many bytes in flight: the rows of a few.
 const LATER_QUERY_RESERVE_BYTES: u64 = 1 << 20;
 /// Promoted reads exceed the byte limit when many queries wait for them: this many allow a second
 /// read, and four times as many a third.
@@ -50,7 +50,7 @@ impl Class {
     }
 }
 
-/// The capacity of a resource.
+/// The capacity of a resource, and the demand that extends it.
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub(super) requests: u64,
@@ -197,45 +197,39 @@ impl State {
 impl Limits {
     fn allow_start(&self, usages: &[Usage; CLASSES.len()], class: Class, bytes: u64) -> bool {
         let own = usages[class as usize];
-        let foreground = sum_usages(&usages[..=Class::Commit as usize]);
         let more_urgent = match class.has_waiting_client() {
-            true => foreground,
+            true => sum_usages(&usages[..=Class::Commit as usize]),
             false => sum_usages(&usages[..Class::Prefetch as usize]),
         };
-        // One request of any size starts, so that writes and hot objects make progress. But a
-        // throttled partition is left to first queries, and prefetch leaves a busy link entirely,
-        // since the queries that fill it load what they need.
-        let is_yielding = match class {
-            Class::Query | Class::Commit | Class::Compaction => false,
-            _ if usages[Class::Query as usize].requests >= self.requests => true,
-            Class::Promoted | Class::LaterQuery => false,
-            Class::Prefetch => more_urgent.bytes > self.background_bytes / BUSY_DIVISOR,
+        // One request of any size starts, so that every class makes progress.
+        let is_idle = own.requests == 0;
+        if class <= Class::Commit {
+            let is_in_reserve = class == Class::Commit
+                && own.requests < self.requests / COMMIT_RESERVE_DIVISOR
+                && own.bytes + bytes <= self.bytes / COMMIT_RESERVE_DIVISOR;
+            return is_idle
+                || is_in_reserve
+                || (more_urgent.requests < self.requests
+                    && more_urgent.bytes + bytes <= self.bytes);
+        }
+        let used_bytes = own.bytes + more_urgent.bytes;
+        let is_busy = more_urgent.bytes > self.background_bytes / BUSY_DIVISOR;
+        let may_exceed_bytes = match class {
+            // Rounding the limit up lets hot objects take bandwidth from other nodes' prefetch.
+            Class::Promoted if used_bytes < self.background_bytes => true,
+            _ if is_busy => false,
+            Class::Promoted => {
+                own.requests < PROMOTED_RESERVE_MAX
+                    && own.requests.pow(2) * WAITING_QUERIES_PER_READ <= self.waiting_query_count
+            }
+            Class::LaterQuery => own.bytes < LATER_QUERY_RESERVE_BYTES,
+            _ => false,
         };
-        if own.requests == 0 && !is_yielding {
-            return true;
-        }
-        if class > Class::Commit {
-            let used_bytes = own.bytes + more_urgent.bytes;
-            let has_bytes = match class {
-                // Rounding the limit up lets hot objects take bandwidth from other nodes' prefetch.
-                Class::Promoted if used_bytes < self.background_bytes => true,
-                Class::Promoted => {
-                    own.requests < PROMOTED_RESERVE_MAX
-                        && own.requests.pow(2) * WAITING_QUERIES_PER_READ
-                            <= self.waiting_query_count
-                }
-                Class::LaterQuery if own.bytes < LATER_QUERY_RESERVE_BYTES => true,
-                _ => used_bytes + bytes <= self.background_bytes,
-            };
-            return has_bytes
-                && own.requests + more_urgent.requests < self.requests
-                && (class == Class::LaterQuery || own.requests < BACKGROUND_REQUESTS);
-        }
-        let is_in_reserve = class == Class::Commit
-            && own.requests < self.requests / COMMIT_RESERVE_DIVISOR
-            && own.bytes + bytes <= self.bytes / COMMIT_RESERVE_DIVISOR;
-        is_in_reserve
-            || (foreground.requests < self.requests && foreground.bytes + bytes <= self.bytes)
+        let is_within_limits = (may_exceed_bytes || used_bytes + bytes <= self.background_bytes)
+            && own.requests + more_urgent.requests < self.requests
+            && (class == Class::LaterQuery || own.requests < BACKGROUND_REQUESTS);
+        // Only prefetch leaves a busy link entirely, since the queries that fill it load what they need.
+        is_within_limits || (is_idle && !(class == Class::Prefetch && is_busy))
     }
 }
 
