@@ -118,6 +118,11 @@ def list_rankings() -> dict[str, Json]:
             "filters": ["line", "Lt", 20],
             "top_k": 10,
         },
+        "BM25, common token sequence": {
+            "rank_by": bm25,
+            "filters": ["text", "ContainsTokenSequence", "word1 word2"],
+            "top_k": 10,
+        },
         "BM25, top 100": {"rank_by": bm25, "top_k": 100},
         "BM25, limit.per": {"rank_by": bm25, "limit": per_path},
         "ANN, compute_attributes": queries["ANN"] | {"compute_attributes": computed},

@@ -45,7 +45,7 @@ impl Estimate {
             }
             Query::Aggregate(query) => {
                 for (_, aggregate) in &query.aggregates {
-                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 40.0 });
+                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 15.0 });
                 }
                 for key in &query.group_by {
                     self.fixed += RESULT_ROW_COST * query.limit as f64;
@@ -90,16 +90,16 @@ impl Estimate {
             Score::Bm25(_, text) => self.add_text(text),
             Score::Filter(filter) => {
                 // Its matches tie.
-                self.add_operator(30.0);
+                self.add_operator(10.0);
                 self.add_filter(filter);
             }
-            Score::Attribute(_) => self.add_operator(40.0),
+            Score::Attribute(_) => self.add_operator(15.0),
             Score::Sum(scores) | Score::Max(scores) => {
                 scores.iter().for_each(|score| self.add_score(score));
             }
             Score::Product(_, score) => self.add_score(score),
             Score::Distance(score, _) | Score::Saturate(score, _) | Score::Decay(score, _) => {
-                self.add_operator(15.0);
+                self.add_operator(5.0);
                 self.add_score(score);
             }
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
-use super::filter::read_matches;
+use super::filter::{Candidates, read_matches};
 use super::hits::{self, Hit, IdSource};
 use super::row_set::RowSet;
 use super::score::Scorer;
@@ -92,10 +92,11 @@ async fn find_first_hits(
         }
         Ranking::Score(score) => {
             hits::request_id_ranks(context);
-            let (scorer, matches) =
-                futures::try_join!(Scorer::read(context, score), read_matches(context, filter))?;
-            context.reader.defer_computation().await;
-            let hits = scorer.find_best_hits(&matches, count)?;
+            let (scorer, candidates) = futures::try_join!(
+                Scorer::read(context, score),
+                Candidates::read(context, filter)
+            )?;
+            let hits = candidates.find_best_hits(&scorer, count).await?;
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }
     };

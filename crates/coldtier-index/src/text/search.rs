@@ -39,16 +39,16 @@ pub(crate) fn find_token_candidate(text: &[u8], token: &[u8], start: usize) -> O
                 let firsts = &window[..CHUNK_LENGTH];
                 let lasts = &window[last_index..][..CHUNK_LENGTH];
                 let nexts = &window[token.len()..][..CHUNK_LENGTH];
-                let mut mask = 0;
+                let mut flags = [0; CHUNK_LENGTH];
                 for index in 0..CHUNK_LENGTH {
                     let next = nexts[index];
                     let continues = next.is_ascii_lowercase() | next.is_ascii_digit();
                     let is_candidate = (firsts[index] | CASE_BIT == first)
                         & (lasts[index] | CASE_BIT == last)
                         & (may_continue | !continues);
-                    mask |= u64::from(is_candidate) << index;
+                    flags[index] = u8::from(is_candidate);
                 }
-                for index in iterate_set_bits(mask).map(|index| index as usize) {
+                for index in iterate_set_bits(pack_flags(&flags)).map(|index| index as usize) {
                     let source = text.get(chunk_start + index..chunk_start + index + token.len());
                     if source.is_some_and(|source| source.eq_ignore_ascii_case(token)) {
                         return Some(chunk_start + index);
@@ -58,4 +58,12 @@ pub(crate) fn find_token_candidate(text: &[u8], token: &[u8], start: usize) -> O
             None
         },
     )
+}
+
+/// Returns the word whose bit `i` is `flags[i]`, which is 0 or 1.
+#[inline(always)]
+fn pack_flags(flags: &[u8; CHUNK_LENGTH]) -> u64 {
+    // The product has the low bit of each byte in its top byte.
+    let pack_word = |word| u64::from_le_bytes(word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    flags.as_chunks().0.iter().rfold(0, |mask, &word| mask << 8 | pack_word(word))
 }

@@ -1,5 +1,6 @@
 //! Filters, evaluated on one document or on the indexes of a segment.
 
+mod candidates;
 mod pattern;
 mod tokens;
 mod values;
@@ -8,6 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 
+pub(super) use self::candidates::Candidates;
 use self::pattern::Pattern;
 pub(super) use self::tokens::read_prefix_rows;
 use self::tokens::{TokenCondition, TokenMode};
@@ -18,10 +20,7 @@ use crate::model::{
     AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
 };
 use crate::plan::Reader;
-use crate::segment::{LiveSegment, Row, Segment};
-
-/// The number of rows by which prefetching precedes the verification of a token sequence.
-const PREFETCH_DISTANCE: usize = 4;
+use crate::segment::Segment;
 
 /// Returns, for each segment, the live rows that match `filter`. It takes at most one round, or
 /// two with a token sequence.
@@ -29,11 +28,7 @@ pub(super) async fn read_matches(
     context: Context<'_>,
     filter: Option<&Filter>,
 ) -> Result<Vec<RowSet>> {
-    let Some(filter) = filter else {
-        return Ok(context.snapshot.segments.iter().map(RowSet::from_live_rows).collect());
-    };
-    let filter = CompiledFilter::compile(&context.snapshot.schema, filter)?;
-    context.join_segments(|live| filter.read_live_rows(context.reader, live)).await
+    Candidates::read(context, filter).await?.into_matches().await
 }
 
 /// A [`Filter`] with resolved attributes, compiled patterns and tokenized operands.
@@ -125,32 +120,6 @@ impl<'a> CompiledFilter<'a> {
                 attribute.visit_value(document, |value| condition.matches_value(value))
             }
         }
-    }
-
-    /// Reads only the rows that the whole filter's indexes leave undecided.
-    async fn read_live_rows(&self, reader: &Reader, live: &LiveSegment) -> Result<RowSet> {
-        let segment = &*live.segment;
-        let superset = self.read_index(reader, segment, Approximation::Superset);
-        if !self.has_token_sequence() {
-            return Ok(superset.await?.without_deleted_rows(live));
-        }
-        segment.request_row_index(reader);
-        let subset = self.read_index(reader, segment, Approximation::Subset);
-        let (superset, subset) = futures::try_join!(superset, subset)?;
-        let mut matches = superset.without_deleted_rows(live);
-        let undecided = subset.into_complement().into_intersection(&matches).list_rows();
-        for batch in segment.split_scan(&undecided) {
-            let rows = segment.read_rows(reader, batch).await?;
-            let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
-            for (&ordinal, row) in batch.iter().zip(&rows) {
-                upcoming_rows.next().into_iter().for_each(Row::prefetch_attributes);
-                if !self.matches_document(&row.decode_document(|id| self.uses_attribute(id))?, None)
-                {
-                    matches.remove(ordinal);
-                }
-            }
-        }
-        Ok(matches)
     }
 
     fn uses_attribute(&self, id: AttributeId) -> bool {

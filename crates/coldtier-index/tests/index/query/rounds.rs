@@ -121,6 +121,25 @@ fn token_sequence_adds_one_round() {
 }
 
 #[test]
+fn ranking_verifies_only_the_best_candidates_of_a_common_sequence() {
+    let [settled, edited] = &*NAMESPACES;
+    let reference = Reference { schema: &settled.snapshot.schema, documents: &settled.documents };
+    let count_read_ranges = |text, sequence, limit| {
+        let predicate = Predicate::ContainsTokenSequence(create_text_query(sequence));
+        let filter = Some(create_filter("text", predicate));
+        let query = RowQuery { limit, ..create_query(Ranking::Score(create_bm25(text)), filter) };
+        let request = create_request(vec![query]);
+        let (actual, rounds) = edited.run_request(&request);
+        assert_results_match(actual.unwrap(), reference.execute_request(&request), sequence);
+        rounds[1..].iter().flat_map(Round::values).map(Vec::len).sum::<usize>()
+    };
+    // Almost no candidate has this sequence, so all of them are verified.
+    let exhaustive_count = count_read_ranges("w5 w9", "w1 w2 w1 w2 w1", 1);
+    assert!(count_read_ranges("w5 w9", "w1 w2", 1) < exhaustive_count / 2);
+    assert!(count_read_ranges("w9000", "w1 w2", 10) < exhaustive_count / 2);
+}
+
+#[test]
 fn aggregates_take_one_round() {
     let query = AggregateQuery {
         aggregates: vec![("total".into(), Aggregate::Sum("size".into()))],
