@@ -21,6 +21,7 @@ import numpy as np
 
 TOP_K = 10
 PASS_COUNT = 5
+TIMED_SETTING_COUNT = 6
 RECALL_MIN = 0.95
 TIE_TOLERANCE = 1e-6
 REPOSITORY = Path(__file__).resolve().parent.parent
@@ -41,14 +42,16 @@ HNSW_SETTINGS = [
 ]
 IVF_SETTINGS = [
     f"nprobe={probe_count},k_factor_rf={rerank_factor}"
-    for probe_count in (24, 32, 40, 48, 64, 80, 96, 128, 192)
-    for rerank_factor in (3, 5, 8)
+    for probe_count in (24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 128, 160, 192)
+    for rerank_factor in (2, 3, 5, 8)
 ]
 # The settings of each index are in ascending order of cost.
 INDEX_SETTINGS = {
     "HNSW32": HNSW_SETTINGS,
     "HNSW32,SQ8": HNSW_SETTINGS,
     "IVF512,PQ192x4fs,RFlat": IVF_SETTINGS,
+    "IVF512,PQ192x4fs,Refine(SQfp16)": IVF_SETTINGS,
+    "IVF512,RaBitQfs,Refine(SQfp16)": IVF_SETTINGS,
 }
 
 
@@ -98,12 +101,16 @@ def measure_query_microseconds(index: faiss.Index, queries: np.ndarray) -> float
 def tune_index(
     name: str, index: faiss.Index, queries: np.ndarray, similarities: np.ndarray, recall_min: float
 ) -> Result:
-    """Return the first setting that reaches recall_min, or else the last."""
+    """Return the fastest of the first settings that reach recall_min, or else the last setting."""
+    results = []
     for setting in INDEX_SETTINGS[name]:
         faiss.ParameterSpace().set_index_parameters(index, setting)
         recalls = measure_recalls(index, queries, similarities)
         if statistics.mean(recalls) >= recall_min:
+            results.append((measure_query_microseconds(index, queries), setting, recalls))
+        if len(results) == TIMED_SETTING_COUNT:
             break
+    _, setting, recalls = min(results, default=(0.0, setting, recalls))
     return Result(name, setting, recalls)
 
 
@@ -124,10 +131,12 @@ def main() -> None:
         )
         index.train(vectors)
         index.add(vectors)
+
+    faiss.omp_set_num_threads(1)
+    for name, index in indexes.items():
         for recall_min in (RECALL_MIN, statistics.mean(coldtier.recalls)):
             results.append(tune_index(name, index, queries, similarities, recall_min))
 
-    faiss.omp_set_num_threads(1)
     for _ in range(arguments.run_count):
         coldtier.query_microseconds.append(measure_coldtier(arguments.corpus_directory)[1])
         for result in results:
@@ -140,7 +149,7 @@ def main() -> None:
     for result in [*results, coldtier]:
         recalls = f"prose {result.recalls[0]:.3f} code {result.recalls[1]:.3f}"
         times = " ".join(f"{value:6.1f}" for value in result.query_microseconds)
-        print(f"{result.name:<24}{result.setting:<28}{recalls}  {times}")
+        print(f"{result.name:<34}{result.setting:<28}{recalls}  {times}")
 
 
 if __name__ == "__main__":

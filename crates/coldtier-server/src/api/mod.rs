@@ -12,6 +12,7 @@ mod handlers;
 mod metrics;
 mod openapi;
 mod request_layer;
+mod result_budget;
 mod route;
 mod wire;
 
@@ -83,6 +84,7 @@ impl ApiState {
         let ApiConfig { runtime, engine, storage, block_cache, api_keys, node } = config;
         Self(Arc::new(Api {
             bodies: body::BodyReader::new(runtime.clone()),
+            result_budget: result_budget::ResultBudget::new(block_cache.get_memory_capacity()),
             metrics: metrics::RequestMetrics::new(),
             slow_query_log: handlers::SlowQueryLog::default(),
             runtime,
@@ -103,6 +105,7 @@ struct Api {
     api_keys: ApiKeys,
     node: Arc<dyn NodeMonitor>,
     bodies: body::BodyReader,
+    result_budget: result_budget::ResultBudget,
     metrics: metrics::RequestMetrics,
     slow_query_log: handlers::SlowQueryLog,
 }

@@ -34,6 +34,7 @@ pub(super) async fn execute_query(
         scope.parse_body(parse_query).await?;
     let confirmed_sequence = scope.parts.extensions.get().map(|&ConfirmedSequence(value)| value);
     let consistency = Consistency { confirmed_sequence, ..consistency };
+    let _reservation = api.result_budget.reserve_result(&api.runtime, name, &request).await?;
     let parsed_at = api.runtime.now();
     let outcome = api.engine.execute_query(name, request, consistency).await?;
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
