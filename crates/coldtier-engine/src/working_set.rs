@@ -22,6 +22,10 @@ use crate::{Engine, NamespaceName};
 /// the commit that follows the staging, and the queries on the previous head.
 const RETENTION_DURATION: Duration = Duration::from_secs(10);
 
+/// A staged object is loaded in steps of this size, which is about 50 MB/s. At full speed, loading
+/// takes the replica's cores and link from its queries.
+const STAGING_STEP_BYTES: u64 = 8 << 20;
+
 /// What a node needs to load the object of a segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SegmentObject {
@@ -38,6 +42,16 @@ impl SegmentObject {
         let (length, prefetch_ranges) = (segment.get_data_length(), segment.get_prefetch_ranges());
         Some(Self { name, length, prefetch_ranges })
     }
+
+    /// Returns the first `byte_count` bytes in the order of loading.
+    fn list_first_ranges(&self, mut byte_count: u64) -> Vec<Range<u64>> {
+        let truncate_range = |range: &Range<u64>| {
+            let length = byte_count.min(range.end - range.start);
+            byte_count -= length;
+            range.start..range.start + length
+        };
+        self.prefetch_ranges.iter().map(truncate_range).collect()
+    }
 }
 
 /// The objects of one namespace that this node has loaded or is loading.
@@ -50,10 +64,25 @@ pub struct WorkingSet<'a> {
 
 struct Entry {
     cached: CachedObject,
-    is_loaded: bool,
-    /// The object is or was part of the head.
-    is_committed: bool,
+    loaded_bytes: u64,
+    /// The object is loaded, and no head has named it yet.
+    is_staged: bool,
     expires_at: Instant,
+}
+
+impl Entry {
+    /// Starts loading the next `step_bytes` of `object`, and returns whether all of it is loaded.
+    fn advance_load(&mut self, object: &SegmentObject, step_bytes: u64) -> bool {
+        while self.loaded_bytes < object.length {
+            // This repeats a failed prefetch, and does nothing after a successful one.
+            self.cached.prefetch(&object.list_first_ranges(self.loaded_bytes + step_bytes));
+            if self.cached.is_prefetching() {
+                return false;
+            }
+            self.loaded_bytes += step_bytes;
+        }
+        true
+    }
 }
 
 impl Engine {
@@ -84,9 +113,12 @@ impl WorkingSet<'_> {
         let mut is_loaded = true;
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
             let entry = self.open_entry(&object);
-            entry.is_committed = true;
-            entry.is_loaded |= received_names.contains(&object.name);
-            is_loaded &= self.load_object(&object);
+            entry.is_staged = false;
+            if received_names.contains(&object.name) {
+                entry.loaded_bytes = object.length;
+            }
+            is_loaded &= entry.advance_load(&object, object.length);
+            entry.cached.prefetch_after_miss(&object.prefetch_ranges);
         }
         let now = self.engine.runtime.now();
         self.entries.retain(|&name, entry| {
@@ -100,23 +132,16 @@ impl WorkingSet<'_> {
         is_loaded
     }
 
-    /// Starts loading `object`, and returns whether it is loaded.
-    pub fn load_object(&mut self, object: &SegmentObject) -> bool {
+    /// Continues to load the staged `object`, and returns whether it is loaded.
+    pub fn load_staged_object(&mut self, object: &SegmentObject) -> bool {
         let entry = self.open_entry(object);
-        if entry.is_loaded {
-            entry.cached.prefetch_after_miss(&object.prefetch_ranges);
-        } else {
-            // This repeats a failed prefetch, and does nothing after a successful one.
-            entry.cached.prefetch(&object.prefetch_ranges);
-            entry.is_loaded = !entry.cached.is_prefetching();
-        }
-        entry.is_loaded
+        entry.is_staged = entry.advance_load(object, STAGING_STEP_BYTES);
+        entry.is_staged
     }
 
     /// Returns the loaded objects that no head has named yet.
     pub fn list_staged_names(&self) -> impl Iterator<Item = SegmentName> {
-        let entries = self.entries.iter();
-        entries.filter(|(_, entry)| entry.is_loaded && !entry.is_committed).map(|(&name, _)| name)
+        self.entries.iter().filter(|(_, entry)| entry.is_staged).map(|(&name, _)| name)
     }
 
     fn open_entry(&mut self, object: &SegmentObject) -> &mut Entry {
@@ -124,7 +149,7 @@ impl WorkingSet<'_> {
         let entry = self.entries.entry(object.name).or_insert_with(|| {
             let key = ObjectName::Segment(object.name).get_key(&self.namespace.name);
             let cached = self.engine.block_cache.open(&key, object.length);
-            Entry { cached, is_loaded: false, is_committed: false, expires_at }
+            Entry { cached, loaded_bytes: 0, is_staged: false, expires_at }
         });
         entry.expires_at = expires_at;
         entry

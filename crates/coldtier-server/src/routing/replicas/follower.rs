@@ -180,6 +180,9 @@ impl FollowerState<'_> {
     /// Starts loading the staged objects, and returns the names of the loaded ones.
     fn load_staged_objects(&mut self) -> Vec<SegmentName> {
         let objects = self.staged_objects.iter();
-        objects.filter(|object| self.working_set.load_object(object)).map(|o| o.name).collect()
+        objects
+            .filter(|object| self.working_set.load_staged_object(object))
+            .map(|o| o.name)
+            .collect()
     }
 }
