@@ -1,7 +1,7 @@
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::support::{EXECUTABLE, start_cluster};
+use crate::support::{EXECUTABLE, reserve_cluster_cores, reserve_core, start_cluster};
 
 /// Runs `coldtier bench run` and returns its report. A wrong or stale answer fails the command.
 async fn run_workload(options: &str) -> Value {
@@ -19,16 +19,21 @@ async fn run_workload(options: &str) -> Value {
 
 #[tokio::test]
 async fn cold_workload_counts_one_read_for_a_small_edited_namespace() {
+    let _reservation = reserve_cluster_cores().await;
     let report =
         run_workload("cold --nodes 1 --rows 50 --namespaces 26 --samples 1 --edits 2").await;
     assert_eq!(report["check"]["oracle_count"], 52);
     let results = &report["results"]["all"];
-    assert_eq!(results["store_log"]["query"]["mean_requests"], 1.0);
+    assert_eq!(results["cold"]["reported_cost"]["max_round_trips"], 1);
+    // A delay of 60 ms provokes a hedge, and the budget for hedges covers under half of these reads.
+    let mean_requests = results["store_log"]["query"]["mean_requests"].as_f64().unwrap();
+    assert!((1.0..1.5).contains(&mean_requests), "mean_requests is {mean_requests}");
     assert_eq!(results["cold"]["cache_hit_count"], 0);
 }
 
 #[tokio::test]
 async fn workloads_leave_the_corpus_as_loaded() {
+    let _reservation = reserve_core().await;
     let cluster = start_cluster(1, "instant").await;
     let (node_url, store_url) = (&cluster.get_node_urls()[0], cluster.get_store_url());
     let target = format!("--url {node_url} --store-url {store_url} --rows 50 --namespaces 4");
@@ -45,6 +50,7 @@ async fn workloads_leave_the_corpus_as_loaded() {
 
 #[tokio::test]
 async fn scenario_workload_applies_and_reports_each_phase() {
+    let _reservation = reserve_cluster_cores().await;
     let file = tempfile::NamedTempFile::new().unwrap();
     let phases = serde_json::json!([
         {"name": "steady", "seconds": 2},
@@ -66,6 +72,7 @@ async fn scenario_workload_applies_and_reports_each_phase() {
 
 #[tokio::test]
 async fn node_loss_workload_writes_a_record_that_check_accepts() {
+    let _reservation = reserve_core().await;
     let cluster = start_cluster(2, "instant").await;
     let directory = tempfile::tempdir().unwrap();
     let (urls, record) = (cluster.get_node_urls().join(","), directory.path().join("record.jsonl"));
@@ -84,6 +91,7 @@ async fn node_loss_workload_writes_a_record_that_check_accepts() {
 
 #[tokio::test]
 async fn deploy_workload_fails_no_request() {
+    let _reservation = reserve_cluster_cores().await;
     let options = "--nodes 2 --rows 50 --namespaces 8 --warmup 0s --disks empty";
     let report = run_workload(&format!("deploy {options}")).await;
     assert!(report["results"]["deploys"][0]["queries"]["count"].as_u64() > Some(0));
@@ -92,8 +100,10 @@ async fn deploy_workload_fails_no_request() {
 
 #[tokio::test]
 async fn hot_tenant_workload_checks_the_answers_of_a_saturated_namespace() {
+    let _reservation = reserve_cluster_cores().await;
     let options = "--nodes 2 --node-arg=--threads=1 --rows 50 --namespaces 2 --connections 2";
-    let phases = "--phases saturate,expensive --warmup 0s --duration 2s --check-count 100";
+    // With this --check-count every answer is checked, however few a slow machine gives.
+    let phases = "--phases saturate,expensive --warmup 0s --duration 2s --check-count 100000";
     let report = run_workload(&format!("hot-tenant {options} {phases}")).await;
     let phases = &report["results"]["phases"];
     assert!(phases[0]["tenant_queries"]["sample_count"].as_u64() > Some(0));

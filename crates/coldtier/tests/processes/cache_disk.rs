@@ -8,7 +8,9 @@ use coldtier_bench::{Disk, LocalCluster};
 use coldtier_simstore::LogQuery;
 
 use crate::namespace::Namespace;
-use crate::support::{create_client, create_config, read_metric, wait_until};
+use crate::support::{
+    create_client, create_config, read_metric, reserve_cluster_cores, reserve_core, wait_until,
+};
 
 /// The memory cache is much smaller than the namespace, so that queries read the disk.
 async fn start_node() -> (LocalCluster, Namespace) {
@@ -37,6 +39,7 @@ fn corrupt_file(path: PathBuf, stride: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
+    let _reservation = reserve_cluster_cores().await;
     let (mut cluster, mut namespace) = start_node().await;
     wait_until_on_disk(&namespace).await;
     cluster.restart_node(0, Disk::Kept).await.unwrap();
@@ -73,6 +76,7 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
 /// Permission bits do not bind root, so a file stands in for a read-only or full file system.
 #[tokio::test(flavor = "multi_thread")]
 async fn node_serves_although_it_can_create_nothing_in_its_cache_directory() {
+    let _reservation = reserve_core().await;
     let (mut cluster, mut namespace) = start_node().await;
     cluster.kill_node(0);
     let directory = cluster.get_data_directory().join("node-0");

@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 use coldtier_bench::LocalCluster;
 use serde_json::{Value, json};
 
-use crate::support::{EXECUTABLE, start_cluster};
+use crate::support::{EXECUTABLE, reserve_core, start_cluster};
 
 /// Runs commands in the cluster's temporary directory.
 struct Shell(LocalCluster);
@@ -55,6 +55,7 @@ fn assert_contains(text: &str, expected: &str) {
 
 #[tokio::test]
 async fn rows_of_every_type_survive_both_file_formats() {
+    let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
     let mut rows =
         Vec::from_iter((0..4500).map(|id| json!({"id": id, "vector": [0.7, 1.5], "tags": []})));
@@ -85,6 +86,7 @@ async fn rows_of_every_type_survive_both_file_formats() {
 
 #[tokio::test]
 async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
+    let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
     shell.write_file("repeated.jsonl", "{\"id\":\"a\",\"size\":1}\n{\"id\":\"a\",\"size\":2}\n");
     shell.get_output("import sizes repeated.jsonl");
@@ -108,6 +110,7 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
 
 #[tokio::test]
 async fn query_and_status_print_tables_or_json() {
+    let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
     let rows = [
         json!({"id": 1, "vector": [1, 0], "text": "open file"}),

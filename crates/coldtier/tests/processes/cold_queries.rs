@@ -7,7 +7,7 @@ use coldtier_bench::oracle::Oracle;
 use coldtier_bench::{Disk, LocalCluster};
 use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count_round_trips};
 
-use crate::support::{read_node_metric, start_cluster, wait_until};
+use crate::support::{read_node_metric, reserve_cluster_cores, start_cluster, wait_until};
 
 const RECALL_QUERY_COUNT: u64 = 30;
 
@@ -54,6 +54,7 @@ enum Search {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn first_queries_are_correct_and_within_their_storage_budget() {
+    let _reservation = reserve_cluster_cores().await;
     let mut cluster = start_cluster(3, "instant").await;
     let client = Client::new(&cluster.get_node_urls(), None).unwrap();
     let store = cluster.create_store_client().unwrap();

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::support::{EXECUTABLE, create_http_client, wait_until};
+use crate::support::{EXECUTABLE, create_http_client, reserve_core, wait_until};
 
 struct DevCluster {
     parent: Child,
@@ -56,6 +56,7 @@ impl DevCluster {
 
 #[tokio::test]
 async fn survives_a_killed_node_keeps_its_data_and_leaves_no_process() {
+    let _reservation = reserve_core().await;
     let directory = tempfile::tempdir().unwrap();
     let mut cluster = DevCluster::start_processes(directory.path()).await;
     assert_eq!(cluster.children.len(), 4);

@@ -9,7 +9,8 @@ use futures::future::join_all;
 
 use crate::namespace::Namespace;
 use crate::support::{
-    create_client, create_config, create_http_client, list_namespace_objects, wait_until,
+    create_client, create_config, create_http_client, list_namespace_objects, reserve_core,
+    wait_until,
 };
 
 const STORED_RATIO_MAX: f64 = 1.15;
@@ -54,6 +55,7 @@ async fn measure_churn(source: Arc<dyn Source>, row_count: usize, edit_counts: &
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_bytes_after_churn_are_close_to_the_live_bytes() {
+    let _reservation = reserve_core().await;
     let measure = async |row_count, edit_counts| {
         let source = Arc::new(SyntheticSource::new(1, row_count));
         let ratios = measure_churn(source, row_count, edit_counts).await;
@@ -71,6 +73,7 @@ async fn stored_bytes_after_churn_are_close_to_the_live_bytes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sweep_collects_the_garbage_of_a_killed_owner() {
+    let _reservation = reserve_core().await;
     // The first process never collects, so all garbage is pending when it is killed.
     let directory = tempfile::tempdir().unwrap();
     let start_cluster = async |arguments: &[&str]| {
@@ -104,6 +107,7 @@ async fn sweep_collects_the_garbage_of_a_killed_owner() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "prints the table of journal/garbage-collection.md; COLDTIER_TEST_CORPUS adds real data"]
 async fn report_stored_ratios() {
+    let _reservation = reserve_core().await;
     let sizes: [(usize, &[u32]); 4] = [
         (100, &[0, 1, 2, 3, 5, 8, 13, 40, 100, 1000]),
         (1000, &[0, 1, 2, 3, 40]),

@@ -6,7 +6,7 @@ use coldtier_bench::model::{Query, Ranking, Write};
 use coldtier_bench::oracle::Oracle;
 use coldtier_bench::{Disk, LocalCluster};
 
-use crate::support::{find_owner, read_map, start_cluster, wait_until};
+use crate::support::{find_owner, read_map, reserve_core, start_cluster, wait_until};
 
 const NAMESPACE: &str = "moving";
 const NODE_COUNT: usize = 3;
@@ -23,16 +23,19 @@ enum Interruption {
 
 #[tokio::test]
 async fn paused_owner_never_answers_from_its_old_head() {
+    let _reservation = reserve_core().await;
     move_namespace_and_back(Interruption::Pause).await;
 }
 
 #[tokio::test]
 async fn killed_owner_never_answers_from_its_old_disk() {
+    let _reservation = reserve_core().await;
     move_namespace_and_back(Interruption::Kill).await;
 }
 
 #[tokio::test]
 async fn drained_owner_never_answers_from_its_old_disk() {
+    let _reservation = reserve_core().await;
     move_namespace_and_back(Interruption::Drain).await;
 }
 

@@ -7,7 +7,9 @@ use coldtier_bench::LocalCluster;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
-use crate::support::{create_client, create_config, create_http_client, parse_field, read_metric};
+use crate::support::{
+    create_client, create_config, create_http_client, parse_field, read_metric, reserve_core,
+};
 
 const PHASE_COUNT: usize = 5;
 const CONCURRENCY: usize = 64;
@@ -16,12 +18,14 @@ const MEMORY_OVERHEAD_MIB_MAX: u64 = 512;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resources_level_off_with_a_small_cache() {
+    let _reservation = reserve_core().await;
     touch_namespaces(2500, 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn resources_level_off_with_100_000_namespaces() {
+    let _reservation = reserve_core().await;
     touch_namespaces(100_000, 256).await;
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use coldtier_bench::client::Client;
 use coldtier_bench::{Disk, LocalCluster};
 
-use crate::support::{create_config, read_map, wait_until};
+use crate::support::{create_config, read_map, reserve_cluster_cores, wait_until};
 
 const NODE_COUNT: usize = 100;
 const OBSERVATION_DURATION: Duration = Duration::from_secs(10);
@@ -48,6 +48,7 @@ async fn verify_convergence(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "starts 100 processes; prints the times of journal/membership.md"]
 async fn hundred_processes_converge_without_flapping() {
+    let _reservation = reserve_cluster_cores().await;
     let mut config = create_config(NODE_COUNT, &[]);
     config.store_arguments = vec!["--profile=brief".to_owned()];
     let started_at = Instant::now();

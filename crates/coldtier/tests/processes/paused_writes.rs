@@ -9,8 +9,8 @@ use coldtier_simstore::{Fault, FaultKind};
 use serde_json::{Value, json};
 
 use crate::support::{
-    create_client, create_http_client, find_owner, read_map, start_cluster, wait_until,
-    wait_until_balanced,
+    create_client, create_http_client, find_owner, read_map, reserve_core, start_cluster,
+    wait_until, wait_until_balanced,
 };
 
 const PAUSED_INDEX: usize = 0;
@@ -94,6 +94,7 @@ async fn list_cases(cluster: &LocalCluster) -> Vec<Case> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stuck_writes_do_not_overwrite_newer_ones() {
+    let _reservation = reserve_core().await;
     let cluster = start_cluster(3, "instant").await;
     wait_until_balanced(&cluster).await;
     let (client, store) = (create_client(&cluster), cluster.create_store_client().unwrap());

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::secure_cluster::{ADMIN_KEY, NODE_COUNT, STORAGE_KEY, SecureCluster, TENANT_KEY};
 use crate::support::{
     EXECUTABLE, create_config, create_http_client, format_object_url, list_objects, parse_field,
-    wait_until,
+    reserve_core, wait_until,
 };
 
 const OWN_QUERY_ROUTE: &str = "POST /v2/namespaces/acme-code/query";
@@ -41,6 +41,7 @@ async fn read_peer_secret(cluster: &SecureCluster) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_and_commands_use_tls_and_verify_the_certificate() {
+    let _reservation = reserve_core().await;
     let cluster = start_with_tenants().await;
     let mut forward_count = 0;
     for node_index in 0..NODE_COUNT {
@@ -75,6 +76,7 @@ async fn peers_and_commands_use_tls_and_verify_the_certificate() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn running_nodes_reload_a_valid_certificate_and_authority() {
+    let _reservation = reserve_core().await;
     let mut cluster = SecureCluster::start().await;
     let unrelated_key = rcgen::KeyPair::generate().unwrap();
     fs::write(cluster.get_path("key.pem"), unrelated_key.serialize_pem()).unwrap();
@@ -90,6 +92,7 @@ async fn running_nodes_reload_a_valid_certificate_and_authority() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_route_reveals_another_tenant() {
+    let _reservation = reserve_core().await;
     let cluster = start_with_tenants().await;
     let (_, document) = cluster.send_as(0, "", "GET /openapi.json", json!({})).await;
     let document: Value = serde_json::from_str(&document).unwrap();
@@ -122,6 +125,7 @@ async fn no_route_reveals_another_tenant() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn internal_routes_need_the_peer_secret_and_forwarded_requests_still_need_a_key() {
+    let _reservation = reserve_core().await;
     let cluster = start_with_tenants().await;
     let secret = read_peer_secret(&cluster).await;
     for node_index in 0..NODE_COUNT {
@@ -151,6 +155,7 @@ async fn internal_routes_need_the_peer_secret_and_forwarded_requests_still_need_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn logs_report_slow_queries_and_hold_no_secret() {
+    let _reservation = reserve_core().await;
     let cluster = start_with_tenants().await;
     let delay = Fault::new(FaultKind::Delay { delay_ms: 700 });
     let fault = Fault { key_contains: Some("/acme-code/".into()), ..delay };
@@ -194,6 +199,7 @@ async fn post_verbatim(url: &str, path: &str, body: Value) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn dot_names_stay_inside_their_prefix_and_the_cache_directory() {
+    let _reservation = reserve_core().await;
     let cluster = LocalCluster::start(create_config(NODE_COUNT, &[])).await.unwrap();
     let urls = cluster.get_node_urls();
     let names = [".", "..", "..."];

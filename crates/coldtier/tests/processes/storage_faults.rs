@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 
 use crate::namespace::Namespace;
 use crate::support::{
-    create_client, create_http_client, format_object_url, list_namespace_objects, start_cluster,
-    wait_until, wait_until_balanced,
+    create_client, create_http_client, format_object_url, list_namespace_objects,
+    reserve_cluster_cores, reserve_core, start_cluster, wait_until, wait_until_balanced,
 };
 
 /// Far below the query timeout of 30 s, and far above what a busy machine adds to 2 s.
@@ -61,6 +61,7 @@ async fn verify_recovery(cluster: &LocalCluster, namespace: &mut Namespace, revi
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cluster_survives_a_store_that_is_down_or_hangs() {
+    let _reservation = reserve_cluster_cores().await;
     let mut cluster = start_cluster(3, "instant").await;
     wait_until_balanced(&cluster).await;
     let mut namespace = Namespace::load_synthetic(&create_client(&cluster), "cached", 600).await;
@@ -80,6 +81,7 @@ async fn cluster_survives_a_store_that_is_down_or_hangs() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_object_is_an_error_that_names_it_until_it_is_restored() {
+    let _reservation = reserve_core().await;
     let cluster = start_cluster(1, "instant").await;
     let (client, http) = (create_client(&cluster), create_http_client());
     let namespace = Namespace::load_synthetic(&client, "damaged", 600).await;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use crate::support::{create_http_client, start_cluster, wait_until};
+use crate::support::{create_http_client, reserve_core, start_cluster, wait_until};
 
 const WRITER_COUNT: usize = 16;
 
@@ -15,6 +15,7 @@ fn build_content(version: usize) -> Vec<u8> {
 
 #[tokio::test]
 async fn every_acknowledged_put_survives_sigkill() {
+    let _reservation = reserve_core().await;
     let mut cluster = start_cluster(0, "instant").await;
     let endpoint = cluster.get_store_url();
     for round in 0..3 {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::namespace::Namespace;
 use crate::support::{
-    create_client, create_config, create_http_client, list_objects, start_cluster,
+    create_client, create_config, create_http_client, list_objects, reserve_core, start_cluster,
     wait_until_balanced,
 };
 
@@ -68,6 +68,7 @@ async fn run_main_job(cluster: &mut LocalCluster, row_counts: &[usize]) {
 /// Runs if `COLDTIER_TEST_S3_ENDPOINT` is set, as it is in `.ci/run`.
 #[tokio::test(flavor = "multi_thread")]
 async fn main_job_runs_on_an_external_server() {
+    let _reservation = reserve_core().await;
     let Ok(endpoint) = std::env::var("COLDTIER_TEST_S3_ENDPOINT") else {
         return println!("skipped: COLDTIER_TEST_S3_ENDPOINT is not set");
     };
@@ -82,6 +83,7 @@ async fn main_job_runs_on_an_external_server() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn main_job_runs_on_several_buckets() {
+    let _reservation = reserve_core().await;
     let config = create_store_config(2, &["s3://first", "s3://second/a/b", "s3://third"]);
     let mut cluster = LocalCluster::start(config).await.unwrap();
     run_main_job(&mut cluster, &[100, 400, 500, 600, 700]).await;
@@ -100,6 +102,7 @@ async fn assert_refused(stores: &[String], expected_message: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serve_refuses_a_list_that_does_not_match_the_buckets() {
+    let _reservation = reserve_core().await;
     let store = start_cluster(0, "instant").await;
     let format_stores = |buckets: &[&str]| {
         let format_store = |bucket| format!("s3://{bucket}?endpoint={}", store.get_store_url());
@@ -117,6 +120,7 @@ async fn serve_refuses_a_list_that_does_not_match_the_buckets() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serve_refuses_a_store_that_ignores_conditional_writes() {
+    let _reservation = reserve_core().await;
     let store = start_cluster(0, "instant").await;
     for ignored_header in [header::IF_MATCH, header::IF_NONE_MATCH] {
         let (store_url, http) = (store.get_store_url(), create_http_client());

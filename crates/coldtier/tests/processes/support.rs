@@ -1,12 +1,32 @@
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use coldtier_bench::client::Client;
 use coldtier_bench::{LocalCluster, LocalClusterConfig};
 use coldtier_cluster::RoutingMap;
 use coldtier_storage::keys::{MAP_KEY, compute_slot};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) const EXECUTABLE: &str = env!("CARGO_BIN_EXE_coldtier");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Enough for the busy threads of three nodes, a store and a client.
+const CLUSTER_CORE_COUNT: usize = 8;
+
+static CORE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().unwrap().get());
+static FREE_CORES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*CORE_COUNT));
+
+/// Every test holds this reservation or that of [`reserve_cluster_cores`] while it runs.
+pub(crate) async fn reserve_core() -> SemaphorePermit<'static> {
+    FREE_CORES.acquire().await.unwrap()
+}
+
+/// Keeps other tests from delaying a cluster whose timeouts must not fire. A delayed node rightly
+/// hedges reads, bypasses its disk and refuses requests.
+pub(crate) async fn reserve_cluster_cores() -> SemaphorePermit<'static> {
+    FREE_CORES.acquire_many(CLUSTER_CORE_COUNT.min(*CORE_COUNT) as u32).await.unwrap()
+}
 
 pub(crate) async fn start_cluster(node_count: usize, profile: &str) -> LocalCluster {
     let config = LocalClusterConfig {
