@@ -43,6 +43,7 @@ pub use error::{EngineError, Result};
 pub use head::HeadSummary;
 pub use name::NamespaceName;
 pub use ownership::{CommitPermit, Ownership, OwnershipError, WriteGuard};
+pub use preload::ActiveNamespace;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
 pub use working_set::{SegmentObject, WorkingSet};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, MovingRate};
 use coldtier_storage::keys;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -32,6 +32,8 @@ pub(crate) struct Namespace {
     pub(crate) slot: u16,
     cached: Mutex<CachedHead>,
     invalidation_count: AtomicU64,
+    /// Orders the namespaces of a handover.
+    pub(crate) query_rate: Mutex<MovingRate<300>>,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
     /// Signalled when a newer head is installed.
@@ -65,6 +67,7 @@ impl Namespace {
             name,
             cached: Mutex::default(),
             invalidation_count: AtomicU64::new(0),
+            query_rate: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
             pending_commits: Mutex::default(),

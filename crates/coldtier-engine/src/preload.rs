@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coldtier_storage::{CachedObject, Priority};
+use serde::{Deserialize, Serialize};
 
 use crate::engine::create_context;
 use crate::head::HeadSegment;
@@ -10,21 +11,37 @@ use crate::{Engine, NamespaceName, Result};
 
 const PREFETCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The query rate of a namespace 15 minutes after its only query.
+const ACTIVE_QUERY_RATE_MIN: f64 = 1.0 / 6000.0;
+
+/// A namespace that was queried recently. Writes do not count, since a bulk load touches many
+/// namespaces that nobody reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ActiveNamespace {
+    /// The name of the namespace.
+    pub name: NamespaceName,
+    /// Queries per second over about the last five minutes.
+    pub query_rate: f64,
+}
+
 impl Engine {
-    /// Returns the cached namespaces that were used within `max_age`, the most recent first.
-    pub fn list_recent_namespaces(&self, max_age: Duration) -> Vec<NamespaceName> {
+    /// Returns the cached namespaces that were queried recently.
+    pub fn list_active_namespaces(&self) -> Vec<ActiveNamespace> {
         let now = self.runtime.now();
-        let mut entries: Vec<_> = (self.registry.list_namespaces().iter())
+        (self.registry.list_namespaces().iter())
             .filter_map(|namespace| {
-                // Every use under a lease renews the confirmation.
-                let cached = namespace.get_cached_head();
-                let age = now - cached.confirmed_at?;
-                let is_listed = age < max_age && cached.stored.head.contents.is_some();
-                is_listed.then(|| (age, namespace.name.clone()))
+                let query_rate = namespace.query_rate.lock().get_rate(now);
+                let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN
+                    && namespace.get_cached_head().stored.head.contents.is_some();
+                is_listed.then(|| ActiveNamespace { name: namespace.name.clone(), query_rate })
             })
-            .collect();
-        entries.sort_unstable();
-        entries.into_iter().map(|(_, name)| name).collect()
+            .collect()
+    }
+
+    /// Adopts the query rate that another node has measured, for this node's own handover.
+    pub fn adopt_query_rate(&self, active: &ActiveNamespace) {
+        let namespace = self.registry.open_namespace(&active.name);
+        namespace.query_rate.lock().raise_rate(active.query_rate, self.runtime.now());
     }
 
     /// Loads the head and the segments of namespace `name` at prefetch priority, and waits for them.

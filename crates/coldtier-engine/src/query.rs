@@ -22,6 +22,7 @@ impl Engine {
     ) -> Result<QueryOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = self.create_query_context(name);
+        namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {

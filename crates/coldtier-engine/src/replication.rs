@@ -108,6 +108,7 @@ impl Engine {
         name: &NamespaceName,
         known: &HeadVersion,
     ) -> Result<HeadUpdate> {
+        self.registry.open_namespace(name).query_rate.lock().add_amount(1.0, self.runtime.now());
         Ok(self.create_update(name, &*self.get_current_head(name).await?, known))
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
-use crate::{BlockingClass, Instant, LoadAverage, Runtime, TaskClass};
+use crate::{BlockingClass, Instant, MovingRate, Runtime, TaskClass};
 
 tokio::task_local! {
     /// The account of the future that is being polled.
@@ -35,7 +35,7 @@ pub struct CpuAccount {
 
 #[derive(Default)]
 struct Usage {
-    average: LoadAverage,
+    load: MovingRate<1>,
     /// The futures that wait for admission: since when, and a unique number.
     waiters: BTreeSet<(Instant, u64)>,
     waiter_count: u64,
@@ -63,7 +63,7 @@ impl CpuAccount {
 
     /// Returns the number of cores that the account has kept busy in about the last second.
     pub fn get_load(&self, now: Instant) -> f64 {
-        self.lock_usage().average.get_load(now)
+        self.lock_usage().load.get_rate(now)
     }
 
     /// Returns for how long the oldest future has been waiting for admission.
@@ -79,7 +79,7 @@ impl CpuAccount {
 
     /// Records a computation of `duration` that ended at `now`.
     pub fn charge_time(&self, duration: Duration, now: Instant) {
-        self.lock_usage().average.add_time(duration, now);
+        self.lock_usage().load.add_amount(duration.as_secs_f64(), now);
     }
 
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
@@ -91,7 +91,7 @@ impl CpuAccount {
         let usage = self.lock_usage();
         self.function_permits.available_permits() <= self.core_count / 2
             || !usage.waiters.is_empty()
-            || usage.average.get_load(now) > self.heavy_load
+            || usage.load.get_rate(now) > self.heavy_load
     }
 
     /// Waits until the started futures leave a core free, and returns the permit of a first poll.

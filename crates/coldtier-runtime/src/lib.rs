@@ -5,7 +5,7 @@
 
 mod account;
 mod instant;
-mod load_average;
+mod moving_rate;
 mod system;
 mod virtual_time;
 
@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 
 pub use account::CpuAccount;
 pub use instant::Instant;
-pub use load_average::LoadAverage;
+pub use moving_rate::MovingRate;
 pub use system::SystemPlatform;
 pub use virtual_time::VirtualPlatform;
 

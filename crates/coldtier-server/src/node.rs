@@ -64,6 +64,7 @@ pub struct Node {
     routing: Arc<Routing>,
     router: Router,
     _join_task: RemoteHandle<()>,
+    _announcement_task: RemoteHandle<()>,
 }
 
 impl Node {
@@ -120,6 +121,8 @@ impl Node {
         });
         Self {
             _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
+            _announcement_task: runtime
+                .spawn_scoped(TaskClass::Normal, routing.clone().announce_lost_namespaces()),
             router: routing::build_router(routing.clone(), api_state),
             routing,
         }

@@ -9,12 +9,14 @@ use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
 use http::uri::{PathAndQuery, Scheme};
 use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use crate::api::BODY_BYTES_MAX;
 use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
 use crate::tls::{CONTROL_PROTOCOL, create_client_config};
 
@@ -91,11 +93,26 @@ impl PeerTransport for HttpTransport {
             }
         })?;
         let (parts, body) = response.into_parts();
-        match body.collect().await {
-            Ok(body) => Ok(Response::from_parts(parts, body.to_bytes())),
+        match read_body(body).await {
+            Ok(body) => Ok(Response::from_parts(parts, body)),
             Err(error) => Err(TransportError::OutcomeUnknown(describe_error(&error))),
         }
     }
+}
+
+/// Copies each frame as it arrives. Joining a large body at its end would block the thread.
+async fn read_body(mut body: Incoming) -> Result<Bytes, hyper::Error> {
+    let declared_size = (body.size_hint().lower() as usize).min(BODY_BYTES_MAX);
+    let mut buffer = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let Ok(bytes) = frame?.into_data() else { continue };
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(bytes);
+        }
+        buffer.reserve(declared_size.saturating_sub(buffer.len()));
+        buffer.extend_from_slice(&bytes);
+    }
+    Ok(buffer.into())
 }
 
 /// Returns the innermost cause, which the messages of the HTTP client omit.

@@ -184,6 +184,20 @@ impl Client {
         read_response(request.timeout(timeout).send().await?).await
     }
 
+    /// Sends a POST to a random node and discards the response as it arrives. Buffering a large one
+    /// would delay this client's other requests.
+    pub async fn send_and_discard(
+        &self,
+        route: &str,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        let request = self.build_request(self.choose_node(), Method::POST, route, body);
+        let mut response = request.timeout(timeout).send().await?;
+        while response.status().is_success() && response.chunk().await?.is_some() {}
+        read_response(response).await.map(drop)
+    }
+
     /// Sends an idempotent write to random nodes until one acknowledges it.
     pub async fn write_with_retries(
         &self,

@@ -187,12 +187,8 @@ async fn send_expensive_queries(
     let run_connection = async |_| {
         let mut counts = ExpensiveCounts::default();
         while run.driver.get_time() < end {
-            let node_index = client.choose_node();
-            match client
-                .send_post(node_index, &route, body.clone(), None, EXPENSIVE_QUERY_TIMEOUT)
-                .await
-            {
-                Ok(_) => counts.answered_count += 1,
+            match client.send_and_discard(&route, body.clone(), EXPENSIVE_QUERY_TIMEOUT).await {
+                Ok(()) => counts.answered_count += 1,
                 Err(RequestError::Status { status: 429, .. }) => {
                     counts.refused_count += 1;
                     tokio::time::sleep(RETRY_DELAY).await;

@@ -29,6 +29,11 @@ impl RoutingMap {
         next.map_or_else(Vec::new, |next| self.group_slots(drainer, &next, &next))
     }
 
+    /// Returns the slots that `owner` has in this map but not in `next`, by their new owner.
+    pub fn list_lost_slots(&self, owner: Incarnation, next: &Self) -> Vec<SlotTransfer> {
+        self.group_slots(owner, next, next)
+    }
+
     /// Groups the slots of `owner` by their owner in `other`, if that is in `membership`.
     fn group_slots(
         &self,

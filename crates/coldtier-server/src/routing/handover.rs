@@ -1,13 +1,14 @@
 //! Fills the caches of a slot's next owner before the slot moves. See `journal/handover.md`.
 //!
-//! Nothing here affects an answer: if a message is lost, the first queries are cold.
+//! Nothing here affects an answer: if a message is lost, the first queries are cold. Other joins
+//! and drains change which slots move, so a node repeats its prediction until the map is unchanged.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_cluster::SlotTransfer;
-use coldtier_engine::NamespaceName;
+use coldtier_cluster::{Member, SlotTransfer};
+use coldtier_engine::{ActiveNamespace, NamespaceName};
 use coldtier_runtime::Instant;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
@@ -15,13 +16,10 @@ use futures::{FutureExt, StreamExt, stream};
 use super::Routing;
 use super::peer::PeerMessage;
 
-/// A namespace is handed over if it was used within this duration.
-const RECENT_USE_DURATION: Duration = Duration::from_secs(15 * 60);
-
-/// Bounds a message to about 4 MiB. The least recently used namespaces are left out.
+/// Bounds a message to about 4 MiB. The least queried namespaces are left out.
 const NAMESPACE_COUNT_MAX: usize = 32_768;
 
-/// A join waits this long for the lists of the current owners.
+/// The longest wait for the exchange of a list of namespaces.
 const LIST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The time from the end of a preload within which its slots are expected to move.
@@ -38,63 +36,120 @@ impl Routing {
     /// node is going to own.
     pub(crate) async fn preload_and_join(self: Arc<Self>) {
         loop {
-            let transfers = self.cluster.predict_join().await;
+            let mut transfers = self.cluster.predict_join().await;
             let deadline = self.runtime.now() + self.handover_timeout;
-            self.preload_namespaces(self.collect_namespaces(transfers).await, deadline).await;
+            let mut loaded_names = BTreeSet::new();
+            loop {
+                let epoch = self.cluster.get_map().get_epoch();
+                let mut namespaces = self.collect_namespaces(transfers).await;
+                namespaces.retain(|namespace| loaded_names.insert(namespace.name.clone()));
+                self.preload_namespaces(namespaces, deadline).await;
+                if !self.should_predict_again(epoch, deadline) {
+                    break;
+                }
+                transfers = self.cluster.predict_join().await;
+            }
             self.cluster.join();
         }
     }
 
-    async fn collect_namespaces(&self, transfers: Vec<SlotTransfer>) -> Vec<NamespaceName> {
+    fn should_predict_again(&self, predicted_epoch: u64, deadline: Instant) -> bool {
+        self.cluster.get_map().get_epoch() != predicted_epoch && self.runtime.now() < deadline
+    }
+
+    async fn collect_namespaces(&self, transfers: Vec<SlotTransfer>) -> Vec<ActiveNamespace> {
         let deadline = self.runtime.now() + LIST_TIMEOUT;
         let request_list = async |SlotTransfer { peer, slot_indexes }| {
             let message = PeerMessage::ListNamespaces { slot_indexes };
-            self.send_message(&peer, &message, deadline).await.unwrap_or_default()
+            self.send_message::<Vec<_>>(&peer, &message, deadline).await.unwrap_or_default()
         };
-        interleave_lists(join_all(transfers.into_iter().map(request_list)).await)
+        join_all(transfers.into_iter().map(request_list)).await.concat()
     }
 
     /// Waits until the successors of this node have cached its namespaces.
     pub(crate) async fn preload_successors(&self) {
-        let (recent_names, timeout) = (self.list_recent_namespaces(), self.handover_timeout);
-        let deadline = self.runtime.now() + timeout;
-        let preload = async |SlotTransfer { peer, slot_indexes }| {
-            let names = self.select_namespaces(&recent_names, &slot_indexes);
-            if !names.is_empty() {
-                let message = PeerMessage::Preload { names, timeout };
+        let deadline = self.runtime.now() + self.handover_timeout;
+        let mut sent_pairs = BTreeSet::new();
+        loop {
+            let epoch = self.cluster.get_map().get_epoch();
+            let mut lists = self.group_namespaces(self.cluster.predict_drain());
+            for (peer, namespaces) in &mut lists {
+                namespaces
+                    .retain(|active| sent_pairs.insert((peer.incarnation, active.name.clone())));
+            }
+            self.send_preloads(lists, deadline - self.runtime.now()).await;
+            if !self.should_predict_again(epoch, deadline) {
+                return;
+            }
+        }
+    }
+
+    /// Tells the new owner of every slot that this node loses which namespaces are active. That
+    /// covers the moves that nobody has predicted.
+    pub(crate) async fn announce_lost_namespaces(self: Arc<Self>) {
+        let mut map = self.cluster.get_map();
+        loop {
+            self.cluster.wait_for_newer_map(map.get_epoch()).await;
+            let previous_map = std::mem::replace(&mut map, self.cluster.get_map());
+            let transfers = previous_map.list_lost_slots(self.cluster.get_incarnation(), &map);
+            if !transfers.is_empty() {
+                self.send_preloads(self.group_namespaces(transfers), Duration::ZERO).await;
+            }
+        }
+    }
+
+    async fn send_preloads(&self, lists: Vec<(Member, Vec<ActiveNamespace>)>, timeout: Duration) {
+        let deadline = self.runtime.now() + timeout.max(LIST_TIMEOUT);
+        let send_preload = async |(peer, namespaces): (Member, Vec<_>)| {
+            if !namespaces.is_empty() {
+                let message = PeerMessage::Preload { namespaces, timeout };
                 self.send_message::<()>(&peer, &message, deadline).await;
             }
         };
-        join_all(self.cluster.predict_drain().into_iter().map(preload)).await;
+        join_all(lists.into_iter().map(send_preload)).await;
     }
 
-    pub(super) fn list_recent_namespaces(&self) -> Vec<NamespaceName> {
-        self.engine.list_recent_namespaces(RECENT_USE_DURATION)
+    /// Returns the active namespaces of each of `transfers`.
+    fn group_namespaces(
+        &self,
+        transfers: Vec<SlotTransfer>,
+    ) -> Vec<(Member, Vec<ActiveNamespace>)> {
+        let namespaces = self.engine.list_active_namespaces();
+        let select = |SlotTransfer { peer, slot_indexes }| {
+            (peer, self.select_namespaces(&namespaces, &slot_indexes))
+        };
+        transfers.into_iter().map(select).collect()
     }
 
-    /// Returns the first `names` that belong to `slot_indexes`.
+    /// Returns the most queried `namespaces` that belong to `slot_indexes`.
     pub(super) fn select_namespaces(
         &self,
-        names: &[NamespaceName],
+        namespaces: &[ActiveNamespace],
         slot_indexes: &BTreeSet<usize>,
-    ) -> Vec<NamespaceName> {
+    ) -> Vec<ActiveNamespace> {
         let map = self.cluster.get_map();
-        (names.iter())
-            .filter(|name| slot_indexes.contains(&map.get_slot_index(name.compute_slot())))
-            .take(NAMESPACE_COUNT_MAX)
+        let mut selected: Vec<_> = (namespaces.iter())
+            .filter(|active| slot_indexes.contains(&map.get_slot_index(active.name.compute_slot())))
             .cloned()
-            .collect()
+            .collect();
+        sort_by_query_rate(&mut selected);
+        selected.truncate(NAMESPACE_COUNT_MAX);
+        selected
     }
 
-    /// Caches `names` in order until `deadline`, and revalidates them when their slots arrive.
+    /// Caches `namespaces` until `deadline`, the most queried first, and revalidates them when their
+    /// slots arrive.
     pub(super) async fn preload_namespaces(
         self: &Arc<Self>,
-        names: Vec<NamespaceName>,
+        mut namespaces: Vec<ActiveNamespace>,
         deadline: Instant,
     ) {
-        if names.is_empty() {
+        if namespaces.is_empty() {
             return;
         }
+        sort_by_query_rate(&mut namespaces);
+        namespaces.iter().for_each(|active| self.engine.adopt_query_rate(active));
+        let names: Vec<_> = namespaces.into_iter().map(|active| active.name).collect();
         let (routing, expected_names) = (self.clone(), names.clone());
         self.runtime.spawn(async move {
             let revalidate = routing.revalidate_on_activation(expected_names);
@@ -102,6 +157,9 @@ impl Routing {
         });
 
         let (namespace_count, started_at) = (names.len(), self.runtime.now());
+        if started_at >= deadline {
+            return;
+        }
         let preload =
             stream::iter(names).for_each_concurrent(NAMESPACE_CONCURRENCY, |name| async move {
                 if let Err(error) = self.engine.preload_namespace(&name).await {
@@ -130,10 +188,6 @@ impl Routing {
     }
 }
 
-/// Returns the first element of every list, then the second of every list, and so on.
-fn interleave_lists(lists: Vec<Vec<NamespaceName>>) -> Vec<NamespaceName> {
-    let mut ranked: Vec<_> =
-        lists.into_iter().flat_map(|list| list.into_iter().enumerate()).collect();
-    ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().map(|(_, name)| name).collect()
+fn sort_by_query_rate(namespaces: &mut [ActiveNamespace]) {
+    namespaces.sort_by(|left, right| right.query_rate.total_cmp(&left.query_rate));
 }

@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{Member, SECRET_HEADER};
-use coldtier_engine::{HeadVersion, NamespaceName};
+use coldtier_engine::{ActiveNamespace, HeadVersion, NamespaceName};
 use coldtier_runtime::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,11 +22,11 @@ pub(super) const PEER_PATH: &str = "/internal/namespaces";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum PeerMessage {
-    /// Asks for the recently used namespaces of some slots. The reply is a `Vec<NamespaceName>`.
+    /// Asks for the active namespaces of some slots. The reply is a `Vec<ActiveNamespace>`.
     ListNamespaces { slot_indexes: BTreeSet<usize> },
-    /// Announces that `names` move to the receiver within `timeout`. The reply is `()`, and is sent
+    /// Announces that `namespaces` move to the receiver within `timeout`. The reply is `()`, and is sent
     /// when they are cached.
-    Preload { names: Vec<NamespaceName>, timeout: Duration },
+    Preload { namespaces: Vec<ActiveNamespace>, timeout: Duration },
     /// Asks for the head as of the receiver's tenure `epoch`. The reply is an `Option<HeadUpdate>`.
     InheritHead { name: NamespaceName, known: HeadVersion, epoch: u64 },
     /// Asks the receiver to become a replica. The reply is `true` if it does.
@@ -45,11 +45,11 @@ pub(super) async fn handle_peer_message(
     })?;
     let reply = match message {
         PeerMessage::ListNamespaces { slot_indexes } => {
-            let recent_names = routing.list_recent_namespaces();
-            encode_message(&routing.select_namespaces(&recent_names, &slot_indexes))
+            let namespaces = routing.engine.list_active_namespaces();
+            encode_message(&routing.select_namespaces(&namespaces, &slot_indexes))
         }
-        PeerMessage::Preload { names, timeout } => {
-            routing.preload_namespaces(names, routing.runtime.now() + timeout).await;
+        PeerMessage::Preload { namespaces, timeout } => {
+            routing.preload_namespaces(namespaces, routing.runtime.now() + timeout).await;
             encode_message(&())
         }
         PeerMessage::InheritHead { name, known, epoch } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_engine::{NamespaceName, SegmentObject};
 use coldtier_index::plan::SegmentName;
-use coldtier_runtime::{LoadAverage, Runtime};
+use coldtier_runtime::{MovingRate, Runtime};
 
 use super::Replicas;
 use super::follower::{HeadCheck, HeadCheckReply};
@@ -102,15 +102,15 @@ impl Routing {
         let mut working_set = self.engine.create_working_set(name);
         let mut refusal_count = 0;
         let (mut process_load, mut cpu_time) =
-            (LoadAverage::default(), self.runtime.get_process_cpu_time());
+            (MovingRate::<1>::default(), self.runtime.get_process_cpu_time());
         while self.is_owner(name) && !working_set.is_invalidated() {
             let is_loaded = working_set.load_head_objects(&[]);
             let (load, now) = (self.fairness.get_read_load(name), self.runtime.now());
             let previous_time =
                 std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
-            process_load.add_time(cpu_time.saturating_sub(previous_time), now);
+            process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
             let decision = self.replicas.update_set(name, |set| {
-                let is_needed = set.update_load(load, process_load.get_load(now), now);
+                let is_needed = set.update_load(load, process_load.get_rate(now), now);
                 let list = set.list_servers(self.cluster.get_incarnation());
                 is_needed.then(|| (list, set.should_grow(is_loaded, now)))
             });

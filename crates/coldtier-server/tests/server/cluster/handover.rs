@@ -1,9 +1,10 @@
 //! Slots move to nodes that have cached their namespaces. All durations are virtual.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coldtier_cluster::LEASE_DURATION;
-use coldtier_storage::keys::compute_slot;
+use coldtier_storage::keys::{compute_slot, get_head_key};
 use tokio::time::Instant;
 
 use crate::cluster::environment::{ProcessState, StorageFault};
@@ -28,10 +29,41 @@ async fn read_namespaces(cluster: &TestCluster, offset: u64) -> usize {
     cluster.take_requested_keys().len()
 }
 
+async fn create_active_namespaces(cluster: &TestCluster) {
+    write_namespaces(cluster, 0).await;
+    read_namespaces(cluster, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_queried_namespaces_are_preloaded() {
+    let cluster = TestCluster::start(2).await;
+    write_namespaces(&cluster, 0).await;
+    let (map, owner) = (cluster.read_map(), Some(cluster.get_cluster(1).get_incarnation()));
+    let names = (0..NAMESPACE_COUNT).map(|index| format!("repository-{index}"));
+    let names: Vec<_> =
+        names.filter(|name| map.get_slot(compute_slot(name)).owner == owner).collect();
+    for name in &names[..3] {
+        cluster.create_client(0, name).read_value().await.unwrap();
+    }
+    cluster.take_requested_keys();
+    cluster.get_node(1).preload_successors().await;
+    let expected_keys = names[..3].iter().map(|name| get_head_key(name)).collect();
+    assert_eq!(BTreeSet::from_iter(cluster.take_requested_keys()), expected_keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespaces_stay_cached_through_two_unpredicted_moves() {
+    let cluster = TestCluster::start(3).await;
+    create_active_namespaces(&cluster).await;
+    cluster.get_node(2).drain().await;
+    cluster.get_node(1).drain().await;
+    assert_eq!(read_namespaces(&cluster, 0).await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn successors_answer_without_storage_and_see_writes_that_followed_the_preload() {
     let cluster = TestCluster::start(3).await;
-    write_namespaces(&cluster, 0).await;
+    create_active_namespaces(&cluster).await;
     cluster.get_node(2).preload_successors().await;
     write_namespaces(&cluster, 100).await;
     cluster.get_node(2).drain().await;
@@ -41,7 +73,7 @@ async fn successors_answer_without_storage_and_see_writes_that_followed_the_prel
 #[tokio::test(start_paused = true)]
 async fn joining_node_answers_without_storage() {
     let mut cluster = TestCluster::start(2).await;
-    write_namespaces(&cluster, 0).await;
+    create_active_namespaces(&cluster).await;
     cluster.start_nodes(2..3);
     cluster.wait_until_converged().await;
     cluster.run_for(Duration::from_millis(200)).await;
@@ -51,7 +83,7 @@ async fn joining_node_answers_without_storage() {
 #[tokio::test(start_paused = true)]
 async fn paused_successor_does_not_delay_a_drain_until_the_timeout() {
     let cluster = TestCluster::start(3).await;
-    write_namespaces(&cluster, 0).await;
+    create_active_namespaces(&cluster).await;
     cluster.set_state(1, ProcessState::Paused);
     let started_at = Instant::now();
     cluster.get_node(2).preload_successors().await;
@@ -64,6 +96,7 @@ async fn successor_inherits_a_write_that_followed_the_preload() {
     let namespace = cluster.find_namespace(2);
     let clients = [0, 1].map(|index| cluster.create_client(index, &namespace));
     clients[0].write_value(1).await.unwrap();
+    clients[0].read_value().await.unwrap();
     cluster.get_node(2).preload_successors().await;
     clients[0].write_value(2).await.unwrap();
     let read_continuously = async {

@@ -1,8 +1,10 @@
 //! A hot namespace is served by several nodes, exactly. All durations are virtual.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::ProcessState;
@@ -65,6 +67,57 @@ async fn replicas_see_every_acknowledged_write_without_storage() {
         assert_eq!(cluster.take_requested_keys(), [""; 0]);
     }
     assert!(cluster.get_counter(1, "replica_reads").await > 9);
+}
+
+/// Writes one object of over 6 MB, which is too large to accompany a head.
+async fn write_large_object(client: &Client) {
+    let create_text = |id: u64| {
+        let hashes = (0..2000).map(|index| compute_hash((id, index)));
+        hashes.map(|hash| format!("{hash:x}")).collect::<String>()
+    };
+    let rows: Vec<_> = (2..400).map(|id| json!({"id": id, "text": create_text(id)})).collect();
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    client.send_write(json!({"upsert_rows": rows, "schema": schema})).await.unwrap();
+}
+
+fn compute_hash(value: (u64, u64)) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_load_a_large_object_before_its_commit() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    write_large_object(&clients[0]).await;
+    cluster.take_requested_keys();
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+    for client in &clients {
+        let query = json!({"rank_by": ["id", "desc"], "top_k": 1, "include_attributes": ["text"]});
+        assert_eq!(client.query_ids(query).await, [399]);
+    }
+    assert_eq!(cluster.take_requested_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_do_not_reload_after_a_cache_loss_until_the_load_requires_it() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    for index in 0..NODE_COUNT {
+        cluster.get_node(index).get_engine().drop_caches().await;
+    }
+    cluster.run_for(Duration::from_secs(3)).await;
+    assert_eq!(count_replicas(&cluster, &clients).await, 0);
+    make_hot(&clients).await;
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_all_reach_the_owner_are_spread_over_the_replicas() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients[..1]).await;
+    for index in 1..NODE_COUNT {
+        assert!(cluster.get_counter(index, "replica_reads").await > 1000);
+    }
 }
 
 #[tokio::test(start_paused = true)]
