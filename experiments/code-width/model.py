@@ -4,9 +4,11 @@
     pip install numpy faiss-cpu
     experiments/code-width/model.py CORPUS_DIRECTORY
 
-Each query ranks its 300 nearest rows and those of all other queries, so probing plays no part.
+Each query ranks its 300 nearest rows and those of all other queries, so probing plays no part. The costs
+are those of a cold query that reads all codes, and reranks enough rows for a prose recall of 0.98.
 """
 
+import runpy
 import sys
 from pathlib import Path
 
@@ -15,6 +17,10 @@ import numpy as np
 
 CLUSTER_SIZE = 64
 RERANK_COUNTS = [10, 12, 15, 20]
+PROSE_RECALL_MIN = 0.98
+ROW_BYTES = 1900
+FACTOR_BYTES = 8
+PLANNER = runpy.run_path(str(Path(__file__).parent.parent / "read-planner" / "model.py"))
 # The step of the best uniform quantizer of a standard normal variable, by bit count.
 STEPS = {1: 1.596, 2: 0.996, 3: 0.586}
 
@@ -51,11 +57,21 @@ def shape_signs(residuals: np.ndarray, weights: np.ndarray) -> np.ndarray:
     return rescale_codes(signs.T, residuals, targets)
 
 
+def describe_cost(candidates: np.ndarray, codes_length: int) -> str:
+    """Return the reads of all codes and of the rows whose ordinals are `candidates`."""
+    ranges = np.stack([candidates, candidates + 1], 2) * ROW_BYTES
+    plans = [PLANNER["plan_reads"](rows, 500_000, 1_350_000) for rows in ranges.tolist()]
+    request_count = -(-codes_length // 1_750_000) + np.mean([len(plan) for plan in plans])
+    megabytes = (codes_length + np.mean([sum(plan) for plan in plans])) / 1e6
+    return f"{candidates.shape[1]} rows, {request_count:.1f} GETs, {megabytes:.1f} MB"
+
+
 def main() -> None:
     rows, queries = (np.load(Path(sys.argv[1], name)) for name in ["vectors.npy", "queries.npy"])
     size = rows.shape[1]
     center, rotation = rows.mean(0), rotate_randomly(size)
     rows, queries = (rows - center) @ rotation, (queries - center) @ rotation
+    ordinals = np.concatenate(PLANNER["build_clusters"](rows, np.arange(len(rows)))).argsort()
     kmeans = faiss.Kmeans(size, len(rows) // CLUSTER_SIZE, niter=6)
     kmeans.train(rows)
     variances, axes = np.linalg.eigh(rows.T @ rows)
@@ -88,6 +104,10 @@ def main() -> None:
             f" / {found[1::2, count - 1].mean() / 10:.3f}"
             for count in RERANK_COUNTS
         ]
+        rerank_count = np.searchsorted(found[0::2].mean(0), 10 * PROSE_RECALL_MIN) + 1
+        candidates = ordinals[selected[estimates[0::2].argsort(1)[:, :rerank_count]]]
+        code_bytes = size // (4 if name == "2 bits" else 8) + FACTOR_BYTES
+        cells.append(describe_cost(candidates, len(ordinals) * code_bytes))
         print(f"{name:36}", *cells, sep="  ", flush=True)
 
 
