@@ -66,7 +66,7 @@ impl ProbeDepths {
 /// the depth, fitted in `journal/cold-queries.md`.
 #[derive(Clone, Copy)]
 pub(super) struct NeighborModel {
-    row_count: u32,
+    pub(super) row_count: u32,
     calibrated_odds: f64,
 }
 

@@ -9,10 +9,14 @@ use std::ops::Range;
 use crate::vector::depth::NeighborModel;
 
 /// The unneeded bytes that cost as much as one more request.
-const REQUEST_COST: f64 = (1 << 20) as f64;
+const REQUEST_COST: f64 = (512 << 10) as f64;
 
 /// The most neighbors in clusters that are not read, as a share of all. The model overestimates it.
-const MISSED_SHARE_MAX: f64 = 0.035;
+const MISSED_SHARE_MAX: f64 = 0.03;
+
+/// Where a filter has removed most near rows, the neighbors are outliers of their clusters, which
+/// ranks predict less well. The share falls with the density of the leading matches, to this factor.
+const OPPOSED_SHARE_FACTOR_MIN: f64 = 0.4;
 
 /// This many leading matches per neighbor are always read. The model would give a few near matches
 /// more neighbors than they have rows, so they get the weight per row of the last of them.
@@ -46,13 +50,26 @@ pub(super) fn retain_cheap_clusters(
     neighbor_count: usize,
     match_count: usize,
 ) {
-    let Some((mut weighted, total_weight)) = weigh_clusters(clusters, model, neighbor_count) else {
+    let mut required_count = 0;
+    let last_required_rank = clusters.iter().position(|cluster| {
+        required_count += cluster.match_count;
+        required_count / REQUIRED_MATCHES_PER_NEIGHBOR >= neighbor_count
+    });
+    let Some(last_required_rank) = last_required_rank else { return };
+    let (mut weighted, total_weight) = weigh_clusters(clusters, model, last_required_rank);
+    if total_weight < f64::EPSILON {
         return;
-    };
+    }
+
+    let leading_share = f64::from(clusters[last_required_rank].depth) / f64::from(model.row_count);
+    let leading_density = required_count as f64 / (leading_share * match_count as f64);
+    // Half of the mean density is within the variation of a directory.
+    let missed_share =
+        MISSED_SHARE_MAX * (2.0 * leading_density).clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
     let unprobed_count = match_count - clusters.iter().map(|c| c.match_count).sum::<usize>();
     let end_depth = clusters.last().map_or(0, |cluster| cluster.depth);
     let unprobed_weight = unprobed_count as f64 * model.compute_row_weight(end_depth..u32::MAX);
-    let dropped_weight_max = MISSED_SHARE_MAX * (total_weight + unprobed_weight) - unprobed_weight;
+    let dropped_weight_max = missed_share * (total_weight + unprobed_weight) - unprobed_weight;
 
     weighted.sort_unstable_by_key(|cluster| cluster.bytes.start);
     let mut is_kept = vec![true; clusters.len()];
@@ -72,17 +89,12 @@ pub(super) fn retain_cheap_clusters(
 }
 
 /// Returns the clusters, of which the required ones have infinite weight, and their total weight
-/// without that. Returns `None` if all are required or the weights underflow.
+/// without that.
 fn weigh_clusters(
     clusters: &[RankedCluster],
     model: NeighborModel,
-    neighbor_count: usize,
-) -> Option<(Vec<WeightedCluster>, f64)> {
-    let mut match_count = 0;
-    let last_required_rank = clusters.iter().position(|cluster| {
-        match_count += cluster.match_count;
-        match_count / REQUIRED_MATCHES_PER_NEIGHBOR >= neighbor_count
-    })?;
+    last_required_rank: usize,
+) -> (Vec<WeightedCluster>, f64) {
     let mut total_weight = 0.0;
     let weigh_cluster = |(rank, cluster): (usize, &RankedCluster)| {
         let RankedCluster { positions, depth, .. } = &clusters[rank.max(last_required_rank)];
@@ -93,7 +105,7 @@ fn weigh_clusters(
         WeightedCluster { rank, bytes: cluster.bytes.clone(), weight }
     };
     let weighted = clusters.iter().enumerate().map(weigh_cluster).collect();
-    (total_weight > f64::EPSILON).then_some((weighted, total_weight))
+    (weighted, total_weight)
 }
 
 /// Returns, by rank, whether a cluster is in the extents that minimize the sum of their bytes, their
@@ -159,7 +171,7 @@ mod tests {
     fn dropped_weight_is_bounded() {
         let kept = list_kept_ranks((0..1000).map(|rank| (rank, 1000 * u64::from(rank), 100)));
         assert!(kept.iter().copied().eq(0..kept.len() as u32));
-        assert!((55..70).contains(&kept.len()), "{} clusters", kept.len());
+        assert!((60..75).contains(&kept.len()), "{} clusters", kept.len());
     }
 
     #[test]
