@@ -38,7 +38,7 @@ pub struct StorageConfig {
     /// The bound on requests in flight, each of which holds a connection. At 85 ms a request, 512
     /// allow 6,000 requests a second.
     pub max_in_flight_requests: u64,
-    /// The bound on the body bytes of requests in flight.
+    /// The bound on the body bytes of requests in flight. It fits one round of a query on 10M rows.
     pub max_in_flight_bytes: u64,
     /// The queue length of one priority at which a caller's first request is refused. At the
     /// default limits, 2,048 requests drain in four round trips.
@@ -49,7 +49,7 @@ impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             max_in_flight_requests: 512,
-            max_in_flight_bytes: 192 << 20,
+            max_in_flight_bytes: 256 << 20,
             max_queued_requests: 2048,
         }
     }

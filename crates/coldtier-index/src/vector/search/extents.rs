@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::vector::depth::NeighborModel;
 
 /// The unneeded bytes that cost as much as one more request.
-const REQUEST_COST: f64 = (512 << 10) as f64;
+const REQUEST_COST: f64 = (768 << 10) as f64;
 
 /// The most neighbors in clusters that are not read, as a share of all. The model overestimates it.
 const MISSED_SHARE_MAX: f64 = 0.03;
