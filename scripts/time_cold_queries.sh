@@ -4,7 +4,7 @@
 #   scripts/time_cold_queries.sh DATA_DIRECTORY [NODE_EXECUTABLE [WORKLOAD_OPTION...]]
 #
 # Four local clusters run at once, each on a quarter of the cores, because the oracle and the
-# compactions of one would otherwise delay the queries of the others. The first run loads about 6 GB
+# compactions of one would otherwise delay the queries of the others. The first run loads about 10 GB
 # into DATA_DIRECTORY, and later ones reuse it. NODE_EXECUTABLE runs the nodes from another build.
 # Further options, such as `--profile tail`, go to every run. The full tables are left in
 # DATA_DIRECTORY/*.txt.
@@ -34,9 +34,9 @@ run_small_sizes() {
 }
 
 run_small_sizes &
-run_cold 1 50000 --rows 50000 --namespaces 4 --samples 6 &
-run_cold 2 50000-edits --rows 50000 --namespaces 4 --samples 4 --rate 20 --edits 200 &
-run_cold 3 1000000 --rows 1000000 --namespaces 1 --samples 4 &
+run_cold 1 50000 --rows 50000 --namespaces 4 --samples 4 &
+run_cold 2 50000-edits --rows 50000 --namespaces 4 --samples 3 --rate 20 --edits 200 &
+run_cold 3 1000000 --rows 1000000 --namespaces 1 --samples 2 &
 wait
 
 echo "count, failed, p50 ms, p99 ms, max ms, recall, round trips, GETs, MB"
