@@ -9,11 +9,12 @@ A warm query reads about 100 ranges, from 2 KB to several MB, in 330 us of CPU. 
 
 - **Pages.** Stored objects are 4 KiB pages, each followed by an XXH3 hash (0.2%). A table of hashes
   at the end of the object would need a second GET for each range.
-- **Memory** holds verified blocks of up to 256 KiB in an ordered map per object. A hit takes that
+- **Memory** holds verified blocks of up to 252 KiB in an ordered map per object. A hit takes that
   object's read lock and returns a slice. A hash cache of fixed pages would copy every range that
   spans pages.
 - **Eviction** uses a probation queue and a protected queue. Prefetched blocks that no query reads
-  leave without displacing the working set; disk hits enter the protected queue.
+  leave without displacing the working set. Disk hits first entered the protected queue; see
+  `warm-queries.md` for why they no longer do.
 - **Disk** is two ring files, pages and index slots: two descriptors, and at most 262,144 index entries.
   Page hashes there cover the object's id and the offset, so the index is only a hint, and nothing
   is synced or locked. A file per block needs unbounded descriptors or an `open` for each read. `foyer`
@@ -35,6 +36,8 @@ with three edited constants; each row depends on only one of them.
 | 30 rows from disk | 4 KiB pages | 178 to 208 us | 64 KiB pages | 355 to 467 us |
 | 5 MiB from disk | 4 KiB pages | 1.9 to 2.6 ms | 64 KiB pages | 1.2 to 1.4 ms |
 | Prefetch | 12 GETs of 8 MiB | 626 to 844 ms | 48 GETs of 2 MiB | 711 to 786 ms |
+
+The first hit now copies only its own pages, because growing blocks fragmented the heap (`memory.md`).
 
 Small pages win because rows, not codes, are what a full memory cache lacks, and because a promoted
 row takes a sixteenth of the memory.

@@ -49,7 +49,7 @@ time in the upload and the swap, so a budget that it held throughout would have 
 ## Purging only near the bound
 
 With all budgets in place, 32 writers of 10,000 rows still took a node with 4 threads past the bound, because the allocator keeps freed memory for
-4 s. A thread now reads the resident size every 25 ms, and acts above the cache plus 320 MiB. Single runs of 250,000 rows:
+4 s. A thread therefore reads the resident size, and acts above the cache plus 320 MiB. Single runs of 250,000 rows:
 
 | Above the threshold | Peak MiB | Rows per CPU second |
 |---|--:|--:|
@@ -61,8 +61,60 @@ With all budgets in place, 32 writers of 10,000 rows still took a node with 4 th
 
 The forced purge did little at first, because it returns only whole huge pages by default.
 
+## With a full cache
+
+All of the above ran with a mostly empty cache. On real machines, nodes reached 5.2 GiB with a 3 GiB cache and 2.7 GiB with 1 GiB.
+
+One node on three cores reproduces it: 16 namespaces of 50,000 rows, a 1 GiB cache, 400 queries a second with writes, 60 MB/s from
+the store, and a cache loss. The bound is 1,536 MiB. The node peaked at 2,144 MiB and then **stayed at about 1,450 MiB with 767 MiB cached**.
+The allocator's sampling profiler (`MIMALLOC_PROFILE=FILE MIMALLOC_PROFILE_TIME_INTERVAL=3`) showed only about 820 MiB of live
+allocations at that point, so most of the excess was in no data structure.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A block of 256 KiB and its header take five slices of 64 KiB, and huge pages make the unused part resident | A C program that fills 256 MiB takes 1.27 times that in blocks of 256 KiB, and 1.03 in blocks of 252 KiB. A head of 130 KB takes 1.5. | Blocks of 252 KiB. Resident memory beyond a freshly filled cache: 334 to 162 MiB, although it now holds 1,015 instead of 767 |
+| A hit across two blocks replaced both by their concatenation, which grew to 8 MiB in odd sizes | Half of the live bytes came from there | Only the pages of the range are copied. Cache that fits after the loss: about 680 to 790 MiB |
+| Each blocking thread keeps allocator pages, and disk reads started a thread for each 16 ranges | 519 MiB resident with a 64 MiB cache. Even with 42 threads and no retention, 74 MiB of live allocations take 255 | 8 reading threads and one writing; 330 to 380 MiB |
+| Any number of queries could hold the bytes of their earlier rounds | 64 exact searches: 4,446 MiB with the default cache | Reservations; with the governor, 883 MiB in the same 7 s |
+| Any number of large results could be built at once | 16 results of 10,000 vectors: 1,436 MiB, and 965 with the governor | A budget for results above 1,000 rows; 644 MiB, in 3.3 s instead of 2.4 |
+| Idle connections keep read buffers of up to 408 KiB, and the pools had no useful limit | 60 to 90 MiB with one bucket and no peer. The effect of 48 buckets and 300 peers was not measured | The buckets share 256 idle connections, or have 12 each; a peer has 32, with 64 KiB buffers |
+
+**Wrong guesses:** that slices pinned large response buffers (the page decoder copies), and that decoded heads or deletion caches were
+large (neither appeared in the profile).
+
+## The governor
+
+Budgets cannot make the bound hold. Their worst cases add up to about a GiB, one budget would need an order of acquisition across nodes,
+and none sees the first three rows above. So the thread that purged now also resizes the caches. Above the cache plus 320 MiB it purges, and then evicts
+down to the cache plus 256 MiB; below that the caches grow back. They keep an eighth of their size. Since it knows what heads use, blocks get the rest
+instead of a fixed three quarters.
+
+| Single runs of the reproduction | Peak MiB | First queries p99, ms | All queries p50, p99, ms |
+|---|--:|--:|--:|
+| Before, with the profiler on | 2,144 | 3,822 | 16, 6,625 |
+| Governor, reservations, 252 KiB blocks | 1,355 | 1,795 | 33, 5,775 |
+| And copies of ranges instead of blocks | 1,346 | 1,634 | 17, 4,903 |
+
+- Polling every 10 ms, with a `prctl` each time, was 2% of a busy core's profile. The interval now follows the distance to the bound: 10 to 100 ms.
+- `khugepaged` may refill the purged parts of a huge page, which the allocator then never purges again. That follows from its settings and was not observed.
+  It would shrink the caches to their minimum, so huge pages are off while the caches are below three quarters.
+- `MIMALLOC_PURGE_DELAY=0` without huge pages lowers a node with a 64 MiB cache from about 380 to 255 MiB, and doubles the CPU time of queries from disk.
+  `MIMALLOC_PAGE_FULL_RETAIN=0` with more frequent collection changed little.
+
+## Reservations for queries
+
+A query holds the bytes of one round while it waits for the next, so waiting for memory in each round could deadlock. Designs that were considered and not built:
+
+| Design | Defect |
+|---|---|
+| A number of concurrent cold queries | A query needs from 100 KB to 128 MB |
+| One semaphore of bytes | The queries of hot namespaces wait seconds for shared reads, and would block first queries |
+| Admission only under memory pressure | Queries that were admitted within one poll interval allocate later |
+
+A query waits only before its first round, in one pool if its namespace holds nothing and in another otherwise. A later round takes free memory if there is some,
+and else one of two permits to exceed the reservation. Each pool is three eighths of the cache, which the governor takes from the caches.
+
 ## What is still unbounded
 
-The budgets are separate, so their worst cases add up to more than 512 MiB: about 400 MiB for writes that are forwarded, received and
-compressed at once, 250 MiB for merges, and 192 MiB of writes to a disk cache that is behind. One budget would need an order of acquisition across nodes.
-The cases that no budget covers are listed in [the manual](../docs/performance.md#memory).
+Encoded responses that clients or forwarders have not read, and client connections, have no budget; the caches yield to them. With a cache of 64 MiB there is nothing
+to yield: a node whose queries loaded 650 MB in shared reads reached 721 MiB. [The manual](../docs/performance.md#memory) lists the cases.
