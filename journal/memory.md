@@ -111,8 +111,11 @@ A query holds the bytes of one round while it waits for the next, so waiting for
 | One semaphore of bytes | The queries of hot namespaces wait seconds for shared reads, and would block first queries |
 | Admission only under memory pressure | Queries that were admitted within one poll interval allocate later |
 
-A query waits only before its first round, in one pool if its namespace holds nothing and in another otherwise. A later round takes free memory if there is some,
-and else one of two permits to exceed the reservation. Each pool is three eighths of the cache, which the governor takes from the caches.
+A query waits only before its first round, in one pool if its namespace holds nothing and in another otherwise. Each pool has three eighths of the cache for
+first rounds, a quarter for later rounds, and two permits to exceed a reservation. Most of these bytes are in the cache too; the governor makes room for the others.
+
+**A defect of the first version:** later rounds took their memory from the same fair semaphores as first rounds, where a queue of new queries left none. A hot namespace's
+first query could then wait for a permit that a further query held during a slow shared read. The reproduction did not show it, since rows rarely need over 1 MiB there.
 
 ## What is still unbounded
 
