@@ -10,6 +10,7 @@ use std::time::Duration;
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
 use coldtier_index::plan::SegmentName;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -24,6 +25,13 @@ const STAGING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// After this long without a reply, the waiting queries read the head from storage.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// A check is sent a second time after this delay, since one lost packet would otherwise stall all
+/// of the replica's queries for a retransmission timeout of 200 ms.
+const CHECK_HEDGE_DELAY: Duration = Duration::from_millis(30);
+
+/// A replica outlasts this long without an owner, which covers a failover.
+const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
@@ -40,6 +48,8 @@ type Waiter = oneshot::Sender<CheckOutcome>;
 pub(super) enum Follower {
     Loading,
     Serving(mpsc::UnboundedSender<Waiter>),
+    /// The last check failed, so queries read the head from storage without waiting for the next.
+    Detached,
 }
 
 /// A replica's request for the current head.
@@ -76,12 +86,15 @@ impl Routing {
         name: &NamespaceName,
     ) -> Option<oneshot::Receiver<CheckOutcome>> {
         let followers = self.replicas.followers.lock();
-        let Follower::Serving(waiters) = followers.get(name)? else { return None };
-        let (sender, receiver) = oneshot::channel();
-        waiters.send(sender).ok().map(|()| receiver)
+        let (follower, (sender, receiver)) = (followers.get(name)?, oneshot::channel());
+        match follower {
+            Follower::Loading => None,
+            Follower::Serving(waiters) => waiters.send(sender).ok().map(|()| receiver),
+            Follower::Detached => Some(receiver),
+        }
     }
 
-    /// Follows namespace `name` until the owner removes this node or a check fails. Returns `false`
+    /// Follows namespace `name` until the owner removes this node or stays silent. Returns `false`
     /// if this node has no cores to spare.
     pub(in crate::routing) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
         if self.fairness.is_node_busy() {
@@ -114,17 +127,25 @@ impl Routing {
             is_loaded: false,
             is_removed: false,
         };
-        let (mut waiters, mut is_serving) = (Vec::<Waiter>::new(), false);
-        while let Some(outcome) = self.check_head(name, &mut state).await {
-            if is_serving != state.is_loaded {
-                is_serving = state.is_loaded;
-                tracing::debug!(namespace = %name, is_serving, "a replica changed its state");
-                let follower =
-                    if is_serving { Follower::Serving(sender.clone()) } else { Follower::Loading };
-                self.replicas.followers.lock().insert(name.clone(), follower);
-            }
-            if is_serving {
+        let set_follower = |follower| self.replicas.followers.lock().insert(name.clone(), follower);
+        let (mut waiters, mut answered_at) = (Vec::<Waiter>::new(), self.runtime.now());
+        loop {
+            let Some(outcome) = self.check_head(name, &mut state).await else {
+                if !state.can_serve() || self.runtime.now() > answered_at + DETACHED_DURATION_MAX {
+                    return;
+                }
+                set_follower(Follower::Detached);
+                waiters.clear();
+                while receiver.try_recv().is_ok() {}
+                self.runtime.sleep(IDLE_CHECK_INTERVAL).await;
+                continue;
+            };
+            answered_at = self.runtime.now();
+            if state.is_loaded {
+                set_follower(Follower::Serving(sender.clone()));
                 self.metrics.replica_read_count.fetch_add(waiters.len() as u64, Ordering::Relaxed);
+            } else {
+                set_follower(Follower::Loading);
             }
             for waiter in waiters.drain(..) {
                 // The client may have stopped waiting.
@@ -158,7 +179,12 @@ impl Routing {
         let message =
             PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, report });
         let deadline = self.runtime.now() + CHECK_TIMEOUT;
-        let reply: HeadCheckReply = self.send_message(owner, &message, deadline).await?;
+        let send_check = || self.send_message::<HeadCheckReply>(owner, &message, deadline);
+        let reply = tokio::select! {
+            biased;
+            reply = send_check() => reply?,
+            Some(reply) = self.runtime.sleep(CHECK_HEDGE_DELAY).then(|()| send_check()) => reply,
+        };
 
         let received_names = reply.update.list_object_names();
         let sequence = request.apply_update(reply.update).ok()?;
@@ -177,6 +203,10 @@ impl Routing {
 }
 
 impl FollowerState<'_> {
+    fn can_serve(&self) -> bool {
+        self.is_loaded && !self.is_removed && !self.working_set.is_invalidated()
+    }
+
     /// Starts loading the staged objects, and returns the names of the loaded ones.
     fn load_staged_objects(&mut self) -> Vec<SegmentName> {
         let objects = self.staged_objects.iter();

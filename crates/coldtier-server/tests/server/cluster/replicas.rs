@@ -121,6 +121,24 @@ async fn queries_that_all_reach_the_owner_are_spread_over_the_replicas() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replicas_outlast_a_failover() {
+    let (mut cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    cluster.kill_node(0);
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+    cluster.wait_until_converged().await;
+    clients[1].write_value(1).await.unwrap();
+    cluster.run_for(Duration::from_secs(1)).await;
+    let count_replica_reads = async || {
+        let counts = (1..NODE_COUNT).map(|index| cluster.get_counter(index, "replica_reads"));
+        join_all(counts).await.into_iter().sum::<u64>()
+    };
+    let earlier_count = count_replica_reads().await;
+    assert_eq!(clients[2].read_value().await, Ok(1));
+    assert_eq!(count_replica_reads().await, earlier_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replica_that_loses_its_owner_reads_storage() {
     let (cluster, clients) = start_cluster().await;
     make_hot(&clients).await;
