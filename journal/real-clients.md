@@ -9,6 +9,7 @@ other clients and other people's files would break.
 |---|---|---|
 | TypeScript SDK 2.17.1 | A wrong answer. With `vector_encoding: "base64"` we sent `f32` for every column, because writes do. The SDK's `decodeVector` reads the column's own type, so the `f16` vector `[3, -4]` came back as `[0, 2.125, 0, -2.25]` | Responses use the stored type. The symmetry with writes was a wrong guess |
 | `langchain-turbopuffer` 0.2.0 | `get_by_ids` sends `filters` without `rank_by`, and got a 400. Four synchronous tests of LangChain's conformance suite failed | Such a query is ordered by id. One with neither field is still a 400, since it is more likely a mistake than a scan |
+| TypeScript SDK, again | A 401 or 413 for a large body took up to 5.7 s. The node answered without reading the body, so closing the socket reset the connection, and the SDK retried | The node discards a refused body for up to 5 s |
 
 `langchain-turbopuffer` requires SDK 1.x, so it has its own environment, which also covers the older SDK.
 

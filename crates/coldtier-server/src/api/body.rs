@@ -40,6 +40,8 @@ const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The longest time to receive a body; the SDKs give up after the same time.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest time to read the body of a refused request.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A stage at which a request holds a body in memory. Each has its own budgets and a request
 /// passes them in this order, so no cycle of waiting requests forms, even across nodes.
@@ -96,7 +98,7 @@ impl BodyReader {
 
     pub(super) async fn receive_body(
         &self,
-        body: Body,
+        body: &mut Body,
         stage: BodyStage,
         route: &Route,
     ) -> Result<BufferedBody> {
@@ -113,7 +115,7 @@ impl BodyReader {
 
     async fn collect_frames(
         &self,
-        mut body: Body,
+        body: &mut Body,
         stage: BodyStage,
         route: &Route,
     ) -> Result<BufferedBody> {
@@ -140,6 +142,19 @@ impl BodyReader {
         }
         reservation.shrink_to(buffer.len());
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
+    }
+
+    /// Reads the rest of a refused request's body in the background. Closing a socket with unread
+    /// data resets the connection, and a client that is still sending then never sees the response.
+    pub(super) fn discard_body(&self, mut body: Body) {
+        if body.is_end_stream() {
+            return;
+        }
+        let runtime = self.runtime.clone();
+        self.runtime.spawn(async move {
+            let read_frames = async { while let Some(Ok(_)) = body.frame().await {} };
+            let _ = runtime.run_until(runtime.now() + DISCARD_TIMEOUT, read_frames).await;
+        });
     }
 
     /// Undoes the `Content-Encoding` in `headers`.

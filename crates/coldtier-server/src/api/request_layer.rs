@@ -7,6 +7,7 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 
 use super::auth::Grant;
@@ -38,7 +39,9 @@ async fn process_request(
     let label = route.as_ref().map_or("unknown", Route::get_label);
     let stage = if is_forwarded { BodyStage::FromPeer } else { BodyStage::FromClient };
 
-    let result = async { admit_request(&api, route?, stage, request, next).await }.await;
+    let (parts, mut body) = request.into_parts();
+    let result = async { admit_request(&api, route?, stage, parts, &mut body, next).await }.await;
+    api.bodies.discard_body(body);
     let mut response = result.into_response();
     let status = response.status();
     api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
@@ -76,13 +79,13 @@ async fn admit_request(
     api: &Api,
     route: Route,
     stage: BodyStage,
-    request: Request,
+    mut parts: Parts,
+    body: &mut Body,
     next: Next,
 ) -> Result<Response> {
-    let (mut parts, body) = request.into_parts();
     let body = match route.get_required_permission() {
         // A request without a key must not take memory from the budgets.
-        None => Body::empty(),
+        None => &mut Body::empty(),
         Some(permission) => {
             let grant: Arc<Grant> = api.api_keys.authenticate_request(&parts.headers)?;
             grant.check_permission(permission, route.get_namespace())?;

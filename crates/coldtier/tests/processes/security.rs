@@ -197,6 +197,15 @@ async fn post_verbatim(url: &str, path: &str, body: Value) -> String {
     response
 }
 
+#[tokio::test]
+async fn client_that_sends_its_whole_body_first_receives_the_refusal() {
+    let _reservation = reserve_core().await;
+    let cluster = LocalCluster::start(create_config(1, &[])).await.unwrap();
+    let (url, body) = (&cluster.get_node_urls()[0], json!("x".repeat(32 << 20)));
+    let response = post_verbatim(url, "/v2/namespaces/code/query", body).await;
+    assert!(response.starts_with("HTTP/1.1 413"), "{response}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn dot_names_stay_inside_their_prefix_and_the_cache_directory() {
     let _reservation = reserve_core().await;
