@@ -31,7 +31,7 @@ impl Engine {
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
-            executor.budget = Some(ReadBudget::new(&request, row_count, contents.count_objects()));
+            executor.budget = Some(ReadBudget::new(&request, contents));
             executor.memory_account = Some(self.open_memory_account(&namespace));
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             let result = executor

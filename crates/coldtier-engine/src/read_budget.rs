@@ -7,6 +7,8 @@
 use coldtier_index::model::{Query, QueryRequest};
 use coldtier_storage::RequestCounters;
 
+use crate::head::{Contents, HeadSegment};
+
 /// The budget of one subquery for 10 results, in a namespace of up to `BASE_ROW_COUNT` rows.
 const BASE_ROW_COUNT: f64 = 50_000.0;
 const BASE_RESULT_COUNT: f64 = 10.0;
@@ -38,10 +40,14 @@ const ROW_BYTE_SHARE: f64 = 0.13;
 pub(crate) struct ReadBudget {
     request_count: f64,
     byte_count: f64,
+    /// The share of the rows outside the largest segment.
+    fragmentation: f64,
 }
 
 impl ReadBudget {
-    pub(crate) fn new(request: &QueryRequest, row_count: u64, object_count: usize) -> Self {
+    pub(crate) fn new(request: &QueryRequest, contents: &Contents) -> Self {
+        let (row_count, object_count) = (contents.count_rows(), contents.count_objects());
+        let largest_row_count = contents.segments.iter().map(HeadSegment::count_live_rows).max();
         let limits = request.queries.iter().map(|query| match query {
             Query::Rows(query) => query.limit,
             Query::Aggregate(_) => 0,
@@ -54,6 +60,7 @@ impl ReadBudget {
         Self {
             request_count: request_count * result_factor,
             byte_count: BASE_BYTE_COUNT * size_factor.powf(BYTE_EXPONENT) * result_factor,
+            fragmentation: 1.0 - largest_row_count.unwrap_or(0) as f64 / row_count.max(1) as f64,
         }
     }
 
@@ -64,7 +71,9 @@ impl ReadBudget {
             - (spent.get_storage_bytes() + needed_bytes) as f64;
         let remaining_count = (self.request_count - spent.get_request_count() as f64).max(1.0);
         let share = REQUEST_COST_FACTOR * spare_bytes / remaining_count / self.byte_count;
-        let share_min = REQUEST_COST_RATIO_MIN / self.request_count;
+        // During a bulk load no cost meets the byte budget, so the request budget takes precedence.
+        let share_min = (REQUEST_COST_RATIO_MIN / self.request_count)
+            .max(REQUEST_COST_SHARE_MAX * self.fragmentation.powi(2));
         (share.clamp(share_min, REQUEST_COST_SHARE_MAX) * self.byte_count) as u64
     }
 }
@@ -75,7 +84,7 @@ mod tests {
 
     #[test]
     fn request_cost_falls_with_the_spare_bytes_within_its_range() {
-        let budget = ReadBudget { request_count: 16.0, byte_count: 10e6 };
+        let budget = ReadBudget { request_count: 16.0, byte_count: 10e6, fragmentation: 0.0 };
         let compute_cost =
             |needed| budget.compute_request_cost(&RequestCounters::default(), needed);
         let costs = [0, 4_000_000, 7_000_000, 9_000_000, 900_000_000].map(compute_cost);
