@@ -184,7 +184,8 @@ def measure_queries_during_ingest(node: Node, arguments: str) -> str:
 ONE_NAMESPACE = "--namespaces 1 --rows"
 # By name: the node's cores, the measurement, and the options of the load.
 SCENARIOS: dict[str, tuple[int, Callable[[Node, str], str], str]] = {
-    "one": (12, measure_ingest, f"{ONE_NAMESPACE} 500000"),
+    "one": (12, measure_ingest, f"{ONE_NAMESPACE} 1000000"),
+    "unthrottled": (12, measure_ingest, f"{ONE_NAMESPACE} 1000000 --disable-backpressure"),
     "many": (1, measure_ingest, "--namespaces 4 --rows 50000"),
     "small": (1, measure_ingest, "--namespaces 4000 --rows 75"),
     "saves": (1, measure_saves, f"{ONE_NAMESPACE} 50000"),
