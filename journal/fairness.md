@@ -8,22 +8,48 @@ One stalled upload could also hold a node's whole budget for request bodies.
 
 ## CPU
 
-Only the last option was built.
+The last two options were built.
 
 | Option | Verdict |
 |---|---|
 | A semaphore per namespace | No effect: a short query never waits while it holds a permit, so the queue forms in the executor. |
 | A fixed rate limit | It wastes idle cores, and query costs differ by orders of magnitude. |
 | A second, low-priority Tokio runtime | Storage connections opened there would serve other namespaces at low priority. |
-| **Measure each namespace's polls, and move a heavy one's to a low-priority pool** | Kept. It covers parsing, search and encoding, and the kernel preempts long queries. |
+| Measure each namespace's polls, and move a heavy one's to a low-priority pool | The first design, in commit `a544f0d`. Two thread wake-ups cost a short query 1.6 times its CPU time, and hot queries had the priority of compaction. |
+| **A semaphore per namespace, and a yield while the permit is held** | Kept. The yield moves the queue from the executor to the semaphore. |
 
-The pool has three threads a core, of which a namespace may use one a core, so heavy namespaces also
-share by preemption. Bulk writes have a low-priority pool of their own.
+A heavy namespace has one runnable poll a core, and that runs after the sockets were polled and the
+ready tasks have run. So a light request waits for one short query at most. Tokio's `yield_now` alone is not
+enough: it resumes the task before those that the same poll of the sockets woke. The accounting is about 1% of a profile.
 
-The handoff costs a short query about 1.6 times its CPU time, in two thread wake-ups. It is therefore
-skipped while no other namespace has light requests. With contention it remains: four namespaces that
-saturate one thread reach about 1,230 queries a second per core, against 2,400 for one. Running
-several polls per wake-up is the next step.
+Long queries run on a pool in any case. Those of a heavy namespace use one at nice 5, which has three threads
+a core, of which a namespace may use one a core. Small writes have an account of their own, so that a file save does not
+queue behind its namespace's queries. Bulk writes have a low-priority pool.
+
+Mixed queries a second per core on one saturated core, alternately, on a machine that ran three other clusters.
+The two versions also differ in other changes of the same hour.
+
+| | Low-priority pool | Yield |
+|---|---|---|
+| Four namespaces | 1,232, 1,786, 1,942 | 2,093, 2,033, 1,986 |
+| Four namespaces with writes | 1,011, 989, 913 | 1,175, 1,157, 1,078 |
+| File save p50 in that run, ms | 131, 142, 133 | 196, 195, 187 |
+| One namespace, which the pool exempted | 1,890, 2,373, 2,204 | 2,080, 2,126, 2,055 |
+
+The price is in the third row: commits no longer preempt the queries of a saturated core.
+
+Against the most expensive queries, nice 19 instead of 5 lowered the others' p99 from 41 to 30 ms and from 23
+to 15 ms, in single runs on a busy machine. It was rejected, since the ordinary queries of a hot namespace of 1M rows use the
+same pool and would starve behind compaction. Between those two pairs of runs, the forwarder and the load generator stopped joining
+a response of 60 MB in one copy on a request thread, and a node began to bound the large results that it builds at once.
+
+## The forwarding hop
+
+With 200 namespaces of 100 rows, where the search is cheap, one node answered 6,850 queries a second per core and three
+3,810 (one run each, busy machine). In the profile of three nodes the kernel has a quarter of the time, and no function of
+the HTTP client, the router or the middleware reaches 1%. The hop is a second HTTP exchange, with no single cost to remove.
+Multiplexing queries on one connection would save system calls only where two nodes exchange several at once, which
+is rare in a large cluster, so it was not built. Busy namespaces avoid the hop through their replicas.
 
 ## What failed
 

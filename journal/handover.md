@@ -22,7 +22,6 @@ their times. Cells are empty disks / kept disks.
 
 1. **Preload.** Placement is deterministic, so a node computes which slots its drain or join would
    move. A draining node sends each successor its recent namespaces; a joining one asks the owners.
-   The list costs no bookkeeping: the time at which a head was last confirmed is its last use.
 2. **Revalidation.** A lease covers only heads read after its activation, so the new owner reads them
    all at that moment instead of leaving it to each first query.
 3. **Relay.** Other nodes see the new map up to 580 ms late. The old owner passes their reads on
@@ -49,6 +48,17 @@ already proves it.
 
 The coordinator still sees a map 80 ms before the others. When it is the old owner, reads wait for the
 new one to catch up, which explains maximums of 60 to 90 ms.
+
+## Several nodes at once
+
+On 48 real nodes, replacing a tenth of them every 6 s hit the timeout of 20 s almost every time, with a
+p99 of 543 ms. The three changes below have tests, but their gains were not measured separately.
+
+| Cause | Change |
+|---|---|
+| The list held every namespace whose head was confirmed in 15 minutes: 2,000 a node after a bulk load, 40 of them active. A preload itself counted as a use. | Each namespace has a moving query rate, which orders the list and moves with it. |
+| A prediction ignored the other joins and drains. | It repeats until the map has not changed during a round. |
+| A slot can still go to an unpredicted node. | A node that loses a slot sends its list to the actual owner. |
 
 ## Checks
 
