@@ -22,7 +22,7 @@ const CANDIDATE_COUNT: usize = 2 * REPLICA_COUNT_MAX;
 /// A commit waits this long for the replicas to load an object, plus its transfer at this rate. A
 /// slower replica stops taking queries until it has caught up.
 const STAGING_TIMEOUT_MIN: Duration = Duration::from_millis(500);
-const STAGING_BYTES_PER_SECOND_MIN: f64 = 20e6;
+const STAGING_BYTES_PER_SECOND_MIN: f64 = 10e6;
 
 impl Replicas {
     fn update_set<T>(
