@@ -64,6 +64,7 @@ struct Scenario {
     /// In MB/s.
     node_bandwidth: u32,
     bucket_bandwidth: u32,
+    stall_probability: f64,
     cache_capacity: u64,
     duration: Duration,
 }
@@ -81,6 +82,7 @@ const SCALED: Scenario = Scenario {
     has_latency_tail: false,
     node_bandwidth: 1250,
     bucket_bandwidth: 1_000_000,
+    stall_probability: 0.0,
     cache_capacity: 4 << 30,
     duration: Duration::from_secs(60),
 };
@@ -103,6 +105,7 @@ const SHARDED_12: Scenario = Scenario {
     duration: Duration::from_secs(10),
     ..PRODUCTION
 };
+const LOSSY_12: Scenario = Scenario { stall_probability: 0.003, ..SHARDED_12 };
 const SHARDED_300: Scenario = Scenario {
     node_count: 300,
     bucket_count: 48,
@@ -112,7 +115,7 @@ const SHARDED_300: Scenario = Scenario {
     duration: Duration::from_secs(30),
     ..SHARDED_12
 };
-const SCENARIOS: [(&str, Scenario); 17] = [
+const SCENARIOS: [(&str, Scenario); 19] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
@@ -126,6 +129,9 @@ const SCENARIOS: [(&str, Scenario); 17] = [
     ("production-throttled", Scenario { is_throttled: true, ..PRODUCTION }),
     ("small-cache", Scenario { cache_capacity: 512 << 20, ..PRODUCTION }),
     ("sharded-12-dense", SHARDED_12),
+    ("lossy-12-dense", LOSSY_12),
+    // One node's share of the namespaces and queries, as after its failure.
+    ("lossy-12-failover", Scenario { segment_namespaces: (1.4, 0.083), ..LOSSY_12 }),
     ("sharded-300-scaled", SHARDED_300),
     ("sharded-300-throttled", Scenario { is_throttled: true, ..SHARDED_300 }),
     ("sharded-300-large", Scenario { has_large_namespace: true, seed_count: 1, ..SHARDED_300 }),
@@ -250,7 +256,11 @@ fn create_nodes(scenario: Scenario, contents: [Bytes; 3]) -> (Vec<Arc<Node>>, Bu
     let create_router = || {
         let node_link = SharedLink::new(scenario.node_bandwidth);
         let paths = buckets.iter().map(|(store, bucket_link)| -> Arc<dyn Backend> {
-            Arc::new(Path { store: store.clone(), links: [bucket_link.clone(), node_link.clone()] })
+            Arc::new(Path {
+                stall_probability: scenario.stall_probability,
+                store: store.clone(),
+                links: [bucket_link.clone(), node_link.clone()],
+            })
         });
         BucketRouter::new(paths.collect())
     };

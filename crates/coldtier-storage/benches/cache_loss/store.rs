@@ -15,6 +15,8 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const LATENCY: Duration = Duration::from_millis(80);
+/// Half of the stalls last this long, a quarter twice as long, and so on.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
 /// Connections take turns on a link in units of this length.
 const TRANSFER_UNIT_LENGTH: usize = 64 << 10;
@@ -69,11 +71,21 @@ impl Store {
 pub(crate) struct Path {
     pub(crate) store: Arc<Store>,
     pub(crate) links: [Arc<SharedLink>; 2],
+    /// The probability that a unit waits for a retransmission.
+    pub(crate) stall_probability: f64,
 }
 
 impl Path {
     /// Sends `byte_count` bytes from `ready_time` on, and returns their arrival time.
-    async fn transfer_bytes(&self, byte_count: u64, ready_time: Instant) -> Instant {
+    async fn transfer_bytes(&self, byte_count: u64, mut ready_time: Instant) -> Instant {
+        let (is_stalled, exponent) = {
+            let mut random = self.store.random.lock();
+            (random.random_bool(self.stall_probability), random.random::<u32>().trailing_zeros())
+        };
+        if is_stalled {
+            ready_time += RETRANSMISSION_TIMEOUT * (1 << exponent.min(6));
+            sleep_until(ready_time).await;
+        }
         let duration = Duration::from_secs_f64(byte_count as f64 / CONNECTION_BYTES_PER_SECOND);
         let link_times =
             self.links.iter().map(|link| link.reserve_transfer(byte_count, ready_time));

@@ -32,8 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Below the 350 s after which an AWS NAT gateway forgets a connection.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
 /// A few rows or posting lists. Under congestion, one query sends dozens of such reads at once.
-const SHORT_READ_LENGTH_MAX: u64 = 32 << 10;
-const SHORT_READ_POOL_FACTOR: usize = 4;
+const SHORT_READ_LENGTH_MAX: u64 = 64 << 10;
+const SHORT_READ_POOL_FACTOR: usize = 6;
 /// No object has this key.
 const WARM_UP_KEY: &str = "warm-up";
 /// S3 returns at most this many keys for one request.

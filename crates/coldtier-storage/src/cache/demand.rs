@@ -79,10 +79,13 @@ impl Demand {
         let backlog_bytes = bandwidth.backlog_bytes.saturating_sub(cost.pending_bytes);
         let wait_requests =
             backlog_bytes as f64 / bandwidth.bytes_per_second * REQUESTS_PER_BACKLOG_SECOND;
-        let min_requests =
-            if bandwidth.is_congested { CONGESTED_REQUESTS_MIN } else { ALLOWED_REQUESTS_MIN };
-        let allowance = min_requests.max(chunk_count as f64 * REQUESTS_PER_CHUNK)
-            + wait_requests.min(WAIT_REQUESTS_MAX);
+        let load_requests = chunk_count as f64 * REQUESTS_PER_CHUNK;
+        let allowance = match bandwidth.is_congested {
+            true => {
+                load_requests.max(CONGESTED_REQUESTS_MIN) + wait_requests.min(WAIT_REQUESTS_MAX)
+            }
+            false => load_requests.max(ALLOWED_REQUESTS_MIN),
+        };
         let factor = match (pressure.is_throttled, cost.evicts_active_data) {
             (true, _) => THROTTLING_FACTOR,
             (false, true) => EVICTION_FACTOR,

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 use std::slice;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{FutureExt, join_all, try_join_all};
 
 use super::CachedObject;
 use super::demand::{ChunkGrid, LoadCost};
@@ -24,13 +25,35 @@ const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
 /// Beyond this many pending reads of one object, ranges arrive no sooner than chunks.
-const PENDING_READS_MAX: usize = 512;
+const PENDING_READS_MAX: usize = 256;
+/// Without congestion, a round waits this long for its chunks before it reads its own ranges too.
+const CHUNK_WAIT: Duration = Duration::from_millis(300);
+/// Saving bytes splits a round into at most this many GETs, since it waits for the slowest one.
+const SPLIT_READS_MAX: usize = 48;
 
 /// The GETs that one round waits for.
 struct RoundReads {
     kind: ReadKind,
     own: Vec<SharedRead>,
     joined: Vec<SharedRead>,
+}
+
+impl RoundReads {
+    /// Returns the blocks that overlap `ranges`, and the error of a joined GET that failed.
+    async fn collect_blocks(
+        self,
+        ranges: &[Range<u64>],
+        context: &RequestContext,
+    ) -> Result<(Vec<Block>, Option<StorageError>), StorageError> {
+        context.counters.record_shared_reads(self.joined.len() as u64);
+        let [own, joined] = [self.own, self.joined].map(|reads| {
+            reads.into_iter().map(|read| wait_for_blocks(read, ranges)).collect::<Vec<_>>()
+        });
+        let (own, joined) =
+            futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
+        let joined_error = joined.iter().find_map(|result| result.as_ref().err().cloned());
+        Ok((own.into_iter().chain(joined.into_iter().flatten()).flatten().collect(), joined_error))
+    }
 }
 
 impl CachedObject {
@@ -90,7 +113,7 @@ impl CachedObject {
         };
         length <= self.tiers.get_fill_limits().total_bytes
             && (self.object.demand.lock().is_hot(cost, pressure, now)
-                || pending.count_reads() > PENDING_READS_MAX)
+                || pending.count_later_reads() > PENDING_READS_MAX)
     }
 
     /// Returns blocks that cover `ranges`, which are sorted, disjoint and page-aligned.
@@ -136,24 +159,37 @@ impl CachedObject {
         context: &RequestContext,
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
-        let RoundReads { kind, own, joined } = self.start_round(ranges, token, context, blocks);
-        let _waiting = (kind == ReadKind::Chunk)
-            .then(|| self.tiers.storage.register_waiting_query(&self.object.key));
-        context.counters.record_shared_reads(joined.len() as u64);
-        let [own, joined] = [own, joined].map(|reads| {
-            reads.into_iter().map(|read| wait_for_blocks(read, ranges)).collect::<Vec<_>>()
-        });
-        let (own, joined) =
-            futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
-        blocks.extend(own.into_iter().flatten());
-        let mut joined_error = None;
-        for result in joined {
-            match result {
-                Ok(joined_blocks) => blocks.extend(joined_blocks),
-                Err(error) => joined_error = Some(error),
-            }
-        }
+        let round = self.start_round(ranges, ReadKind::Chunk, token, context, blocks);
+        let storage = &self.tiers.storage;
+        let waiting = (round.kind == ReadKind::Chunk)
+            .then(|| storage.register_waiting_query(&self.object.key));
+        let read_own_ranges = async {
+            self.wait_for_fallback().await;
+            let round = self.start_round(ranges, ReadKind::Later, token, context, blocks);
+            round.collect_blocks(ranges, context).await
+        };
+        let (round_blocks, joined_error) = tokio::select! {
+            biased;
+            result = round.collect_blocks(ranges, context) => result?,
+            Ok(result) = read_own_ranges, if waiting.is_some() => result,
+        };
+        blocks.extend(round_blocks);
         Ok(joined_error)
+    }
+
+    /// Completes when a round that waits for chunks would get its own ranges sooner.
+    async fn wait_for_fallback(&self) {
+        let (storage, key) = (&self.tiers.storage, &self.object.key);
+        let mut is_due = storage.get_pressure(key).bandwidth.is_congested;
+        let has_capacity = || {
+            let Pressure { is_throttled, bandwidth, .. } = storage.get_pressure(key);
+            let max_count = (PENDING_READS_MAX as f64 * bandwidth.rate_ratio.powi(2)) as usize;
+            !is_throttled && self.object.pending_reads.lock().count_later_reads() < max_count
+        };
+        while !is_due || !has_capacity() {
+            storage.get_runtime().sleep(CHUNK_WAIT).await;
+            is_due = true;
+        }
     }
 
     /// Adds the disk's parts of `ranges` to `blocks` and to memory, and returns the other parts.
@@ -180,6 +216,7 @@ impl CachedObject {
     fn start_round(
         &self,
         ranges: &[Range<u64>],
+        max_kind: ReadKind,
         token: &FillToken,
         context: &RequestContext,
         blocks: &mut Vec<Block>,
@@ -204,11 +241,11 @@ impl CachedObject {
         let (missing, mut joined) = join_reads(&pending, kind, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let mut reads = select_cost_model(&missing, context, pressure).plan_reads(&missing);
+        let mut reads = plan_round(&missing, context, pressure);
         if has_demand {
             self.object.demand.lock().record_round(reads.len(), context.deadline, now);
         }
-        if is_later && self.is_hot(pressure, &pending) {
+        if is_later && max_kind == ReadKind::Chunk && self.is_hot(pressure, &pending) {
             kind = ReadKind::Chunk;
             let (mut missing, joined_chunks) = join_reads(&pending, kind, &missing);
             joined_chunks.iter().for_each(PendingRead::promote_read);
@@ -221,6 +258,8 @@ impl CachedObject {
             let read = self.spawn_read(range, Fill::MemoryAndDisk, token, context);
             if kind == ReadKind::Chunk {
                 read.promote_read();
+                // The object keeps loading if its queries stop waiting.
+                self.tiers.storage.get_runtime().spawn(read.read.clone().map(drop));
                 self.record_fill(&read.range);
             }
             pending.register_read(&read, kind);
@@ -237,11 +276,11 @@ impl CachedObject {
 }
 
 /// Saves bytes while bandwidth is the scarcest resource, and requests while those are.
-fn select_cost_model(
+fn plan_round(
     ranges: &[Range<u64>],
     context: &RequestContext,
     pressure: Pressure,
-) -> CostModel {
+) -> Vec<Range<u64>> {
     let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
     let factor = match context.priority {
         _ if is_throttled => 1.0,
@@ -249,9 +288,16 @@ fn select_cost_model(
         _ => bandwidth.request_cost_factor,
     };
     let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
-    let request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
+    let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
     let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
-    CostModel::for_foreground(ranges, request_cost, is_request_limited)
+    loop {
+        let reads =
+            CostModel::for_foreground(ranges, request_cost, is_request_limited).plan_reads(ranges);
+        if reads.len() <= SPLIT_READS_MAX || request_cost >= context.request_cost {
+            return reads;
+        }
+        request_cost = context.request_cost.min(2 * request_cost);
+    }
 }
 
 /// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.

@@ -97,8 +97,8 @@ impl PendingReads {
         reads
     }
 
-    pub(super) fn count_reads(&self) -> usize {
-        self.0.len()
+    pub(super) fn count_later_reads(&self) -> usize {
+        self.0.iter().filter(|entry| entry.kind == ReadKind::Later).count()
     }
 
     pub(super) fn sum_promoted_bytes(&self) -> u64 {

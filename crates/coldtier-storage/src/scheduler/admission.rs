@@ -79,14 +79,12 @@ impl Admission {
         }
     }
 
-    /// Returns permits if they are available without waiting.
+    /// Returns the permits of a hedge if they are available without waiting. It uses the share of
+    /// the congestion window that its stalled read holds.
     pub(super) fn try_acquire(&self, partition: Partition, claim: Claim) -> Option<Permits<'_>> {
         Some(Permits {
             partition: self.get_gate(partition).try_acquire(claim)?,
-            _bandwidth: match partition.is_read {
-                true => Some(self.bandwidth.try_acquire(partition.bucket_index, claim)?),
-                false => None,
-            },
+            _bandwidth: None,
             _connection: self.connections.try_acquire(claim)?,
         })
     }

@@ -12,8 +12,8 @@ use super::gate::{Claim, Class, Gate, Limits, Permit};
 pub(crate) const REQUEST_OVERHEAD_BYTES: u64 = 16 << 10;
 /// The duration of a read of [`READ_WEIGHT_MAX`] at the target rate, and so of one window.
 const WINDOW_DURATION: Duration = Duration::from_millis(170);
-/// Leaves time for the next read before the measurement of the last one expires.
-const PACING_DELAY_MAX: Duration = Duration::from_millis(1200);
+/// No other node competes for the link, so it always carries a few long reads.
+const LINK_WINDOW_MIN: u64 = 2 * READ_WEIGHT_MAX;
 /// A link of this capacity does not slow the seven long reads of a cold query's round.
 const AMPLE_BYTES_PER_SECOND: f64 = 630e6;
 
@@ -24,6 +24,10 @@ pub(crate) struct BandwidthEstimate {
     pub(crate) is_congested: bool,
     /// Scales the unneeded bytes that are worth reading to save a request, from 0 to 1.
     pub(crate) request_cost_factor: f64,
+    /// The lowest recent ratio of the transfer rate to its target, up to 1.
+    pub(crate) rate_ratio: f64,
+    /// The transfer rate of one connection.
+    pub(super) connection_rate: f64,
     /// The rate that the windows allow this node.
     pub(crate) bytes_per_second: f64,
     /// The weight of the chunks that queries already wait for.
@@ -33,6 +37,7 @@ pub(crate) struct BandwidthEstimate {
 /// A bucket or the link.
 struct Bottleneck {
     gate: Gate,
+    min_bytes: u64,
     meter: Mutex<RateMeter>,
     window: Mutex<Window>,
 }
@@ -51,7 +56,7 @@ impl Bottleneck {
 
     /// Copies the window to the gate, and returns it.
     fn update_gate(&self, now: Instant) -> u64 {
-        let bytes = self.window.lock().get_bytes(now);
+        let bytes = self.window.lock().get_bytes(now).max(self.min_bytes);
         self.gate.update_limits(|limits, _| limits.background_bytes = bytes);
         bytes
     }
@@ -77,7 +82,7 @@ impl Drop for WaitingQuery<'_> {
 
 impl BandwidthLimiter {
     pub(super) fn new(runtime: Runtime, bucket_count: usize) -> Self {
-        let create_bottleneck = || {
+        let create_bottleneck = |min_bytes| {
             let window = Window::new();
             let background_bytes = window.get_bytes(runtime.now());
             // The permits of the partitions bound the queues.
@@ -89,17 +94,20 @@ impl BandwidthLimiter {
                 queue_length,
                 waiting_query_count: 0,
             };
-            Bottleneck { gate: Gate::new(limits), meter: Mutex::default(), window: window.into() }
+            Bottleneck {
+                gate: Gate::new(limits),
+                min_bytes,
+                meter: Mutex::default(),
+                window: window.into(),
+            }
         };
-        let buckets = (0..bucket_count).map(|_| create_bottleneck()).collect();
-        Self { buckets, link: create_bottleneck(), capacity: Mutex::default(), runtime }
-    }
-
-    /// Returns the permits of a read if they are available without waiting.
-    pub(super) fn try_acquire(&self, bucket_index: usize, claim: Claim) -> Option<[Permit<'_>; 2]> {
-        let claim = weigh_claim(claim);
-        let bucket_permit = self.buckets[bucket_index].gate.try_acquire(claim)?;
-        Some([bucket_permit, self.link.gate.try_acquire(claim)?])
+        let buckets = (0..bucket_count).map(|_| create_bottleneck(0)).collect();
+        Self {
+            buckets,
+            link: create_bottleneck(LINK_WINDOW_MIN),
+            capacity: Mutex::default(),
+            runtime,
+        }
     }
 
     /// Waits for the permits of a read, or returns `None` if a queue is full.
@@ -111,10 +119,10 @@ impl BandwidthLimiter {
         let (bucket, claim) = (&self.buckets[bucket_index], weigh_claim(claim));
         let bucket_permit = bucket.gate.acquire(claim).await?;
         // One read from each of many nodes can exceed a bucket's bandwidth, so a window below one
-        // read becomes a delay between reads. It grows steeply, because their number is unknown.
+        // read becomes a delay between reads.
         let window_count = claim.bytes as f64 / bucket.update_gate(self.runtime.now()) as f64;
         if window_count > 1.0 && !claim.class.has_waiting_client() {
-            let delay = WINDOW_DURATION.mul_f64(window_count.powi(2) - 1.0).min(PACING_DELAY_MAX);
+            let delay = WINDOW_DURATION.mul_f64(window_count - 1.0);
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
         }
         self.link.update_gate(self.runtime.now());
@@ -160,6 +168,10 @@ impl BandwidthLimiter {
         let rate_ratio = bucket_window.get_rate_ratio(now).min(link_window.get_rate_ratio(now));
         let capacity_ratio = self.capacity.lock().get_bytes_per_second() / AMPLE_BYTES_PER_SECOND;
         BandwidthEstimate {
+            connection_rate: bucket_window
+                .get_expected_rate(now)
+                .min(link_window.get_expected_rate(now)),
+            rate_ratio,
             is_congested: bucket_window.was_congested(now) || link_window.was_congested(now),
             request_cost_factor: rate_ratio.powi(4).min(capacity_ratio.powi(2)),
             bytes_per_second,

@@ -33,7 +33,9 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(5);
 /// The least transfer time, summed over connections, that gives a measurement.
 const MEASURED_SECONDS_MIN: f64 = 0.02;
-/// The highest total rate is the node's capacity once long reads were congested for this long.
+/// The highest total rate is the node's capacity once long reads have been below this share of the
+/// nominal rate for [`SATURATED_SECONDS_MIN`].
+const SATURATED_RATE_SHARE: f64 = 0.7;
 const SATURATED_SECONDS_MIN: f64 = 1.0;
 
 /// The mean transfer rate of one connection, and the mean weight of the reads in flight.
@@ -50,6 +52,8 @@ pub(super) struct Measurement {
 pub(super) struct RateMeter {
     bytes: f64,
     seconds: f64,
+    /// Rates are weighted by bytes and not by time, so a connection that stalls hardly counts.
+    weighted_rate: f64,
     weighted_bytes: f64,
     updated_at: Option<Instant>,
 }
@@ -67,6 +71,8 @@ impl RateMeter {
         let decay = (-age.as_secs_f64() / RATE_DECAY_SECONDS).exp();
         self.bytes = self.bytes * decay + byte_count as f64;
         self.seconds = self.seconds * decay + duration.as_secs_f64();
+        let rate = (byte_count as f64 / duration.as_secs_f64()).min(CONNECTION_BYTES_PER_SECOND);
+        self.weighted_rate = self.weighted_rate * decay + byte_count as f64 * rate;
         self.weighted_bytes =
             self.weighted_bytes * decay + byte_count as f64 * in_flight_weight as f64;
     }
@@ -74,7 +80,7 @@ impl RateMeter {
     pub(super) fn get_measurement(&self) -> Option<Measurement> {
         let seconds = self.seconds.max(self.bytes / CONNECTION_BYTES_PER_SECOND);
         (seconds >= MEASURED_SECONDS_MIN).then(|| Measurement {
-            bytes_per_second: self.bytes / seconds,
+            bytes_per_second: self.weighted_rate / self.bytes,
             in_flight_weight: self.weighted_bytes / self.bytes,
             total_bytes_per_second: self.bytes / RATE_DECAY_SECONDS,
         })
@@ -118,6 +124,11 @@ impl Window {
     pub(super) fn get_rate_ratio(&self, now: Instant) -> f64 {
         let age = self.last_rate.map_or(Duration::ZERO, |(time, _)| now - time);
         (self.rate_ratio + age.as_secs_f64() / RATIO_RECOVERY_SECONDS).min(1.0)
+    }
+
+    /// Returns the rate that a new read can expect.
+    pub(super) fn get_expected_rate(&self, now: Instant) -> f64 {
+        self.get_rate(MEASUREMENT_LIFETIME, now).unwrap_or(self.base_rate)
     }
 
     pub(super) fn was_congested(&self, now: Instant) -> bool {
@@ -168,7 +179,7 @@ impl Capacity {
     pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
         let age = self.updated_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         if measurement.in_flight_weight >= READ_WEIGHT_MAX as f64
-            && measurement.bytes_per_second < CONNECTION_BYTES_PER_SECOND * TARGET_RATE_SHARE
+            && measurement.bytes_per_second < CONNECTION_BYTES_PER_SECOND * SATURATED_RATE_SHARE
         {
             let seconds = age.as_secs_f64().min(RATE_DECAY_SECONDS);
             self.saturated_seconds += seconds;

@@ -16,7 +16,8 @@ const HEDGE_DELAY_FACTOR: f64 = 1.75;
 /// On a fast store, shorter stalls are more likely this node's own than the store's.
 const HEDGE_DELAY_MIN: Duration = Duration::from_millis(100);
 const HEDGES_PER_SUCCESS: f64 = 0.1;
-const HEDGE_TOKENS_MAX: f64 = 16.0;
+const INITIAL_HEDGE_TOKENS: f64 = 16.0;
+const HEDGE_TOKENS_MAX: f64 = 64.0;
 
 const RETRIES_PER_SUCCESS: f64 = 0.5;
 const RETRIES_PER_SECOND: f64 = 10.0;
@@ -45,7 +46,7 @@ impl Health {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             median_latency: INITIAL_MEDIAN_LATENCY,
-            hedge_tokens: HEDGE_TOKENS_MAX,
+            hedge_tokens: INITIAL_HEDGE_TOKENS,
             retry_tokens: RETRY_TOKENS_MAX,
             last_retry_refill: now,
             backoffs: FxHashMap::default(),
@@ -58,7 +59,8 @@ impl Health {
     }
 
     pub(super) fn record_read_latency(&mut self, latency: Duration, byte_count: u64) {
-        let is_above = latency > self.median_latency + self.estimate_transfer(byte_count);
+        let is_above = latency
+            > self.median_latency + estimate_transfer(byte_count, CONNECTION_BYTES_PER_SECOND);
         let factor = if is_above { 1.0 + MEDIAN_STEP } else { 1.0 - MEDIAN_STEP };
         let min_median = HEDGE_DELAY_MIN.div_f64(HEDGE_DELAY_FACTOR);
         self.median_latency = self.median_latency.mul_f64(factor).max(min_median);
@@ -84,8 +86,9 @@ impl Health {
         self.backoffs.get(&partition).is_some_and(|backoff| now < backoff.start + THROTTLING_MEMORY)
     }
 
-    pub(super) fn compute_hedge_delay(&self, expected_bytes: u64) -> Duration {
-        (self.median_latency + self.estimate_transfer(expected_bytes)).mul_f64(HEDGE_DELAY_FACTOR)
+    pub(super) fn compute_hedge_delay(&self, byte_count: u64, bytes_per_second: f64) -> Duration {
+        (self.median_latency + estimate_transfer(byte_count, bytes_per_second))
+            .mul_f64(HEDGE_DELAY_FACTOR)
     }
 
     pub(super) fn try_spend_hedge(&mut self, partition: Partition, now: Instant) -> bool {
@@ -99,13 +102,13 @@ impl Health {
         try_spend_token(&mut self.retry_tokens)
     }
 
-    fn estimate_transfer(&self, byte_count: u64) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / CONNECTION_BYTES_PER_SECOND)
-    }
-
     fn get_backoff(&self, partition: Partition, now: Instant) -> Option<&Backoff> {
         self.backoffs.get(&partition).filter(|backoff| now < backoff.start + 2 * backoff.pause)
     }
+}
+
+fn estimate_transfer(byte_count: u64, bytes_per_second: f64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / bytes_per_second)
 }
 
 fn try_spend_token(tokens: &mut f64) -> bool {

@@ -30,6 +30,11 @@ use self::transfer::Transfer;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
 
+/// A read is hedged if it receives nothing in the time after which one of this length would be.
+const HEDGED_PART_BYTES: u64 = 256 << 10;
+/// The earliest hedge of a read that no client waits for.
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
 type Outcome = Result<Response, BackendError>;
 
 /// The limits of a [`Storage`](crate::Storage).
@@ -250,18 +255,18 @@ impl Scheduler {
         is_allowed.then_some(delay)
     }
 
-    /// Sends an attempt, and a second one if the first is a slow read that a client waits for.
+    /// Sends an attempt, and a second one if the first is a read that has stalled.
     async fn send_hedged(self: &Arc<Self>, call: &Call<'_>, failure_count: u32) -> Outcome {
-        let start = self.runtime.now();
+        let transfer = self.start_transfer(call);
         let timeout = policy::compute_timeout(&call.operation, failure_count);
-        let mut first = pin!(self.send_attempt(call, timeout));
+        let mut first = pin!(self.send_attempt(call, transfer.clone(), timeout));
         if !matches!(call.operation, Operation::Get { .. }) {
             return first.await;
         }
         tokio::select! {
             biased;
             outcome = &mut first => return outcome,
-            () = self.wait_for_hedge_time(call, start) => {}
+            () = self.wait_for_hedge_time(call, &transfer) => {}
         }
         let _permits = match call.context.priority {
             Priority::Lease => None,
@@ -271,7 +276,7 @@ impl Scheduler {
             },
         };
         self.metrics.lock().hedge_count += 1;
-        let second = pin!(self.send_attempt(call, timeout));
+        let second = pin!(self.send_attempt(call, self.start_transfer(call), timeout));
         let (Either::Left((outcome, other)) | Either::Right((outcome, other))) =
             select(first, second).await;
         match outcome {
@@ -280,24 +285,35 @@ impl Scheduler {
         }
     }
 
-    async fn wait_for_hedge_time(&self, call: &Call<'_>, start: Instant) {
-        call.wait_for_client().await;
-        let delay = self.health.lock().compute_hedge_delay(call.expected_bytes);
-        self.runtime.sleep_until(start + delay).await;
+    /// Completes when `transfer`, or its next part, takes much longer than those of other reads.
+    async fn wait_for_hedge_time(&self, call: &Call<'_>, transfer: &Transfer) {
+        let start = transfer.started_at;
+        self.runtime.run_until(start + BACKGROUND_HEDGE_DELAY, call.wait_for_client()).await.ok();
+        // The second pass accounts for congestion that began during the first.
+        for _ in 0..2 {
+            let estimate = self.admission.bandwidth.estimate_bandwidth(call.partition.bucket_index);
+            let [part_delay, delay] = [HEDGED_PART_BYTES, call.expected_bytes].map(|bytes| {
+                self.health.lock().compute_hedge_delay(bytes, estimate.connection_rate)
+            });
+            transfer.wait_for_timeout(part_delay, start + delay).await;
+        }
     }
 
-    /// A congested path gets no hedge, which would be as slow and add to the congestion.
     fn admit_hedge(&self, call: &Call) -> Option<Permits<'_>> {
-        if self.admission.bandwidth.estimate_bandwidth(call.partition.bucket_index).is_congested {
-            return None;
-        }
         let permits = self.admission.try_acquire(call.partition, call.create_claim())?;
         self.health.lock().try_spend_hedge(call.partition, self.runtime.now()).then_some(permits)
     }
 
-    async fn send_attempt(self: &Arc<Self>, call: &Call<'_>, idle_timeout: Duration) -> Outcome {
-        let transfer =
-            Transfer::new(self.clone(), call.partition.bucket_index, call.expected_bytes);
+    fn start_transfer(self: &Arc<Self>, call: &Call) -> Arc<Transfer> {
+        Transfer::new(self.clone(), call.partition.bucket_index, call.expected_bytes)
+    }
+
+    async fn send_attempt(
+        &self,
+        call: &Call<'_>,
+        transfer: Arc<Transfer>,
+        idle_timeout: Duration,
+    ) -> Outcome {
         let (start, deadline) = (transfer.started_at, call.context.deadline);
         if start >= deadline {
             return Err(BackendError::NotSent("the deadline has passed".into()));

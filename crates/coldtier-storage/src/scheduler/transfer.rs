@@ -11,13 +11,16 @@ use crate::backend::ProgressObserver;
 
 /// A shorter body arrives together with its headers, so it says nothing about the transfer rate.
 const MEASURED_BYTES_MIN: u64 = 128 << 10;
+/// A rate is measured over this many bytes, because TCP delivers them in bursts.
+const SAMPLE_BYTES: u64 = 192 << 10;
 /// The time of each body that is attributed to TCP slow start and to scheduling on this node.
 const START_UP_TIME: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy)]
-struct ArrivalTimes {
-    headers: Instant,
+struct Progress {
     last_part: Instant,
+    sample_start: Instant,
+    sample_bytes: u64,
 }
 
 pub(super) struct Transfer {
@@ -25,7 +28,7 @@ pub(super) struct Transfer {
     bucket_index: usize,
     expected_bytes: u64,
     pub(super) started_at: Instant,
-    arrival_times: Mutex<Option<ArrivalTimes>>,
+    progress: Mutex<Option<Progress>>,
 }
 
 impl Transfer {
@@ -34,8 +37,8 @@ impl Transfer {
         bucket_index: usize,
         expected_bytes: u64,
     ) -> Arc<Self> {
-        let (started_at, arrival_times) = (scheduler.runtime.now(), Mutex::default());
-        Arc::new(Self { scheduler, bucket_index, expected_bytes, started_at, arrival_times })
+        let (started_at, progress) = (scheduler.runtime.now(), Mutex::default());
+        Arc::new(Self { scheduler, bucket_index, expected_bytes, started_at, progress })
     }
 
     /// Completes at `deadline`, or when nothing has arrived for `idle_timeout`.
@@ -43,7 +46,7 @@ impl Transfer {
         let runtime = &self.scheduler.runtime;
         loop {
             let active_at =
-                self.arrival_times.lock().map_or(self.started_at, |times| times.last_part);
+                self.progress.lock().map_or(self.started_at, |progress| progress.last_part);
             let expiry = deadline.min(active_at + idle_timeout);
             if runtime.now() >= expiry {
                 return;
@@ -57,13 +60,20 @@ impl ProgressObserver for Transfer {
     fn record_progress(&self, byte_count: u64) {
         let now = self.scheduler.runtime.now();
         self.scheduler.outage_detector.record_answer(self.bucket_index);
-        let mut arrival_times = self.arrival_times.lock();
-        let times = arrival_times.get_or_insert(ArrivalTimes { headers: now, last_part: now });
-        let part_start = times.last_part.max(times.headers + START_UP_TIME).min(now);
-        times.last_part = now;
-        if byte_count > 0 && self.expected_bytes >= MEASURED_BYTES_MIN {
+        let mut progress = self.progress.lock();
+        let (sample_start, sample_bytes) = (now + START_UP_TIME, 0);
+        let progress =
+            progress.get_or_insert(Progress { last_part: now, sample_start, sample_bytes });
+        progress.last_part = now;
+        progress.sample_bytes += byte_count;
+        if progress.sample_bytes >= self.expected_bytes.clamp(MEASURED_BYTES_MIN, SAMPLE_BYTES) {
             let bandwidth = &self.scheduler.admission.bandwidth;
-            bandwidth.record_part(self.bucket_index, byte_count, now - part_start);
+            bandwidth.record_part(
+                self.bucket_index,
+                progress.sample_bytes,
+                now - progress.sample_start,
+            );
+            (progress.sample_start, progress.sample_bytes) = (now, 0);
         }
     }
 }

@@ -1,6 +1,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use coldtier_storage::backend::Operation;
 use coldtier_storage::{BackendError, CachedObject, Priority};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -79,6 +80,19 @@ async fn hung_prefetch_is_hedged_once_a_query_waits_for_it() {
     let durations = send_queries(&fixture, &object, 10).await;
     assert!(durations.iter().all(|duration| *duration < Duration::from_secs(1)));
     assert_eq!(fixture.client.storage.get_metrics().hedge_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_read_their_own_ranges_when_chunks_are_late() {
+    let fixture = Fixture::new(LENGTH).await;
+    fixture.store.set_script(|request| match &request.operation {
+        Operation::Get { range: Some(range), .. } if range.end - range.start > MIB => {
+            Behavior::HANG
+        }
+        _ => Behavior::NORMAL,
+    });
+    let durations = send_queries(&fixture, &fixture.open_uncached(), 10).await;
+    assert!(durations.iter().all(|duration| *duration < 5 * LATENCY), "{durations:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -90,3 +90,12 @@ async fn saturated_link_is_remembered_until_it_carries_more() {
         assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_read_is_hedged_during_congestion() {
+    let fixture = Fixture::new(16 * MIB).await;
+    fixture.store.limit_bandwidth(60);
+    time_first_query(&fixture, &[0..5 * MIB]).await;
+    fixture.store.set_behaviors([Behavior::HANG]);
+    assert!(time_first_query(&fixture, &[0..100]).await < 4 * LATENCY);
+}
