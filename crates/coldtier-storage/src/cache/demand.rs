@@ -5,6 +5,7 @@
 //! measurements are in `journal/cache-loss.md`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
@@ -16,6 +17,8 @@ use crate::scheduler::Pressure;
 const DECAY_SECONDS: f64 = 1.0;
 /// Below this count, the next miss starts a new period of demand.
 const IDLE_REQUEST_COUNT: f64 = 0.5;
+/// Forwarding can delay a query by this much more than another.
+const REORDERING_TIME: Duration = Duration::from_millis(10);
 /// A little more than the GETs of one cold query.
 const ALLOWED_REQUESTS_MIN: f64 = 16.0;
 /// The GETs of two cold queries that read no unneeded bytes.
@@ -52,24 +55,29 @@ pub(super) struct Demand {
     /// The GETs that they took or, while the object was hot, would have taken.
     request_count: f64,
     updated_at: Option<Instant>,
-    /// The deadline of the first query in this period of demand.
-    earliest_deadline: Option<Instant>,
+    /// The deadlines of the first two queries in this period of demand, in ascending order.
+    earliest_deadlines: Vec<Instant>,
 }
 
 impl Demand {
     pub(super) fn record_round(&mut self, request_count: usize, deadline: Instant, now: Instant) {
         let earlier_count = self.count_requests(now);
-        let earliest = self.earliest_deadline.filter(|_| earlier_count >= IDLE_REQUEST_COUNT);
-        *self = Self {
-            request_count: earlier_count + request_count as f64,
-            updated_at: Some(now),
-            earliest_deadline: Some(earliest.map_or(deadline, |earliest| earliest.min(deadline))),
-        };
+        let deadlines = &mut self.earliest_deadlines;
+        deadlines.retain(|&other| other != deadline && earlier_count >= IDLE_REQUEST_COUNT);
+        deadlines.push(deadline);
+        deadlines.sort_unstable();
+        deadlines.truncate(2);
+        self.request_count = earlier_count + request_count as f64;
+        self.updated_at = Some(now);
     }
 
-    /// Returns whether a query with `deadline` arrived before the others.
+    /// Returns whether a query with `deadline` arrived first, or second by so little that its
+    /// client may have sent it first.
     pub(super) fn is_first_query(&self, deadline: Instant, now: Instant) -> bool {
-        self.count_requests(now) < IDLE_REQUEST_COUNT || Some(deadline) <= self.earliest_deadline
+        let deadlines = &self.earliest_deadlines;
+        self.count_requests(now) < IDLE_REQUEST_COUNT
+            || (deadlines.first().is_none_or(|&first| deadline <= first + REORDERING_TIME)
+                && deadlines.get(1).is_none_or(|&second| deadline <= second))
     }
 
     /// Returns whether the recent GETs are worth more than `cost`.

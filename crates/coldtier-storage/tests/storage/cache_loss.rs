@@ -67,7 +67,7 @@ async fn queries_of_a_hot_object_promote_its_prefetch() {
     object.prefetch(&[0..LENGTH]);
     let durations = send_queries(&fixture, &object, 100).await;
     assert!(durations.iter().all(|duration| *duration < 6 * LATENCY), "{durations:?}");
-    assert_eq!(fixture.store.take_requests().len(), 8 + 4);
+    assert_eq!(fixture.store.take_requests().len(), 2 * 8 + 4);
 }
 
 #[tokio::test(start_paused = true)]
