@@ -191,6 +191,8 @@ SCENARIOS: dict[str, tuple[int, Callable[[Node, str], str], str]] = {
     "saves": (1, measure_saves, f"{ONE_NAMESPACE} 50000"),
     "hot-saves": (1, measure_hot_saves, f"{ONE_NAMESPACE} 50000"),
     "queries": (1, measure_queries_during_ingest, "--namespaces 3 --rows 50000"),
+    "queries-3": (3, measure_queries_during_ingest, "--namespaces 8 --rows 50000"),
+    "millions": (12, measure_ingest, f"{ONE_NAMESPACE} 3000000"),
     "100x1": (1, measure_ingest, f"{ONE_NAMESPACE} 20000 --batch-rows 100 --concurrency 1"),
     "100x32": (2, measure_ingest, f"{ONE_NAMESPACE} 100000 --batch-rows 100 --concurrency 32"),
     "1000x8": (2, measure_ingest, f"{ONE_NAMESPACE} 100000 --batch-rows 1000 --concurrency 8"),
@@ -208,8 +210,12 @@ def run_scenario(
             summary = measure(node, arguments)
         except (OSError, RuntimeError) as error:
             summary = str(error)
-        error_count = node.sum_metric(r'coldtier_http_request\w*_count.*"write".*"(429|5\d\d)"')
-        return f"{name}: {summary}; {error_count:.0f} errors, {node.get_peak_resident_mib()} MiB"
+        refused_count, failed_count = (
+            node.sum_metric(rf'coldtier_http_request\w*_count.*"write".*"{status}"')
+            for status in ("429", r"5\d\d")
+        )
+        errors = f"{refused_count:.0f} refused, {failed_count:.0f} failed"
+        return f"{name}: {summary}; {errors}, {node.get_peak_resident_mib()} MiB"
 
 
 def main() -> None:

@@ -28,8 +28,6 @@ const PART_COUNT_MAX: u64 = 10_000;
 /// A part in flight gives 48 MB/s. An upload of many parts takes the larger count.
 const CONCURRENT_PARTS_MIN: usize = 10;
 const CONCURRENT_PARTS_MAX: usize = 16;
-/// From this length on, the preparation of a part yields to queries.
-const BULK_LENGTH_MIN: u64 = 4 << 20;
 /// Bounds the threads and source buffers of an upload.
 const CONCURRENT_PREPARATIONS_MAX: usize = 2;
 
@@ -118,13 +116,6 @@ impl Upload<'_> {
         &self.destination.object.key
     }
 
-    fn select_pool(&self) -> BlockingClass {
-        match self.destination.object.length {
-            ..BULK_LENGTH_MIN => BlockingClass::Disk,
-            _ => BlockingClass::Bulk,
-        }
-    }
-
     async fn execute(&self, operation: Operation) -> Result<Response, StorageError> {
         self.destination.tiers.storage.execute(self.get_key(), operation, self.context).await
     }
@@ -211,7 +202,7 @@ impl Upload<'_> {
             }
         };
         let (pages, blocks) =
-            tiers.storage.get_runtime().run_blocking(self.select_pool(), encode).await;
+            tiers.storage.get_runtime().run_blocking(BlockingClass::Disk, encode).await;
         if end <= limits.memory_bytes {
             tiers.memory.insert_blocks(&self.token, &blocks);
         }
@@ -230,8 +221,8 @@ impl Upload<'_> {
             Source::Local(UploadSource::File(path)) => {
                 let runtime = self.destination.tiers.storage.get_runtime();
                 let owned_path = path.clone();
-                let read =
-                    runtime.run_blocking(self.select_pool(), move || read_file(&owned_path, range));
+                let read = runtime
+                    .run_blocking(BlockingClass::Disk, move || read_file(&owned_path, range));
                 read.await.map_err(|error| convert_file_error(self.get_key(), path, &error))
             }
             Source::Stored(_) if range.is_empty() => Ok(Vec::new()),
