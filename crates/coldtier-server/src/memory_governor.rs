@@ -16,6 +16,8 @@ const OVERHEAD_BYTES_MAX: u64 = 512 << 20;
 const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
 /// Reclaiming stops, and the caches grow, at this overhead.
 const LOW_WATERMARK_BYTES: u64 = 256 << 20;
+/// A smaller cache would free little memory, and double the bytes that queries read from disk.
+const CACHE_BYTES_MIN: u64 = 64 << 20;
 /// The next poll precedes the time at which this rate of allocation would reach the bound.
 const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
 
@@ -85,8 +87,8 @@ impl CacheLimit {
     /// Sets the limit at which full caches bring resident memory to the low watermark.
     fn fit_to_usage(&mut self, resident_bytes: u64, cached_bytes: u64) {
         let excess_bytes = resident_bytes.saturating_sub(cached_bytes + LOW_WATERMARK_BYTES);
-        self.current_bytes =
-            self.configured_bytes.saturating_sub(excess_bytes).max(self.configured_bytes / 8);
+        let min_bytes = (self.configured_bytes / 8).max(CACHE_BYTES_MIN).min(self.configured_bytes);
+        self.current_bytes = self.configured_bytes.saturating_sub(excess_bytes).max(min_bytes);
     }
 
     /// Never lowers the limit, since `resident_bytes` includes freed memory that was not purged.
