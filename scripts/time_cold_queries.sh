@@ -37,7 +37,11 @@ run_small_sizes &
 run_cold 1 50000 --rows 50000 --namespaces 4 --samples 4 &
 run_cold 2 50000-edits --rows 50000 --namespaces 4 --samples 3 --rate 20 --edits 200 &
 run_cold 3 1000000 --rows 1000000 --namespaces 1 --samples 2 &
-wait
+exit_status=0
+for process_id in $(jobs -p); do
+  wait "$process_id" || exit_status=1
+done
 
 echo "count, failed, p50 ms, p99 ms, max ms, recall, round trips, GETs, MB"
 grep -E '^(all cold|all bursts|slowest|error|violation)' -- *.txt | tr -s ' '
+exit "$exit_status"
