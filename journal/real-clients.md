@@ -96,9 +96,10 @@ With 32 test threads on two cores, four multi-process tests failed in two runs. 
 | Test | Cause | Change |
 |---|---|---|
 | Deploy without a failed request | The starved nodes answered 429, and the draining one closed connections that the client still used | Tests reserve cores; the assertion and workload are the same |
-| Disk cache after SIGKILL | A disk read took over 250 ms, after which a node reads the store by design | The same |
+| Disk cache after SIGKILL | A disk read took over 250 ms, after which a node reads the store by design. With reserved cores it failed again, beside two other suites | The store refuses the segment from the kill onward, and a scan must succeed |
 | Hot tenant | It checked one answer in 80, and a slow machine gave fewer | It checks every answer |
 | One read for a small namespace | A delay of 60 ms provokes a hedge, so the mean was 1.12 | It asserts one round trip, and a mean within the hedge budget. `cold_queries` still asserts exactly one planned read |
+| Requests of a cold query, found later with three suites at once | Slow transfers made the node split a round into 16 reads, to save bytes | The node counts the reads that it adds, and the test allows exactly that many more |
 
 Reading the code found another: `dev --listen HOST:0` chose ephemeral ports and released them before its nodes bound them.
 The nodes now bind port 0 themselves.

@@ -241,7 +241,8 @@ impl CachedObject {
         let (missing, mut joined) = join_reads(&pending, kind, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let mut reads = plan_round(&missing, context, pressure);
+        let (mut reads, split_count) = plan_round(&missing, context, pressure);
+        self.tiers.storage.record_split_reads(split_count);
         if has_demand {
             self.object.demand.lock().record_round(reads.len(), context.deadline, now);
         }
@@ -275,12 +276,13 @@ impl CachedObject {
     }
 }
 
-/// Saves bytes while bandwidth is the scarcest resource, and requests while those are.
+/// Saves bytes while bandwidth is the scarcest resource, and requests while those are. Returns the
+/// reads, and the number of them that only save bytes.
 fn plan_round(
     ranges: &[Range<u64>],
     context: &RequestContext,
     pressure: Pressure,
-) -> Vec<Range<u64>> {
+) -> (Vec<Range<u64>>, usize) {
     let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
     let factor = match context.priority {
         _ if is_throttled => 1.0,
@@ -290,14 +292,18 @@ fn plan_round(
     let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
     let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
     let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
-    loop {
-        let reads =
-            CostModel::for_foreground(ranges, request_cost, is_request_limited).plan_reads(ranges);
-        if reads.len() <= SPLIT_READS_MAX || request_cost >= context.request_cost {
-            return reads;
+    let plan_reads =
+        |cost| CostModel::for_foreground(ranges, cost, is_request_limited).plan_reads(ranges);
+    let merged_reads = plan_reads(context.request_cost);
+    while request_cost < context.request_cost {
+        let reads = plan_reads(request_cost);
+        if reads.len() <= SPLIT_READS_MAX {
+            let split_count = reads.len().saturating_sub(merged_reads.len());
+            return (reads, split_count);
         }
-        request_cost = context.request_cost.min(2 * request_cost);
+        request_cost *= 2;
     }
+    (merged_reads, 0)
 }
 
 /// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.

@@ -172,6 +172,10 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn record_split_reads(&self, read_count: usize) {
+        self.metrics.lock().split_read_count += read_count as u64;
+    }
+
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         let partition = self.select_partition(key, true);
         let is_throttled = self.health.lock().was_throttled(partition, self.runtime.now());

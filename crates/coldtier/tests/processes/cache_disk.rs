@@ -4,12 +4,14 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use coldtier_bench::client::decode_rows;
 use coldtier_bench::{Disk, LocalCluster};
-use coldtier_simstore::LogQuery;
+use coldtier_simstore::{Fault, FaultKind};
 
 use crate::namespace::Namespace;
 use crate::support::{
-    create_client, create_config, read_metric, reserve_cluster_cores, reserve_core, wait_until,
+    create_client, create_config, list_namespace_objects, read_metric, reserve_cluster_cores,
+    reserve_core, wait_until,
 };
 
 /// The memory cache is much smaller than the namespace, so that queries read the disk.
@@ -42,17 +44,26 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
     let _reservation = reserve_cluster_cores().await;
     let (mut cluster, mut namespace) = start_node().await;
     wait_until_on_disk(&namespace).await;
+    cluster.kill_node(0);
+    let store = cluster.create_store_client().unwrap();
+    // A node bypasses a slow disk, so the store refuses the segment. Only the disk can then supply it.
+    let refusal = Fault::new(FaultKind::Error { status: 403 });
+    let keys =
+        list_namespace_objects(&cluster, &namespace.name).await.into_iter().map(|(key, _)| key);
+    let faults = keys
+        .filter(|key| !key.ends_with("/head"))
+        .map(|key| Fault { key_contains: Some(key), ..refusal.clone() });
+    store.set_faults(&Vec::from_iter(faults)).await.unwrap();
     cluster.restart_node(0, Disk::Kept).await.unwrap();
     let recovered_bytes = read_metric(&cluster, "disk_cache_bytes").await;
-    let scan = namespace.build_scan();
-    let store = cluster.create_store_client().unwrap();
-    let from_sequence = store.get_counters().await.unwrap().next_log_sequence;
-    namespace.verify_query(&scan).await;
-    // Hedging may repeat the read of the head, but no segment may be read.
-    let log_query = LogQuery { from_sequence, key_contains: Some("/cached/".into()), limit: None };
-    let reads = store.get_log(&log_query).await.unwrap().entries;
-    let mut query_reads = reads.iter().filter(|read| read.priority.as_deref() == Some("query"));
-    assert!(query_reads.all(|read| read.key.ends_with("/head")), "{reads:#?}");
+    let (client, scan) = (create_client(&cluster), namespace.build_scan());
+    wait_until("the disk supplies a whole scan", async || {
+        let Ok(response) = client.send_query(0, &namespace.name, &scan).await else { return false };
+        namespace.oracle.verify_response(&scan, &decode_rows(&response.body).unwrap()).unwrap();
+        true
+    })
+    .await;
+    store.set_faults(&[]).await.unwrap();
     let vector_bytes = 4000 * 768 * 2;
     assert!(recovered_bytes > vector_bytes, "recovered {recovered_bytes} bytes");
     wait_until_on_disk(&namespace).await;
