@@ -14,9 +14,10 @@ const REQUEST_COST: f64 = (768 << 10) as f64;
 /// The most neighbors in clusters that are not read, as a share of all. The model overestimates it.
 const MISSED_SHARE_MAX: f64 = 0.03;
 
-/// Where a filter has removed most near rows, the neighbors are outliers of their clusters, which
-/// ranks predict less well. The share falls with the density of the leading matches, to this factor.
-const OPPOSED_SHARE_FACTOR_MIN: f64 = 0.4;
+/// Behind a sparse filter, or one that removes most near rows, ranks predict the neighbors less well.
+/// The share then falls by up to this factor.
+const FILTERED_SHARE_FACTOR_MIN: f64 = 0.4;
+const SPARSE_SELECTIVITY_MAX: f64 = 0.005;
 
 /// This many leading matches per neighbor are always read. The model would give a few near matches
 /// more neighbors than they have rows, so they get the weight per row of the last of them.
@@ -61,11 +62,10 @@ pub(super) fn retain_cheap_clusters(
         return;
     }
 
-    let leading_share = f64::from(clusters[last_required_rank].depth) / f64::from(model.row_count);
-    let leading_density = required_count as f64 / (leading_share * match_count as f64);
-    // Half of the mean density is within the variation of a directory.
-    let missed_share =
-        MISSED_SHARE_MAX * (2.0 * leading_density).clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
+    let missed_share = compute_missed_share(
+        match_count as f64 / f64::from(model.row_count),
+        required_count as f64 / f64::from(clusters[last_required_rank].depth),
+    );
     let unprobed_count = match_count - clusters.iter().map(|c| c.match_count).sum::<usize>();
     let end_depth = clusters.last().map_or(0, |cluster| cluster.depth);
     let unprobed_weight = unprobed_count as f64 * model.compute_row_weight(end_depth..u32::MAX);
@@ -86,6 +86,14 @@ pub(super) fn retain_cheap_clusters(
     }
     let mut is_kept = is_kept.into_iter();
     clusters.retain(|_| is_kept.next() == Some(true));
+}
+
+/// `leading_selectivity` is the share of matches among the rows up to the last required cluster.
+fn compute_missed_share(selectivity: f64, leading_selectivity: f64) -> f64 {
+    let density =
+        if selectivity > SPARSE_SELECTIVITY_MAX { leading_selectivity / selectivity } else { 0.0 };
+    // Half of the mean density is within the variation of a directory.
+    MISSED_SHARE_MAX * (2.0 * density).clamp(FILTERED_SHARE_FACTOR_MIN, 1.0)
 }
 
 /// Returns the clusters, of which the required ones have infinite weight, and their total weight
