@@ -4,8 +4,9 @@
     pip install numpy faiss-cpu
     experiments/code-width/model.py CORPUS_DIRECTORY
 
-Each query ranks its 300 nearest rows and those of all other queries, so probing plays no part. The costs
-are those of a cold query that reads all codes, and reranks enough rows for a prose recall of 0.98.
+Each query ranks its 300 nearest rows and those of all other queries, so probing plays no part.
+The costs are those of a cold query that reads all codes, and reranks enough rows for a prose
+recall of 0.98.
 """
 
 import runpy
