@@ -51,13 +51,16 @@ impl Routing {
         let (map, is_query) = (self.cluster.get_map(), request.is_query());
         let tenure_epoch = map.get_slot(request.key_slot).epoch;
         let next_header = ForwardHeader { tenure_epoch, is_relayed: header.is_some(), write: None };
+        let mut failed_server = None;
         if is_query
             && header.is_none()
             && self.exceeds_load_share(&request.name)
             && let Some(server) = self.choose_server(&map, &request.name)
-            && let Some(response) = self.forward_read(&request, &[server], next_header).await
         {
-            return response;
+            match self.forward_read(&request, &[server], next_header).await {
+                Some(response) => return response,
+                None => failed_server = Some(server.incarnation),
+            }
         }
 
         let is_remote = |owner: &&Member| owner.incarnation != self.cluster.get_incarnation();
@@ -84,11 +87,11 @@ impl Routing {
         // The receiver of a relayed read must answer it, and only the owner is certain to be loaded.
         let may_choose = is_query && header.is_none();
         let server = may_choose.then(|| self.choose_server(&map, &request.name)).flatten();
-        let peers: &[_] = match server {
-            Some(server) if server.incarnation != owner.incarnation => &[server, owner],
-            _ => &[owner],
-        };
-        if let Some(response) = self.forward_read(&request, peers, next_header).await {
+        let mut peers = Vec::from_iter(server.into_iter().chain([owner]));
+        peers.dedup_by_key(|peer| peer.incarnation);
+        // A second wait for a paused node would leave no time for a cold query.
+        peers.retain(|peer| Some(peer.incarnation) != failed_server);
+        if let Some(response) = self.forward_read(&request, &peers, next_header).await {
             return response;
         }
         self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::environment::ProcessState;
+use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster};
 
 const NODE_COUNT: usize = 4;
@@ -150,4 +150,19 @@ async fn replica_that_loses_its_owner_reads_storage() {
     let started_at = Instant::now();
     assert_eq!(clients[2].read_value().await, Ok(1));
     assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn loading_replicas_wait_only_once_for_a_paused_owner() {
+    let (cluster, clients) = start_cluster().await;
+    write_large_object(&clients[0]).await;
+    cluster.set_storage_fault(1..NODE_COUNT, Some(StorageFault::DelayData(Duration::from_secs(9))));
+    make_hot(&clients[..1]).await;
+    cluster.set_storage_fault(1..NODE_COUNT, None);
+
+    cluster.set_state(0, ProcessState::Paused);
+    let started_at = Instant::now();
+    let values = join_all(clients[1..].iter().map(Client::read_value)).await;
+    assert_eq!(values, vec![Ok(0); NODE_COUNT - 1]);
+    assert!(started_at.elapsed() < Duration::from_millis(1200), "{:?}", started_at.elapsed());
 }
