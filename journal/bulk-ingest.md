@@ -2,13 +2,96 @@
 
 ## Problem
 
-The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. One namespace
-took about 13,000 rows/s until the last acknowledgement and 5,400 until it had settled. Loaders also saw missed deadlines.
-
-**Neither target is met for namespaces of 50,000 rows and more.** Every figure here is from a 32-core machine at a load average of 50 to 170, so processor
-times are inflated and wall times say little.
+The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. After [a first attempt](#the-first-attempt)
+the figures were 9,000 and 3,800. **The second target is now met and the first is not**; [the manual](../docs/performance.md#writes) has the results.
+Unless stated, figures here are single runs on pinned cores of a shared machine, where the same work varies by a factor of 1.5.
 
 ## Roofline
+
+| Work for each row | Limit | Before | Cause |
+|---|---|---|---|
+| 2,400 byte products of 768 elements in a merge: 1,536 for shaping, 256 for calibration, the rest for k-means | 5 µs, at 128 multiplications a cycle | 33 µs | A horizontal sum and scalar bookkeeping for each product |
+| 110 sign changes of noise shaping | 2 µs | About 14 µs | An `f32` update and a scalar search for the next sign |
+| Tokenizing, inverting and compressing, in every build | | 11 µs | |
+| Builds of a row in a load of 500,000 | 2: the write and the last merge | 5.3 | Merges that only doubled their largest input |
+| The last merge of 1M rows: 2 GB in and 2 GB out, with 128 MiB in flight | 5 s | | |
+
+The first attempt concluded that the products wait for the second-level cache, and that merges must keep their inputs' clusters, codes and postings.
+Both were wrong guesses: the kernel was the wrong one, and with the right one a rebuild is cheap enough to keep one code path for writes and merges.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| Byte products are matrix products on panels of 16 columns, with no horizontal sum. The descent updates `i16` sums and tests 32 signs at once. Calibration starts from a sampled distance bound | Building 50,000 rows on one core: 59, 80 and 83 µs a row became 37, 38 and 45 |
+| Read tasks stage their rows; rows and codes are written at the same time; vectors are classified while staged; uploads read straight into cache blocks | With the previous change, the last merge of 500,000 rows on 6 cores built in 8.6 s instead of 14.2. Not measured alone |
+| A larger fan-in during bulk loads, and an object limit that grows with the namespace | Write amplification at 500,000 rows: 4.5 and 5.3 became 3.7 |
+| These three together, at 500,000 rows on 6 cores | 1,785 rows per CPU second became 3,750, and 91 s became 52 |
+| `disable_backpressure` quadruples the limit | 1M rows on 12 idle cores: amplification 3.9 to 3.0, and 75 s to 59 s |
+| The tail of a large namespace is not compressed, and small merge inputs share one read task | Builds inside writes and commits: 25% to 15% of the samples at 40 saves a second. Flushes write more bytes |
+| A write condition is compiled once | Not measured |
+
+Recall is unchanged within the noise of the calibration. On 30,000, 40,000, 45,000 and 49,875 Django rows, prose had 0.972, 0.975, 0.983 and 0.973 before, and has 0.970, 0.978, 0.978 and 0.970.
+
+## Merge policy
+
+`experiments/merge-policy/model.py` steps through a load with assumed costs. Cells are rows/s until settled; write amplification; the longest wait of a write.
+The object limit is 12 times a power of the row count over 50,000. A lazy merge waits for 45% of the limit that larger objects leave.
+
+| Exponent | Merges | 1M rows, 12 cores | 1M rows, 3 cores | 5M rows, 3 cores |
+|--:|---|---|---|---|
+| 0 | Eager (before) | 17,828; 5.5; 2 s | 10,635; 5.9; 3 s | 9,131; 7.2; 19 s |
+| 0 | Lazy | 15,781; 4.8; 2 s | 11,214; 4.8; 3 s | 9,473; 6.4; 12 s |
+| 0.18 | Eager | 21,024; 5.6; 1 s | 12,491; 5.4; 3 s | 10,231; 6.8; 4 s |
+| **0.18** | **Lazy** | 20,845; 3.9; 1 s | 13,973; 4.1; 4 s | 12,618; 5.1; 4 s |
+| 0.27 | Lazy | 21,656; 3.8; 1 s | 15,370; 3.8; 2 s | 13,529; 4.8; 4 s |
+| 0.18 | Lazy, cancelled when settling begins | 20,845; 3.9; 1 s | 14,164; 3.9; 4 s | 12,618; 5.1; 4 s |
+
+The model predicts the measured amplification, but its rates are too high: it assumes 12 s for the last merge of 1M rows, which took 24 s.
+Shares from a third to a half differ little. Cancelling gains too little and was not built. After a write that fits the tail, merges are eager as before.
+
+### Cold queries during a load
+
+Caches were dropped before each query, every few seconds of a load. Cells are GETs at 200,000 to 500,000 rows, where twice the budget is 46 to 60, and about 16 more for hybrid search.
+Every query took at most 3 rounds.
+
+| Version | Objects | Vector | Keyword | Hybrid | Hybrid MB |
+|---|---|---|---|---|---|
+| Before | 9 to 12 | 39 to 58 | 30 to 46 | 152 to 189 | 26 to 34 |
+| The new policy | 13 to 17 | 74 to 105 | 35 to 54 | 223 to 286 | 27 to 44 |
+| **And a least request cost that grows with fragmentation** | 12 to 17 | 52 to 87 | 32 to 49 | 79 to 112 | 52 to 79 |
+
+A fragmented namespace exceeds the byte budget, so the planner priced a request at its minimum, which fell with each object. The minimum now rises with the square of the share
+of rows outside the largest segment. These states **still exceed twice the GET budget**, vector search by more than before. The slowest query took 431 ms.
+
+## A hot namespace
+
+A saved row is built about 6.4 times: once by its write, 1.4 times in the tail, 2.75 times by flushes and 1.25 times in tiers. Smaller flushes only move rewrites to the tiers.
+In the saturated mix with writes, builds and merges are 15% of the processor time, yet throughput falls from 2,076 to 896 queries a second. Most of the loss is in the queries,
+which look up every term in each segment and discount deleted rows. Keeping fewer segments would cost about as much in merges as it saves, by estimate.
+
+## What failed
+
+- **Lowering the warm p99 on a core that also ingests.** A profile showed runs of 12 to 25 ms in which only threads of normal priority ran: disk cache writes, page faults and SHA-256.
+  `experiments/low-priority-uploads.patch` lowers the priority of that work and yields while it receives a body. The p99 was 10.9 to 16.6 ms without it, 9.5 to 31 ms with a part of it and 11.4 ms with all of it.
+  Time slices of 0.5 ms for the request threads gave 12 to 21 ms, and `SCHED_IDLE` for builds 20 ms. The noise exceeds any gain. The request thread still does the socket I/O of bulk data.
+
+## What would close the gap
+
+On 12 idle cores, 1M rows were acknowledged after 46 s. Then came 5 s of settling delay and the last merge: 6 s of reading, 15 s of building and 3 s of uploading, one after another.
+
+- The page checksums depend on the object's length, so an upload cannot start before the build ends.
+- A base of several objects with shared centroids would need no last merge, but a new format and query plan.
+- Reusing postings and compressed strings would save about a quarter of a merge.
+
+## The first attempt
+
+One namespace took about 13,000 rows/s until the last acknowledgement and 5,400 until it had settled. Loaders also saw missed deadlines.
+
+**Neither target was met for namespaces of 50,000 rows and more.** Every figure here is from a 32-core machine at a load average of 50 to 170, so processor
+times are inflated and wall times say little.
+
+### Roofline
 
 A row is 4.7 KB of JSON and 2.05 KB stored. Profiles give about 27 µs of user time to build it into a segment, 35 µs more for noise
 shaping in a segment of 8,192 rows or more, and about 50 µs once for receiving, parsing, and the kernel's share of copies and page faults.
@@ -24,9 +107,9 @@ shaping in a segment of 8,192 rows or more, and about 50 µs once for receiving,
 
 So a single namespace is bound by merge latency under the object limit, and a core by write amplification times the cost of a build.
 
-## Merge policy
+### Merge policy
 
-`experiments/merge-policy/model.py` steps through a load with assumed merge costs. Cells are rows/s until settled; write amplification; the longest wait of a write.
+An earlier version of the model stepped through a load with assumed merge costs. Cells are rows/s until settled; write amplification; the longest wait of a write.
 
 | Object limit | Least growth of a merge | Long merges | 1M rows, 12 cores | 1M rows, 1 core | 5M rows, 1 core |
 |--:|--:|---|---|---|---|
@@ -42,7 +125,7 @@ The waits had a simple cause. A tier is a prefix of the objects by size, so a lo
 Only a higher limit gains throughput and removes the waits at 5M rows. It was not raised, because each object costs a cold query at least
 two GETs in every committed state. Reaching 20,000 rows/s also needs merges that keep clusters, codes and postings instead of rebuilding them.
 
-## Changes
+### Changes
 
 | Change | Its own effect |
 |---|---|
@@ -59,13 +142,13 @@ part. The profile is flat, and the dot products turned out to wait for the secon
 Noise shaping arrived during this work and costs more than these changes gain: 4,836 to 5,012 rows per CPU second without it, 3,771 to 3,880 with it, for
 namespaces of 50,000 rows. Leaving it out of intermediate merges would save half of that, but any merge's output can become the settled base.
 
-## What failed
+### What failed
 
 - **Bulk builds at nice 10.** On a busy machine they got so little time that writes missed their deadline of 12 s. At nice 3, with
   the longer deadline, one write of 1,142 failed in a sweep of batch sizes at a load average of 160.
-- **`disable_backpressure`.** Honoring it means committing states that exceed the cold budget. `true` is now a 400.
+- **`disable_backpressure`.** Honoring it means committing states that exceed the cold budget. `true` was a 400.
 
-## Earlier write runs
+### Earlier write runs
 
 These ran on an oversubscribed machine; [the manual](../docs/performance.md) has the current figures.
 

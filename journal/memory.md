@@ -13,7 +13,7 @@ thread reached 1,372 MiB while it loaded 200,000 rows into one namespace. With 4
 | Large bodies | 256 MiB at each of three stages | 96 MiB at each, and 32 MiB more that one namespace cannot take from clients |
 | A parsed and bound write | 1.25 times its body, until the commit | Freed during the build; at most 48 MiB of bodies are in that stage |
 | Merges | Four of up to 64 MiB in memory, at over twice that each, and two that spill | Spill above 8 MiB; admitted by estimated memory in three size classes |
-| A merge's spill buffers | 32 MiB each | 4 MiB each |
+| A merge's spill buffers | 32 MiB each | 1 MiB each |
 | HTTP read buffers | Up to 408 KiB a connection, kept while idle | 64 KiB |
 | An inline segment | The builder's vector with its spare capacity, which the head cache did not count | An exact copy |
 | A decoded head | 17.7 KB for two rows, counted as 10.2 KB | Counted by attribute, with smaller roots |

@@ -3,111 +3,122 @@
 Sizes are in rows. A write waits while the namespace has the maximum number of objects.
 """
 
-import itertools
 import statistics
+from collections.abc import Callable
 from dataclasses import dataclass
 
-STEP_SECONDS = 0.04
+STEP_SECONDS = 0.05
 BATCH_ROWS = 5000
 LONG_MERGE_ROWS = 120_000
-MIB_PER_ROW = 0.0021
 SETTLE_SECONDS = 5
-
-
-@dataclass
-class Policy:
-    object_count_max: int
-    growth_factor: float
-    limits_long_merges: bool
+WRITE_CPU_SECONDS, WRITE_ROW_RATE_MAX, WRITER_COUNT = 55e-6, 36_000, 4
+MERGE_CPU_SECONDS, MERGE_ROW_RATE_MAX, MERGE_FIXED_SECONDS = 40e-6, 85_000, 0.5
 
 
 @dataclass
 class Merge:
     inputs: list[int]
-    remaining_seconds: float
+    remaining_rows: float
+    remaining_seconds: float = MERGE_FIXED_SECONDS
+
+    def is_long(self) -> bool:
+        return sum(self.inputs) > LONG_MERGE_ROWS
 
 
-def count_tier(sizes: list[int], growth_factor: float) -> int:
-    counts = range(len(sizes), 1, -1)
-    return next((n for n in counts if sizes[n - 1] * growth_factor <= sum(sizes[:n])), 0)
+@dataclass
+class Policy:
+    limit_exponent: float
+    # With a share of 0, the smallest objects merge as soon as 4 of them double every input.
+    fan_in_share: float
+    cancels_when_idle: bool = False
 
 
-def select_inputs(policy: Policy, sizes: list[int], merges: list[Merge], is_full: bool) -> slice:
-    is_long = [sum(merge.inputs) > LONG_MERGE_ROWS for merge in merges]
-    has_long_merge = policy.limits_long_merges and any(is_long)
-    while has_long_merge and sum(sizes) > LONG_MERGE_ROWS:
+def count_tier(sizes: list[int], get_growth_factor: Callable[[int], float]) -> int:
+    def is_tier(count: int) -> bool:
+        largest = sizes[count - 1]
+        return max(2, get_growth_factor(largest)) * largest <= sum(sizes[:count])
+
+    return next(filter(is_tier, range(len(sizes), 1, -1)), 0)
+
+
+def select_inputs(policy: Policy, sizes: list[int], merges: list[Merge], limit: int) -> slice:
+    all_sizes = sizes + [size for merge in merges for size in merge.inputs]
+
+    def compute_fan_in(largest: int) -> float:
+        return policy.fan_in_share * (limit - sum(size > 2 * largest for size in all_sizes))
+
+    is_long = [merge.is_long() for merge in merges]
+    while any(is_long) and sum(sizes) > LONG_MERGE_ROWS:
         sizes = sizes[:-1]
-    count = count_tier(sizes, policy.growth_factor)
-    if count < 4:
-        if not merges and len(sizes) > policy.object_count_max // 2:
-            count = max(count_tier(sizes, 2), 2)
-        else:
-            count = count_tier(sizes, 2) if has_long_merge and is_full and all(is_long) else 0
-    is_limited = policy.limits_long_merges and sum(sizes[:count]) > LONG_MERGE_ROWS
-    return slice(max(0, count - 4) if is_limited else 0, count)
+    count, doubling_count = count_tier(sizes, compute_fan_in), count_tier(sizes, lambda _: 2)
+    if count < 4 and not merges and len(sizes) > limit * (0.75 if policy.fan_in_share else 0.5):
+        count = max(doubling_count, 2)
+    elif count < 4:
+        count = doubling_count if len(all_sizes) >= limit and merges and all(is_long) else 0
+    if sum(sizes[:count]) <= LONG_MERGE_ROWS:
+        return slice(count)
+    return slice(max(0, count - max(4, int(compute_fan_in(sizes[count - 1])))), count)
 
 
-def list_admitted_merges(merges: list[Merge]) -> list[Merge]:
-    admitted = [merge for merge in merges if sum(merge.inputs) > LONG_MERGE_ROWS][:1]
-    memory_mib = 0.0
-    for merge in merges:
-        if sum(merge.inputs) <= LONG_MERGE_ROWS:
-            memory_mib += 24 + min(64, sum(merge.inputs) * MIB_PER_ROW / 3)
-            admitted += [merge] * (memory_mib <= 128)
-    return admitted
-
-
-def simulate_load(policy: Policy, row_count: int, has_one_core: bool) -> tuple[float, float, float]:
+def simulate_load(policy: Policy, row_count: int, core_count: int) -> tuple[float, float, float]:
     """Returns rows per second until settled, write amplification and the longest wait."""
-    row_seconds, fixed_seconds = (50e-6, 0.1) if has_one_core else (22e-6, 0.45)
     sizes: list[int] = []
     merges: list[Merge] = []
-    seconds = built_rows = wait_seconds = wait_seconds_max = 0.0
+    seconds = built_rows = wait_seconds = wait_seconds_max = settle_at = 0.0
     loaded_rows, written_rows = 0, row_count
-
-    def is_full() -> bool:
-        return len(sizes) + sum(len(merge.inputs) for merge in merges) >= policy.object_count_max
-
-    while loaded_rows < row_count or merges:
-        admitted = list_admitted_merges(merges)
-        writer_weight = 4 * (loaded_rows < row_count and built_rows < BATCH_ROWS)
-        share = 1 / max(1, len(admitted) + writer_weight) if has_one_core else 1
-        if writer_weight:
-            built_rows += STEP_SECONDS * (share * 4 / 70e-6 if has_one_core else 45_000)
-        if loaded_rows < row_count and built_rows >= BATCH_ROWS:
-            wait_seconds = wait_seconds + STEP_SECONDS if is_full() else 0
-            wait_seconds_max = max(wait_seconds_max, wait_seconds)
-            if not is_full():
+    while (
+        loaded_rows < row_count or seconds < settle_at or (merges and not policy.cancels_when_idle)
+    ):
+        limit = int(12 * max(1, loaded_rows / 50_000) ** policy.limit_exponent)
+        running = [m for m in merges if m.is_long()][:1]
+        running += [m for m in merges if not m.is_long()][:2]
+        is_building = built_rows < min(WRITER_COUNT * BATCH_ROWS, row_count - loaded_rows)
+        write_cores = is_building * min(
+            core_count * 4 / (4 + len(running)), WRITE_ROW_RATE_MAX * WRITE_CPU_SECONDS
+        )
+        built_rows += STEP_SECONDS * write_cores / WRITE_CPU_SECONDS
+        if built_rows >= BATCH_ROWS:
+            wait_seconds += STEP_SECONDS
+            if len(sizes) + sum(len(merge.inputs) for merge in merges) < limit:
                 sizes.append(BATCH_ROWS)
                 built_rows, loaded_rows = built_rows - BATCH_ROWS, loaded_rows + BATCH_ROWS
-        for merge in admitted:
-            merge.remaining_seconds -= STEP_SECONDS * share
-            if merge.remaining_seconds <= 0:
+                wait_seconds_max, wait_seconds = max(wait_seconds_max, wait_seconds), 0
+                settle_at = seconds + SETTLE_SECONDS
+        busy_count = sum(merge.remaining_rows > 0 for merge in running)
+        for merge in running:
+            if merge.remaining_rows > 0:
+                rate = (core_count - write_cores) / busy_count / MERGE_CPU_SECONDS
+                merge.remaining_rows -= STEP_SECONDS * min(rate, MERGE_ROW_RATE_MAX)
+            elif merge.remaining_seconds > 0:
+                merge.remaining_seconds -= STEP_SECONDS
+            else:
                 merges.remove(merge)
                 sizes.append(sum(merge.inputs))
+                written_rows += sizes[-1]
         sizes.sort()
-        while inputs := sizes[(selected := select_inputs(policy, sizes, merges, is_full()))]:
+        while inputs := sizes[(selected := select_inputs(policy, sizes, merges, limit))]:
             del sizes[selected]
-            written_rows += sum(inputs)
-            merges.append(Merge(inputs, fixed_seconds + sum(inputs) * row_seconds))
+            merges.append(Merge(inputs, sum(inputs)))
         seconds += STEP_SECONDS
-    if sum(sizes[:-1]) > 0.1 * sizes[-1]:
-        written_rows, seconds = written_rows + row_count, seconds + row_count * row_seconds
-    return row_count / (seconds + SETTLE_SECONDS), written_rows / row_count, wait_seconds_max
+    if merges or sum(sizes[:-1]) > 0.1 * sizes[-1]:
+        written_rows += row_count
+        seconds += row_count / min(core_count / MERGE_CPU_SECONDS, MERGE_ROW_RATE_MAX)
+    return row_count / seconds, written_rows / row_count, wait_seconds_max
 
 
 def main() -> None:
     million = [650_000, 800_000, 1_000_000, 1_200_000]
-    loads = [(million, False), (million, True), ([3_500_000, 5_000_000], True)]
-    print("rows/s, amplification, longest wait for: 1M on 12 cores; 1M on 1 core; 5M on 1 core")
-    for options in itertools.product((12, 24), (2, 3), (False, True)):
+    loads = [(million, 12), (million, 3), ([3_500_000, 5_000_000], 3)]
+    print("rows/s, amplification, longest wait for: 1M on 12 cores; 1M on 3 cores; 5M on 3 cores")
+    policies = [Policy(exponent, share) for exponent in (0, 0.18, 0.27) for share in (0, 0.45)]
+    for policy in [*policies, Policy(0.18, 0.45, cancels_when_idle=True)]:
         cells = []
-        for row_counts, has_one_core in loads:
-            results = [simulate_load(Policy(*options), n, has_one_core) for n in row_counts]
+        for row_counts, core_count in loads:
+            results = [simulate_load(policy, row_count, core_count) for row_count in row_counts]
             rates, factors, waits = zip(*results, strict=True)
             mean_rate, mean_factor = statistics.mean(rates), statistics.mean(factors)
             cells.append(f"{mean_rate:,.0f}; {mean_factor:.1f}; {max(waits):.0f} s")
-        print(Policy(*options), *cells, sep=" | ")
+        print(policy, *cells, sep=" | ")
 
 
 if __name__ == "__main__":
