@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. After [a first attempt](#the-first-attempt)
-the figures were 9,000 and 3,800. **The second target is now met and the first is not**; [the manual](../docs/performance.md#writes) has the results.
+the figures were 9,000 and 3,800. **The second target is now met in four of five runs, and the first is not**; [the manual](../docs/performance.md#writes) has the results.
 Unless stated, figures here are single runs on pinned cores of a shared machine, where the same work varies by a factor of 1.5.
 
 ## Roofline
