@@ -77,7 +77,7 @@ allocations at that point, so most of the excess was in no data structure.
 | Each blocking thread keeps allocator pages, and disk reads started a thread for each 16 ranges | 519 MiB resident with a 64 MiB cache. Even with 42 threads and no retention, 74 MiB of live allocations take 255 | 8 reading threads and one writing; 330 to 380 MiB |
 | Any number of queries could hold the bytes of their earlier rounds | 64 exact searches: 4,446 MiB with the default cache | Reservations; with the governor, 883 MiB in the same 7 s |
 | Any number of large results could be built at once | 16 results of 10,000 vectors: 1,436 MiB, and 965 with the governor | A budget for results above 1,000 rows; 644 MiB, in 3.3 s instead of 2.4 |
-| Idle connections keep read buffers of up to 408 KiB, and the pools had no useful limit | 60 to 90 MiB with one bucket and no peer. The effect of 48 buckets and 300 peers was not measured | The buckets share 256 idle connections, or have 12 each; a peer has 32, with 64 KiB buffers |
+| Idle connections keep read buffers of up to 408 KiB, and the pools had no useful limit | 60 to 90 MiB with one bucket and no peer. The effect of 48 buckets and 300 peers was not measured | Limits for each bucket; a peer has 32 idle connections, with 64 KiB buffers |
 
 **Wrong guesses:** that slices pinned large response buffers (the page decoder copies), and that decoded heads or deletion caches were
 large (neither appeared in the profile).
@@ -86,7 +86,7 @@ large (neither appeared in the profile).
 
 Budgets cannot make the bound hold. Their worst cases add up to about a GiB, one budget would need an order of acquisition across nodes,
 and none sees the first three rows above. So the thread that purged now also resizes the caches. Above the cache plus 320 MiB it purges, and then evicts
-down to the cache plus 256 MiB; below that the caches grow back. They keep an eighth of their size. Since it knows what heads use, blocks get the rest
+down to the cache plus 256 MiB; below that the caches grow back. They keep an eighth of their size, and 64 MiB: a cache of 64 MiB that shrank to 8 read up to 55% more from disk and saved about 30 MiB. Since it knows what heads use, blocks get the rest
 instead of a fixed three quarters.
 
 | Single runs of the reproduction | Peak MiB | First queries p99, ms | All queries p50, p99, ms |
@@ -121,3 +121,6 @@ first query could then wait for a permit that a further query held during a slow
 
 Encoded responses that clients or forwarders have not read, and client connections, have no budget; the caches yield to them. With a cache of 64 MiB there is nothing
 to yield: a node whose queries loaded 650 MB in shared reads reached 721 MiB. [The manual](../docs/performance.md#memory) lists the cases.
+
+Under constant eviction of small disk reads, a default cache held only 200 to 260 MiB, with about 810 MiB resident. The likely cause is again the pages of many threads and size classes.
+A slab allocator for blocks would return that memory to the cache, but ranges would no longer be contiguous.

@@ -109,11 +109,65 @@ and its own first requests had counted as such activity for 5 s. That is fixed. 
 thread wake-ups a query, a quarter of the profile, and colder caches. It cancels this page's gains when one saturated
 thread serves a few namespaces. A throttled thread that took an account's next query without sleeping would avoid most of it.
 
+## From the device
+
+The first test with a dropped page cache and merges (8 namespaces, 64 MiB of memory) read 2 MB and took 10 ms of CPU time a query, mostly in the kernel. Single runs at a load average of 75 and more:
+
+| Build | p50, p99 ms | GB from the device |
+|---|---|--:|
+| With the governor of `memory.md` | 36, 235 | 8.5 |
+| Speculative ranges are not read from disk, and `POSIX_FADV_RANDOM` | 19, 106 | 7.0 |
+| The three changes below, which were measured together | 6.5, 38 | 2.8 |
+
+- A speculative read of all codes saves an 80 ms round at the store. From disk it cost 5 MB to save a fraction of a millisecond.
+- Disk hits skipped probation, so rows, which are read once, displaced codes and postings.
+- A query's second read of a row, for its attributes, counted as reuse. A plan now looks at its own bytes first.
+- Jobs of 64 reads on 8 threads replace jobs of 16 on any number.
+
+Not built: reading one row instead of its block of 32 KiB, which needs a further disk round, and `RWF_NOWAIT` on the request thread for pages in the page cache.
+
+## Cache misses in a query
+
+| Change | Gain |
+|---|---|
+| One prefetch in each iteration of the scan kernel, instead of 26 before each block, with the kernel inlined | The scan falls from 49% to 41% of the profile, and a query from about 124 to 114 microseconds. With a burst in the same build, 118 |
+| Prefetch distances of 3, 6 and 12 blocks | 119, 115 and 113 microseconds; it stays 6. AVX2 takes 128 |
+| The accumulators of `sum_terms` were still on the stack | None measurable in a query: 114 and 115 |
+| The binary searches of a query's terms advance in lockstep | Term lookup falls from 10% to 6 or 7% of the keyword profile |
+| The first 2 KiB of each posting list are prefetched | Postings fall from 25% to 20 or 23% |
+
+The microseconds are from processes that took turns on one core, less the time for which each was stopped. Over HTTP, only the gains for keyword queries and for 1M rows exceed the noise;
+that for several namespaces is mostly the removal of the throttled handoff (`fairness.md`).
+Queries of 100 rows were 16% slower in three runs and 3% in a fourth; the profile showed no single cause. The profile is otherwise flat, so parsing and responses are unchanged.
+
+## Token sequences and the next operators
+
+CPU milliseconds at 1M rows: one run before, and the median of three after. The machine was busy; a fourth run gave 530, 10, 20, 15 and 6 for the rows other than the second.
+
+| Operator | Before | After | Change |
+|---|--:|--:|---|
+| `ContainsTokenSequence`, common | 1,409 | 497 | In ASCII text without stemming, a vector scan finds the first token, and only the words from there on are tokenized; rows are prefetched |
+| The same under BM25 | as above | 8 | Rank the unverified candidates, and verify the best 64 for each result |
+| `group_by ForEachUnique` | 112 | 18 | The first part of a key takes its groups from the postings, without transposing them |
+| `BM25` plus `Decay` | 56 | 36 | Keys of 8 bytes are decoded in a register (36 in one run), then inlined conversions and vectorized functions |
+| `Sum` of unique values | 34 | 27 | The same (26 in one run with only the first change) |
+| A filter as the only score | 28 | 8 | Ties are selected, not sorted three times |
+
+Positions in the index would make an exhaustive count of a sequence perhaps ten times faster again. They would also lengthen every posting list or add a section, for an operator that is rarely used without a ranking.
+
 ## Open
 
-- The throttled handoff, and the write path's share of the mix.
-- A dictionary of unique numbers decodes at 20 to 30 ns a key. A plain numeric column would make `Sum` and `Attribute` memory-bound.
-- A filter used as the only score sorts all its ties.
+- The write path's share of the mix.
+- A plain numeric column would make `Sum` and `Attribute` memory-bound.
+
+## Against the baseline on an idle machine
+
+Commit `1ffcbcd` on synthetic data, as medians of three runs in queries per second of CPU time:
+
+| | Vector | Keyword | Filtered | Hybrid | Mixed | Top 100 | Three nodes, vector | Three nodes, mixed |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `baseline` | 3,130 | 2,080 | 2,330 | 1,320 | 2,070 | 910 | 2,340 | 1,610 |
+| `1ffcbcd` | 3,300 | 2,420 | 2,710 | 1,590 | 2,460 | 1,220 | 2,500 | 1,760 |
 
 ## Earlier throughput runs
 
