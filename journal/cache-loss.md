@@ -68,6 +68,7 @@ An allowance of 8 cuts the 503s on 3 nodes from 59 to 35, and starting the whole
 ## A slow link
 
 The node is told its bandwidth (`--storage-bandwidth`). Estimating it was rejected on paper: the first second matters, and a restarted node has no samples.
+That was wrong, and `congestion-control.md` replaces the option.
 
 | 3 nodes at 60 MB/s, cumulative | First queries, p99 | To segments: first p50, all p99 |
 |---|---|---|

@@ -1,0 +1,81 @@
+# Congestion control
+
+## Problem
+
+On real machines, first queries after a cache loss had a p99 of 7.9 s (`full-scale.md`). The store's servers ran out of bandwidth and slowed
+down without a 503. Each node obeyed its own `--storage-bandwidth`, and nothing limited their sum.
+
+## Reproduction and floor
+
+The simulated store and the model (`cargo bench -p coldtier-storage --bench cache_loss`) got a shared link per bucket and per node. With 12 nodes of
+180 MB/s and 3 buckets of 300 MB/s ("dense"), the old code gave a p50 of 1,656 ms and a p99 of 10,958 ms in the model; the machines had given 1,582 and 7,868.
+It hedged or timed out 5,860 of 70,969 GETs. "Scaled" is the busiest of 48 such buckets under 300 nodes, and "large" adds a namespace of 1M rows with 800 queries a second.
+
+In the dense case, 107 of 200 namespaces get their first query within 0.5 s. At 8 MB each, that is 0.95 s of the store's bandwidth, so merged reads alone miss
+600 ms. At the 2.5 MB that they need it is 0.3 s. With only first queries and no prefetch (`-- --floor`), the model gave 398 ms if nodes know their link, and 617 ms if they
+must find out. Everything else needs at least 22 s: 20 GB at 900 MB/s.
+
+## Design
+
+A bottleneck shares its bandwidth equally between connections. So the transfer rate of any response tells a node what every other node's query gets, and no
+message between nodes is needed. The time to the first byte was rejected as a signal on paper: on `tail` it varies more than the delay to be detected.
+So was pausing a response body, as in rLEDBAT, because socket buffers hold as much as a chunk.
+
+Rows are cumulative. They have 1 to 4 seeds and the model changed a little between them, so differences under 10% mean nothing.
+
+| Change | Dense: first p99 | Dense: all p50, p99 | Scaled: first p99 | Scaled: all p99 | Large: errors |
+|---|--:|---|--:|--:|--:|
+| Before, told the link's bandwidth | 10,958 | 5,425, 17,259 | 541 | 13,904 | 14,243 |
+| Windows per bucket and link, a class for later queries, no hedge under congestion, idle timeouts | 873 | 1,839, 13,157 | 359 | 4,545 | |
+| Less merging; first queries join no queued read (scaled, to 50,000 rows: 1,058 -> 500) | 907 | 1,040, 11,243 | 347 | 4,692 | 15,489 |
+| The link's capacity is remembered; later queries merge no gaps | 744 | 312, 10,045 | 312 | 4,835 | 13 |
+| The window of chunks is rounded up | 735 | 187, 8,263 | 298 | 2,554 | 0 |
+| Objects become hot sooner, which `throttled` needs (300 slow nodes: 530 -> 290) | 702 | 327, 9,477 | 298 | 6,547 | |
+| Chunks get connections by their waiting queries | 668 | 248, 7,943 | 294 | 2,556 | 0 |
+| Reserves lapse while first queries run | **570** | 240, 8,081 | **295** | 2,517 | |
+| Tolerance of stalls, and ranges beside chunks (below) | 705 | 214, 7,533 | 336 | 3,115 | 0 |
+
+The large namespace has three replicas in the first three rows, and two after that.
+
+## Real machines proved the model wrong
+
+The version in the last row but two ran on 12 machines. First queries had a p50 of 565 ms but a p99 of 11.9 s, and 2.1 s in a second loss. After one node was killed, the slowest
+query took 5.7 s instead of 964 ms, while the store sent only 260 MB/s. Part of that tail may have been a priority inversion in the queries' memory reservations.
+
+That network loses packets: 0.2% were retransmitted and 5% of SYNs were lost, so single connections stalled for 0.2 to 17 s while the median stayed fast. Three guesses were wrong:
+
+| Guess | Effect | Now |
+|---|---|---|
+| The rate is total bytes over total transfer time | One stalled connection collapses the window | Rates are weighted by bytes |
+| A hedge is useless under congestion | A query of 38 GETs usually meets a stall | A read is hedged when it is slow relative to the measured rate, or receives nothing |
+| Queries of a hot object may as well wait for its chunks | They wait seconds when their own ranges take 200 ms | They also read their ranges, up to a bound |
+
+That bound is a real trade-off. The `lossy` scenarios stall 0.3% of all 64 KiB units, and `lossy-12-failover` reloads one node's namespaces.
+
+| Pending range reads of a hot object | Dense: first p99 | Dense: all p90 | Scaled: first p99 | Failover: all p99 |
+|---|--:|--:|--:|--:|
+| None | 649 | 5,686 | 301 | 1,725 |
+| 96 x (rate / target)^4 | 625 | 4,842 | 306 | 1,319 |
+| **256 x (rate / target)^2** | 686 | 3,384 | 326 | 920 |
+| 96 | 716 | 2,088 | 357 | 696 |
+
+A node failure is far more common than the loss of every cache, so the choice leans towards it.
+
+## What gained nothing
+
+- **Constants.** Target rates from 0.3 to 0.7 of the nominal one, initial windows from 4 to 17 MB and a longer average moved the dense p99 by under 10%.
+- **A larger window for waiting queries.** Twice the window cut the dense p99 of all queries from 10.0 to 6.5 s, and raised that of first queries from 744 to 889 ms.
+- **Strict priority** between chunks and later queries, in either order. A query joins both kinds of read, so the lower one starves it. They are peers now.
+- **Steeper pacing** below one read (square or cube of the deficit) left first queries unchanged and a bucket with only prefetch 35 to 38% idle.
+- **At most 24 GETs a round** when saving bytes: dense 875 ms, against 800 with 64. It is 48.
+- **Slow recovery after a 503** for all but first queries (one more request per 16 or 64 responses). First queries at production density stayed at 2,327 ms, and all queries went from 2.6 s to 6.8 or 9.9 s.
+  The first second decides, before any 503.
+
+## Other findings
+
+- Every round indexed all pending reads of its object. With thousands pending, that took over half of the model's CPU time. It now indexes only those that overlap.
+- Chunks of 8 instead of 16 MiB took a burst after a first query from 251 to 181 ms, and the p99 of all queries at production density from about 595 to 375 ms.
+  They cost six more GETs a namespace, which hurts three nodes on `throttled`: 66 instead of 41 responses of 503 in the model.
+- A node short of CPU measures slow transfers, saves bytes and so sends more GETs. On `throttled` that is the wrong choice until the first 503.
+- Connections are opened at start-up and kept for 5 minutes. Keeping them alive with requests was rejected on paper: four to each of 48 buckets, every 15 s,
+  would be 0.19 reads per query. The gain of opening them early was not measured, since a loopback handshake is free.
