@@ -12,7 +12,7 @@ The simulated store and the model (`cargo bench -p coldtier-storage --bench cach
 It hedged or timed out 5,860 of 70,969 GETs. "Scaled" is the busiest of 48 such buckets under 300 nodes, and "large" adds a namespace of 1M rows with 800 queries a second.
 
 In the dense case, 107 of 200 namespaces get their first query within 0.5 s. At 8 MB each, that is 0.95 s of the store's bandwidth, so merged reads alone miss
-600 ms. At the 2.5 MB that they need it is 0.3 s. With only first queries and no prefetch (`-- --floor`), the model gave 398 ms if nodes know their link, and 617 ms if they
+600 ms. At the 2.5 MB that they need it is 0.3 s. With only first queries and no prefetch (`-- --floor`), the model gave about 400 ms if nodes know their link, and 617 ms if they
 must find out. Everything else needs at least 22 s: 20 GB at 900 MB/s.
 
 ## Design
@@ -39,7 +39,7 @@ The large namespace has three replicas in the first three rows, and two after th
 
 ## Real machines proved the model wrong
 
-The version in the last row but two ran on 12 machines. First queries had a p50 of 565 ms but a p99 of 11.9 s, and 2.1 s in a second loss. After one node was killed, the slowest
+The version in the last row but one ran on 12 machines. First queries had a p50 of 565 ms but a p99 of 11.9 s, and 2.1 s in a second loss. After one node was killed, the slowest
 query took 5.7 s instead of 964 ms, while the store sent only 260 MB/s. Part of that tail may have been a priority inversion in the queries' memory reservations.
 
 That network loses packets: 0.2% were retransmitted and 5% of SYNs were lost, so single connections stalled for 0.2 to 17 s while the median stayed fast. Three guesses were wrong:
@@ -74,8 +74,11 @@ A node failure is far more common than the loss of every cache, so the choice le
 ## Other findings
 
 - Every round indexed all pending reads of its object. With thousands pending, that took over half of the model's CPU time. It now indexes only those that overlap.
+- Forwarding can reorder two queries, so a second query within 10 ms counts as first too. The model has no reordering and shows only the cost: dense 705 -> 776 ms, large 384 -> 460 ms.
+  The gain is unmeasured.
 - Chunks of 8 instead of 16 MiB took a burst after a first query from 251 to 181 ms, and the p99 of all queries at production density from about 595 to 375 ms.
   They cost six more GETs a namespace, which hurts three nodes on `throttled`: 66 instead of 41 responses of 503 in the model.
+  With real processes on six shared cores, the p99 of first queries there went from about 280 ms to between 284 and 349 ms. Chunks of 12 MiB (46 in the model) are the next thing to try.
 - A node short of CPU measures slow transfers, saves bytes and so sends more GETs. On `throttled` that is the wrong choice until the first 503.
 - Connections are opened at start-up and kept for 5 minutes. Keeping them alive with requests was rejected on paper: four to each of 48 buckets, every 15 s,
   would be 0.19 reads per query. The gain of opening them early was not measured, since a loopback handshake is free.

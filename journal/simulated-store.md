@@ -73,7 +73,8 @@ generator verifies every byte. Two variants ran alternately, three times each:
 Six other runs of the chosen variant, in which the store got about half of its cores, gave only
 14,890 to 19,343 GETs a second and 1.7 to 3.4 GB/s. Six runs with `brief` and 4,000 in flight gave
 14,398 to 25,107 a second. So the aim is reached when the cores are mostly free, and it has not been
-measured on an idle machine.
+measured on an idle machine. With only compilers at idle priority beside it, and the generator on two
+cores, three later runs gave 25,760 to 27,908.
 
 The hand-off to a blocking thread is 60% of a small GET's CPU time, much more than the 10 µs that I
 expected. It stays because the benchmark that matters reads a corpus larger than the page cache: on
