@@ -50,6 +50,12 @@ With 200 namespaces of 100 rows, where the search is cheap, one node answered 6,
 the HTTP client, the router or the middleware reaches 1%. The hop is a second HTTP exchange, with no single cost to remove.
 Multiplexing queries on one connection would save system calls only where two nodes exchange several at once, which
 is rare in a large cluster, so it was not built. Busy namespaces avoid the hop through their replicas.
+With those loaded (`--nodes 3 --cores-per-node 1 --namespaces 1 --warmup 4s`), alternating runs on a busy machine showed no change:
+
+| Queries a second per core | `a544f0d` | `77be262` |
+|---|---|---|
+| Vector | 3,070, 3,080, 2,940 | 2,890, 3,260, 2,940 |
+| Mixed | 1,920, 1,900, 2,310 | 2,310, 1,970, 1,880 |
 
 ## What failed
 

@@ -21,7 +21,7 @@ A check without a reply after 30 ms is sent again, because one lost packet would
 replica's queries. That gain was not measured.
 
 The simulation makes namespaces hot in three of five seeds. Letting a query share the check in flight
-gives a stale read at seed 19, and answering a check without a lease is caught at seed 45.
+gives a stale read at seed 98, and answering a check without a lease is caught at seed 2.
 
 ## New objects
 
@@ -56,7 +56,8 @@ with [the new scheduler](fairness.md); only the round trips belong to staging al
 The second cluster is too small: 45 writes a second fill the owner's core, and a query on a dozen
 segments with deletions costs three times as much as on a settled namespace. Its spikes recurred in the
 same seconds of each run. The guess was that a replica loads a large merge on several threads at once, so staged
-objects now load in steps of 8 MiB.
+objects now load in steps of 8 MiB. That gain is unconfirmed: only contended machines were available afterwards, where this
+cluster had no round trips but a p99 of 69 ms to 2 s, and failed requests in two of five runs.
 
 ## Which nodes, and how many
 
