@@ -18,6 +18,17 @@ prose / code queries, by the number of rows reranked. The wider codes exist only
 | 384 principal components, 2 bits | 96 | 0.853 / 0.915 | 0.930 / 0.966 | 0.973 / 0.988 | 0.988 / 1.000 | The same, with 300 KB |
 | **1 bit, noise-shaped** | 96 | 0.868 / 0.922 | 0.929 / 0.975 | 0.969 / 0.992 | 0.986 / 0.999 | 25 KB in the head; build time |
 
+The same model prices a cold prose query that reads all codes and reranks enough rows for a recall of 0.98. No code changes
+the number of PUTs. A stored row has 2,050 bytes, and every commit rewrites the head.
+
+| Code | Rows reranked | GETs after the head | MB | Bytes written |
+|---|--:|--:|--:|---|
+| 1 bit | 24 | 12.5 | 6.4 | |
+| 2 bits | 15 | 13.1 | 10.7 | 4.7% more in every segment |
+| 256 principal components, 3 bits | 17 | 10.5 | 6.0 | 200 KB more in every commit |
+| 384 principal components, 2 bits | 17 | 10.7 | 6.0 | 300 KB more in every commit |
+| **1 bit, noise-shaped** | 17 | 10.7 | 6.0 | 25 KB more in every commit |
+
 Noise shaping gets nearly all the gain of principal components, and changes only the encoder. 128 of the 768
 directions hold 84% of the variance, and queries have about the same spectrum. Coordinate descent on `error' W error`
 inverts about 110 signs a row, which moves the quantization error into the directions that queries lack.

@@ -9,8 +9,8 @@ following. Cells are prose / code; counts come from one node and do not depend o
 ## Clusters that are not worth a request
 
 The probe covers about a fifth of the 7,800 clusters. Those at its end rarely hold a neighbor, and many lie far from the
-others. `extents.rs` weighs each cluster by the neighbors that its rank predicts, and a two-state dynamic program picks the
-cheapest extents that drop at most a given weight. The weight is relative to what the probe misses anyway.
+others. The first version of `extents.rs` weighed each cluster by the neighbors that its rank predicts, and a two-state dynamic program picked the
+cheapest extents that drop at most a given weight. The weight was relative to what the probe misses anyway.
 
 | Dropped weight | Recall@10 | GETs | MB | With a 1% filter, MB |
 |---|---|---|---|---|
@@ -24,6 +24,90 @@ and 37 / 32 MB. A weight of 2 is nearer to the
 budget, but 1.5 already gave 0.94 on 12-dimensional test data, whose neighbors thin out faster than the model assumes,
 and no real corpus of this size was available. The selection ignores the cache, so that a result does not change when
 the namespace becomes warm.
+
+## A model of where the neighbors are
+
+That version gave filters recall 1.000 for up to 80 MB at 1M rows, and would have read 490 to 690 MB at 10M. **Wrong guess:**
+that their matches are spread over most clusters, so that only a second copy of the codes in path order could help. The
+matches are spread, but the *nearest* ones are not. Recording the cluster rank of each true neighbor showed:
+
+| Share of the rows that ranks ahead of | 50% of the neighbors | 90% | 97% | 99% |
+|---|--:|--:|--:|--:|
+| 1M rows, prose, unfiltered | 0.004 | 0.05 | 0.10 | 0.16 |
+| 10% filter | 0.006 | 0.05 | 0.11 | 0.19 |
+| 1% filter | 0.011 | 0.07 | 0.14 | 0.20 |
+| 0.1% filter | 0.028 | 0.15 | 0.28 | 0.35 |
+| 10M rows, prose, unfiltered | 0.002 | 0.03 | 0.07 | 0.12 |
+
+The share beyond depth `r` is close to `exp(-4.5 * sqrt(r / D))`, where `D` is the calibrated depth. `NeighborModel` uses
+odds in place of depths, so that it flattens on data with little structure. A cluster's weight is its matches times
+the weight of a row at its *unfiltered* depth. A replay of about 1,100 recorded queries at 1M rows compared the models.
+Cells are the recall of the probe, GETs and MB of the round that reads codes.
+
+| Weights | Unfiltered, prose | 0.1% filter | 1% filter | 10% filter |
+|---|---|---|---|---|
+| First version | 0.972, 23, 36 | 0.996, 39, 63 | 0.999, 42, 77 | 0.995, 29, 50 |
+| Logistic in the centroid's distance | 0.971, 21, 29 | 0.988, 35, 40 | 0.987, 27, 39 | 0.988, 22, 32 |
+| By depth, the first 30 matches required | 0.974, 22, 32 | 0.948, 25, 22 | 0.980, 23, 32 | 0.989, 21, 31 |
+| **By depth, the first 100 required** | 0.974, 22, 32 | 0.975, 31, 31 | 0.984, 25, 35 | 0.989, 22, 32 |
+
+Distances predict hardly better than ranks. The table allows a miss of 3.5%. Two checks lowered that:
+
+- **Real embeddings.** With this path forced on Django, the farthest 10% of the files gave code queries 0.949. A filter
+  that removes most near rows now gets 0.4 times the share, which gave 0.955, and the share itself became 3%.
+- **10M rows.** Prose behind a 0.1% filter had 0.93 over 30 queries. Filters under 0.5% get the same factor: 40 new
+  queries had 0.985, for 220 GETs and 198 MB instead of 179 and 148.
+
+At 10M rows a miss of 7% would bring the codes to 120 MB and the probe's recall to 0.95, before the rerank loses more.
+
+## What did not lower the bytes
+
+At 1M rows the selected clusters are 19 MB and their extents 32 MB.
+
+| Attempt | Result |
+|---|---|
+| Ordering the clusters by recursive bisection, or by a self-organizing map | Extents of 36 and 31 MB |
+| Training k-means on 16 times the points, for 15 iterations | Clusters of 17.6 MB instead of 18.7, for 1.5 times the build time |
+| One partition, so that refinement crosses every boundary | 18.9 MB; with 192 neighbors and 8 iterations, 17.0 MB |
+| Rerank bounds of 0.95 standard errors instead of 1.2 | 5 fewer GETs, but recall 0.948 in one class |
+
+Widening the bounds from 10 candidates a neighbor gained no recall without an opposing filter, and cost prose 2.5 GETs. It
+now starts at 40 there.
+
+## Where the time goes
+
+`bench run cold` follows the chain of reads in the store's log. Milliseconds on an idle machine, median of three runs:
+
+| Queries | Total | To first bytes | Transfer | Between rounds | Outside rounds |
+|---|--:|--:|--:|--:|--:|
+| 50,000 rows, mean | 277 | 244 | 26 | 4 | 3 |
+| The slowest 2% | 285 | 244 | 32 | 6 | 3 |
+| 1M rows, the slowest 2%, before | 442 | 324 | 65 | 50 | 3 |
+| After | 387 | 325 | 42 | 18 | 2 |
+
+The store's timer adds 1.2 ms to a round. The earlier p99 of 303 to 328 ms at 50,000 rows came mostly from the measurement:
+five clusters shared all cores with each other's oracles and compactions. With cores of its own, the unchanged code gave 287
+and 289 ms, and 381 ms in the first run after loading. That excess was between rounds, while the virtual machine waited for its host.
+
+At 1M rows these changes were timed one by one only on a busy machine:
+
+| Change | Its own effect |
+|---|---|
+| GETs lengthen from 35 MB a round instead of 10 MB | The transfer of the codes takes 18 ms instead of 34, for about 4 more GETs |
+| BM25 of a hybrid query runs while the codes are read (`Reader::defer_computation`) | With pasted code, 4 to 7 ms between the rounds instead of 14 to 20 |
+| Queued writes to the disk cache run one at a time | Removes the 4% of the node's CPU time that spun on the file's lock |
+| Page checksums use AVX2 | 10% of its CPU time becomes 6% |
+| Wide ranges scan the column sooner, and long posting gaps decode without branches | A 50% filter takes 7 to 9 ms instead of 15 |
+| Up to 4 tied rows a result are ordered by their ids, without reading ranks | Saves such a query a round above 400,000 rows |
+
+## 10M rows
+
+The first load stopped at 9.4M rows after 36 minutes: a merge of 8.2M rows held the limit of 12 objects for over 300 s, and the
+loader gave up. The node peaked at 1,196 MiB. With the later merge policy and memory bound, the load continued, and the merge
+of all 10M rows took 6 minutes on 8 shared cores, 882 MiB of memory and 44 GB of scratch files.
+
+The codes of a prose query often exceeded the 168 MiB that queries could have in flight. The remainder took a second wave of
+about 100 ms, so the node's limit rose from 192 to 256 MiB. A quarter of the node's CPU time during these queries is the kernel zeroing new pages.
 
 ## The compaction policy
 
@@ -60,9 +144,9 @@ partial reads were removed.
 
 ## What would close the gap
 
-- **Filters of 0.1% to 10% at 1M rows** read 55 to 80 MB, because their matches are spread over most clusters. A second
-  copy of the codes in the order of the filtered attribute would make a directory one range of 104 bytes a match. It
-  costs 5% more storage for each such attribute.
+- **GETs and bytes from 1M rows.** About 25 GETs fetch codes and 20 fetch rerank candidates, and a keyword subquery adds 20 to 30.
+  Longer GETs would save 10 and cost 28 ms. Storing boundary rows in two clusters would shorten the probe, and a
+  second bit would save candidates; both cost storage, and neither was built. Real corpora of this size may need less depth: none was available.
 - **Top 50 and 100** return rows from 25 or more separate places. Text stored apart from the vectors would make the
   keyword rows a fifth as far apart, but vector queries would then read two ranges for each row.
 - **Filtered hybrid search with pasted code** reads all codes (5.8 MB) and 44 posting lists spread over 4 MB.

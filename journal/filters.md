@@ -34,7 +34,8 @@ Compressed bitmaps were not timed. `And` and `Or` fold operands as they complete
 
 A key range is either the union of its postings, or a scan of the rank column. Both take one round, so the choice is
 made from sizes in the root. The first rule took the column once the term blocks exceeded 1/8 of it. That sent
-`django/db/**`, a few percent of the rows, through a scan of all of them; the rule is now 1/2.
+`django/db/**`, a few percent of the rows, through a scan of all of them; 1/2 then made a filter on half of 1M rows
+spend 15 ms on postings, so the rule is 1/4.
 
 `**/*.py` matches most of the dictionary. A prose query takes 165 microseconds without it, and with it:
 

@@ -71,7 +71,7 @@ These follow from arithmetic and were not varied.
 |---|---|---|
 | Object up to 1.35 MB | A miss reads all of it | It is one GET in any case |
 | All segments together up to 8 MiB | The query reads them whole | It saves a round. Beside a large segment it would save none |
-| A round needs over 10 MB | The bound grows to a sixth of the round, up to 4 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows |
+| A round needs over 35 MB | The bound grows to a twentieth of the round, up to 4 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows. A sixth [missed the latency goal](cold-queries.md#where-the-time-goes) at 1M |
 | The partition throttles, or queries fill half of the request limit | Cost and bound triple | 12.5 GETs become 8.4, for up to 30 ms more a round; a 503 costs 80 ms |
 | Prefetch and compaction | 8 MiB GETs | See `cache.md` |
 
