@@ -94,6 +94,19 @@ row changes three things at once, and does not show the gain of each. In the thi
 Single runs on different machines do not show what that gains, or why the slowest query of the kill rose by 219 ms. That run had no violation
 in 182,313 operations. The table excludes queries through the faulted node: just after the pause, 380 recorded ones took over 500 ms, and the slowest 1,265 ms.
 
+## Finding: the record does not reach the replicas
+
+The busiest recorded namespace gets about 5% of the events, far too few for a replica. A high `--rate` starts replicas only for the corpus,
+whose checker verifies every version but compares rows only until the first unknown write. So an error in a head update could pass both.
+[eager-replicas.patch](../experiments/eager-replicas.patch) lowers the threshold. With it, a local run of five nodes and 63 faults started
+2,017 replicas on all 64 recorded namespaces, and had no violation in 471,934 operations. The simulation covers the same code: it catches
+a head update that omits deletions at seed 10, and the two weakened replica checks at seeds 10 and 31.
+
+## Finding: a loading replica waited twice for a paused owner
+
+This came from reading the code. A replica that is not loaded sends its clients' queries to a listed server, and after a failure to the owner.
+If that server was the owner, the query waited 750 ms for it twice. A test in virtual time took 1,598 ms. The second attempt now skips that node.
+
 ## Two test changes, reviewed
 
 - The conformance suite resent a swap after an unknown outcome, because MinIO closes a connection after a 412. That could hide a second
@@ -105,3 +118,16 @@ A second, independent review found both at least as strict as the tests that the
 commit and seven rejections; it also reads the object back, which no earlier version did, so a loser that overwrites the winner fails it.
 The score comparison accepts what the original did, plus scores within 1e-14 of a rounding boundary. Row order is still compared exactly,
 and so are the scores of two layouts.
+
+## Test changes with congestion control and staged replicas, reviewed
+
+No check of the simulation or of the history checker changed. These tests did:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `disk_cache_survives_sigkill_and_its_damage_costs_only_requests` | The store refuses the segment, and the scan is repeated until it succeeds | Stricter, since prefetch cannot supply the segment. It also ignored every error; now it accepts only that refusal. It no longer requires the first scan to use the disk. |
+| `first_queries_are_correct_and_within_their_storage_budget` | The limit on GETs rises by the node's own count of split reads | Weaker: a node that splits reads without congestion passes |
+| `cold_workload_counts_one_read_for_a_small_edited_namespace` | A mean of under 1.5 GETs instead of exactly 1 | Weaker: the excess is not compared with the hedges |
+| `repeated_hit_across_blocks_does_not_copy` | 1.5 MiB of cache for 1 MiB instead of 1.01 | Weaker; blocks are no longer coalesced |
+| Three counts of GETs for hot objects and prefetch | 20 to 24, 12 to 20 and 7 to 13 | Still exact; the product sends more GETs |
+| Handover and replica tests | A query before the handover; 40 rounds of load instead of 16 | The same assertions; the set-up follows the new policies |

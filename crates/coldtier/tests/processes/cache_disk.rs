@@ -58,7 +58,10 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
     let recovered_bytes = read_metric(&cluster, "disk_cache_bytes").await;
     let (client, scan) = (create_client(&cluster), namespace.build_scan());
     wait_until("the disk supplies a whole scan", async || {
-        let Ok(response) = client.send_query(0, &namespace.name, &scan).await else { return false };
+        let response = match client.send_query(0, &namespace.name, &scan).await {
+            Err(error) if error.to_string().contains("status 403") => return false,
+            result => result.unwrap(),
+        };
         namespace.oracle.verify_response(&scan, &decode_rows(&response.body).unwrap()).unwrap();
         true
     })
