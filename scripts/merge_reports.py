@@ -72,6 +72,7 @@ def compute_headline(workload: str, results: dict[str, Any]) -> float | None:
 
 def merge_values(shards: list[Any]) -> Any:
     """Merge every latency summary inside `shards`, and keep the first shard's other values."""
+    shards = [shard for shard in shards if shard is not None] or [None]
     match shards[0]:
         case {"histogram": _}:
             return merge_latencies(shards)

@@ -3,7 +3,7 @@
 
     scripts/plot_cache_loss.py --output docs/cache-loss.png brief=a.json throttled=b.json
 
-Each LABEL=REPORT is one column. Needs matplotlib.
+Each LABEL=REPORT is one column; a `scenario` report shows its first loss. Needs matplotlib.
 """
 
 import argparse
@@ -34,7 +34,9 @@ def load_run(argument: str) -> Run:
     label, separator, path = argument.rpartition("=")
     if not separator:
         raise argparse.ArgumentTypeError(f"expected LABEL=REPORT, got {argument!r}")
-    return Run(label, json.loads(Path(path).read_text())["results"])
+    results = json.loads(Path(path).read_text())["results"]
+    losses = (phase for phase in results.get("phases", []) if phase["drop_caches"])
+    return Run(label, next(losses, results))
 
 
 def list_midpoints(intervals: list[dict[str, Any]]) -> list[float]:
