@@ -61,6 +61,36 @@ That bound is a real trade-off. The `lossy` scenarios stall 0.3% of all 64 KiB u
 
 A node failure is far more common than the loss of every cache, so the choice leans towards it.
 
+## Congestion collapse through read fallbacks
+
+With 300 real nodes, 14 buckets and 20,000 queries a second, one bucket did not recover from a cache loss in 8 minutes. It held two active namespaces of 1M rows.
+Its machine sent 186 MB/s, while the store started about 430 MB/s of responses, so over half were abandoned.
+
+The first guess was that ranges read beside late chunks bypass the congestion window. They do not. The logs showed another cause: reads of those two namespaces' segments
+failed on 200 different nodes. An entry node executes a query itself when the owner answers 503, or nothing for 10 s. There it is a first query, which no window limits.
+Such reads shrink the owner's window, so its cache does not fill, and further queries exceed 10 s. Only 306 of 12,392 failed queries were logged by two nodes,
+which points to the timeout rather than to the 503.
+
+The model had no routing. With it, `overloaded-300-fallback` reproduces the collapse: a lossy bucket of 186 MB/s, two namespaces of 1M rows with two replicas and
+20 queries a second each, and the bucket's share of the other namespaces, for 100 s. Each row is one seed, and latencies are in ms.
+
+| A forwarded query that is slow | First queries: p50, p90, p99 | Errors | GETs | Hedged or timed out | Last query to a segment that fails or exceeds 1 s |
+|---|---|--:|--:|--:|---|
+| Is repeated by its entry node after 10 s (before) | 551, 30,946, failed | 8,289 | 568,066 | 376,263 | At the end of the run |
+| **Gets a 429 after 9 s if its bucket is congested** | 156, 193, 585 | 606 | 66,289 | 995 | At 27 s |
+| Waits until its deadline of 30 s | 161, 193, 585 | 17 | 81,235 | 1,264 | At 38 s |
+
+The 429 has a cost where fallbacks were few enough to be harmless: `lossy-12-refusal` refuses 93 of about 24,000 queries, and `lossy-12-fallback` none. Their percentiles differ by under 1%.
+The scheduler and the cache are unchanged, so the scenarios without routing were not run again, except for `lossy-12-dense`.
+
+Waiting has the fewest errors, but an entry node cannot distinguish it from a broken connection. It needs a progress message from the owner, which is the next thing to try.
+
+Still open:
+
+- The fix has not run on real machines. The model's links lose no goodput under load, and it has no writes.
+- An owner's 503 still causes a fallback, because that owner alone may have lost its connection to storage.
+- At 60 queries a second for each namespace, none of the three variants finished within 200 s of real time, so that rate is unmeasured. The runs above take up to 5 minutes and 13 GB each.
+
 ## What gained nothing
 
 - **Constants.** Target rates from 0.3 to 0.7 of the nominal one, initial windows from 4 to 17 MB and a longer average moved the dense p99 by under 10%.

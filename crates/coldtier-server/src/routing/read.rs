@@ -13,7 +13,7 @@ use http::StatusCode;
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::replicas::{CheckOutcome, SERVERS_HEADER};
 use super::{NamespaceRequest, Routing};
-use crate::api::{ConfirmedSequence, NamespaceOperation, Route};
+use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
 
 /// The interval at which the owner of an unanswered read is probed. With the probe's timeout of
 /// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
@@ -21,6 +21,11 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The limit for an owner that answers probes but not the read, as when one connection is broken.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A peer's query gets a 429 after this time if its bucket is congested. At [`FORWARD_TIMEOUT`],
+/// every entry node would repeat it as a first query, which no congestion window limits. See
+/// `journal/congestion-control.md`.
+const CONGESTED_READ_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// The longest wait for the map that shows a forwarded read's tenure.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -33,14 +38,28 @@ impl Routing {
         request: NamespaceRequest,
         header: Option<ForwardHeader>,
     ) -> Response {
-        if let Some(header) = header {
-            self.cluster.request_epoch(header.tenure_epoch);
-        }
-        let mut response = self.dispatch_read(request, header).await;
-        if header.is_none() {
+        let Some(ForwardHeader { tenure_epoch, .. }) = header else {
+            let mut response = self.dispatch_read(request, None).await;
             response.headers_mut().remove(SERVERS_HEADER);
+            return response;
+        };
+        self.cluster.request_epoch(tenure_epoch);
+        let (name, is_query) = (request.name.clone(), request.is_query());
+        let is_refused = async {
+            self.runtime.sleep(CONGESTED_READ_TIMEOUT).await;
+            self.engine.is_storage_congested(&name)
+        };
+        tokio::select! {
+            biased;
+            response = self.dispatch_read(request, header) => response,
+            true = is_refused, if is_query => {
+                let message = format!(
+                    "a query to namespace '{name}' took over {CONGESTED_READ_TIMEOUT:?} while \
+                     storage was congested"
+                );
+                ApiError::new(ErrorKind::Overloaded, message).into_response()
+            }
         }
-        response
     }
 
     async fn dispatch_read(

@@ -25,7 +25,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use store::{PARTITION_COUNT, Path, Store};
 use tokio::time::{Instant, sleep, sleep_until};
-use workload::{Namespace, Node, Size};
+use workload::{Fallback, Namespace, Node, Size};
 
 const NODE_QUERIES_PER_SECOND: f64 = 67.0;
 const BURST_PROBABILITY: f64 = 0.03;
@@ -54,6 +54,9 @@ struct Scenario {
     segment_namespaces: (f64, f64),
     /// Whether the hottest of them has 1M rows.
     has_large_namespace: bool,
+    /// If set, two namespaces of one bucket have 1M rows, and each gets this many queries a second.
+    large_pair_rate: Option<f64>,
+    fallback: Fallback,
     scope: Scope,
     /// `--floor` sends only first queries and prefetches nothing, which gives the floor of their latency.
     is_floor: bool,
@@ -75,6 +78,8 @@ const SCALED: Scenario = Scenario {
     seed_count: 8,
     segment_namespaces: (2.7, 0.3),
     has_large_namespace: false,
+    large_pair_rate: None,
+    fallback: Fallback::Never,
     scope: Scope::All,
     is_floor: false,
     is_restart: false,
@@ -115,7 +120,18 @@ const SHARDED_300: Scenario = Scenario {
     duration: Duration::from_secs(30),
     ..SHARDED_12
 };
-const SCENARIOS: [(&str, Scenario); 19] = [
+/// The bucket needs about a minute to send its active namespaces.
+const OVERLOADED_300: Scenario = Scenario {
+    has_large_namespace: true,
+    large_pair_rate: Some(20.0),
+    fallback: Fallback::UnlessCongested,
+    bucket_bandwidth: 186,
+    stall_probability: LOSSY_12.stall_probability,
+    seed_count: 1,
+    duration: Duration::from_secs(100),
+    ..SHARDED_300
+};
+const SCENARIOS: [(&str, Scenario); 24] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
@@ -135,6 +151,11 @@ const SCENARIOS: [(&str, Scenario); 19] = [
     ("sharded-300-scaled", SHARDED_300),
     ("sharded-300-throttled", Scenario { is_throttled: true, ..SHARDED_300 }),
     ("sharded-300-large", Scenario { has_large_namespace: true, seed_count: 1, ..SHARDED_300 }),
+    ("overloaded-300-waiting", Scenario { fallback: Fallback::Never, ..OVERLOADED_300 }),
+    ("overloaded-300-fallback", Scenario { fallback: Fallback::Always, ..OVERLOADED_300 }),
+    ("overloaded-300-refusal", OVERLOADED_300),
+    ("lossy-12-fallback", Scenario { fallback: Fallback::Always, ..LOSSY_12 }),
+    ("lossy-12-refusal", Scenario { fallback: Fallback::UnlessCongested, ..LOSSY_12 }),
     (
         "sharded-300-dense",
         Scenario {
@@ -150,6 +171,8 @@ const SCENARIOS: [(&str, Scenario); 19] = [
 /// The latency of a failed query is infinite.
 struct Sample {
     latency_ms: f64,
+    /// The time from the cache loss to the query.
+    offset: Duration,
     is_first: bool,
     size: Size,
 }
@@ -218,14 +241,17 @@ async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
     };
     let [request_count, throttle_count, resend_count, byte_count] =
         totals.map(|sum| sum / scenario.seed_count);
+    let slow_samples =
+        samples.iter().filter(|sample| sample.size != Size::Small && sample.latency_ms > 1000.0);
     format!(
         "{} | {} | {}; {} errors in all; {request_count} GETs, {throttle_count} throttled, \
-         {resend_count} hedged or timed out, {} MB",
+         {resend_count} hedged or timed out, {} MB; last query over 1 s at {:.0?}",
         format_quantiles(|sample| sample.is_first),
         format_quantiles(|sample| sample.is_first && sample.size == Size::Medium),
         format_quantiles(|sample| sample.size != Size::Small),
         samples.iter().filter(|sample| sample.latency_ms.is_infinite()).count(),
         byte_count / 1_000_000,
+        slow_samples.map(|sample| sample.offset).max().unwrap_or_default(),
     )
 }
 
@@ -289,6 +315,10 @@ fn list_weights(scenario: Scenario) -> Vec<(f64, Size)> {
     if scenario.has_large_namespace {
         weights[0].1 = Size::Large;
     }
+    if let Some(rate) = scenario.large_pair_rate {
+        let share = rate / (NODE_QUERIES_PER_SECOND * scenario.node_count as f64);
+        weights[..2].fill((share, Size::Large));
+    }
     weights
 }
 
@@ -300,7 +330,8 @@ fn create_namespaces(
     random: &mut SmallRng,
 ) -> Vec<Option<Arc<Namespace>>> {
     let weights = list_weights(scenario);
-    let create_namespace = |&(_, size): &(f64, Size)| {
+    let entry_nodes: Arc<[_]> = nodes.into();
+    let mut create_namespace = |&(_, size): &(f64, Size)| {
         let replica_count = if size == Size::Large { LARGE_REPLICA_COUNT } else { 1 };
         let replicas = nodes.choose_multiple(random, replica_count);
         let replicas = replicas.map(|node| (node.clone(), Default::default())).collect();
@@ -309,11 +340,13 @@ fn create_namespaces(
             id: random.random(),
             size,
             replicas,
+            entry_nodes: entry_nodes.clone(),
+            fallback: scenario.fallback,
             is_prefetched,
             is_queried: false.into(),
         })
     };
-    let namespaces: Vec<_> = weights.iter().map(create_namespace).collect();
+    let mut namespaces: Vec<_> = weights.iter().map(&mut create_namespace).collect();
     let select_subset = |namespace: &Namespace| match scenario.scope {
         Scope::All => 0,
         // The first hexadecimal digit of the id selects the partition.
@@ -321,6 +354,9 @@ fn create_namespaces(
         Scope::Bucket => router.select_bucket(&namespace.get_key()),
     };
     let sent_subset = select_subset(&namespaces[0]);
+    while scenario.large_pair_rate.is_some() && select_subset(&namespaces[1]) != sent_subset {
+        namespaces[1] = create_namespace(&weights[1]);
+    }
     let filter_scope =
         |namespace: Arc<_>| (select_subset(&namespace) == sent_subset).then_some(namespace);
     namespaces.into_iter().map(filter_scope).collect()
@@ -342,7 +378,7 @@ async fn send_queries(
             let is_first = !namespace.is_queried.swap(true, Ordering::Relaxed);
             let (namespace, random) = (namespace.clone(), SmallRng::from_rng(&mut random));
             if is_first || !scenario.is_floor {
-                queries.push(tokio::spawn(time_query(namespace, is_first, random)));
+                queries.push(tokio::spawn(time_query(namespace, offset, is_first, random)));
             }
         }
         let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * scenario.node_count as f64);
@@ -351,9 +387,14 @@ async fn send_queries(
     try_join_all(queries).await.unwrap()
 }
 
-async fn time_query(namespace: Arc<Namespace>, is_first: bool, random: SmallRng) -> Sample {
+async fn time_query(
+    namespace: Arc<Namespace>,
+    offset: Duration,
+    is_first: bool,
+    random: SmallRng,
+) -> Sample {
     let start = Instant::now();
-    let result = namespace.execute_query(random).await;
-    let latency_ms = result.map_or(f64::INFINITY, |()| start.elapsed().as_secs_f64() * 1e3);
-    Sample { latency_ms, is_first, size: namespace.size }
+    let is_answered = namespace.route_query(random).await;
+    let latency_ms = if is_answered { start.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
+    Sample { latency_ms, offset, is_first, size: namespace.size }
 }

@@ -44,6 +44,8 @@ pub(crate) enum StorageFault {
     Throttle { percent: u64 },
     /// Responses other than those for the routing map take this much longer.
     DelayData(Duration),
+    /// Likewise, and meanwhile they report a transfer rate far below the nominal one.
+    Congest(Duration),
 }
 
 #[derive(Default)]
@@ -190,6 +192,16 @@ impl Backend for Endpoint {
                 return Err(BackendError::Throttled);
             }
             Some(StorageFault::DelayData(delay)) if request.key != MAP_KEY => sleep(delay).await,
+            Some(StorageFault::Congest(duration)) if request.key != MAP_KEY => {
+                let end = self.runtime.now() + duration;
+                while self.runtime.now() < end {
+                    sleep(STORAGE_DELAY).await;
+                    request
+                        .observer
+                        .as_ref()
+                        .inspect(|observer| observer.record_progress(64 << 10));
+                }
+            }
             _ => {}
         }
         let response = self.environment.store.apply_request(request);
