@@ -71,6 +71,39 @@ A sequence of common words alone still reads every row that has them all.
 - A segment keeps only its first `limit` groups. The first version kept all of them, so 8 `ForEachUnique` keys on one
   row of 1,000 elements would have enumerated 1e24 groups.
 
+## Filters on the vector distance
+
+The `far-rows` classes of `vector_benchmark` exclude exactly the rows nearest to the query. The neighbors then lie in any
+cluster that reaches the cutoff, so the rank model of [cold-queries.md](cold-queries.md) drops too many of them. With the
+large-segment path forced (`has_few_codes` returning false), Django gave a recall@10 of 0.891, below the minimum of 0.9.
+
+| Option, on Django with that path forced | Prose recall without the nearest 1% | Effect on other filters |
+|---|--:|---|
+| Drop no clusters if the leading ones have under a tenth of the mean selectivity | 0.891 | Up to 15% more bytes |
+| Drop no clusters behind any opposing filter | 0.924 | A directory reads 2.18 MB instead of 1.42 |
+| Drop none if such a filter also yields 10 candidates a neighbor | 0.924 | None here, but ordinary queries reach that count at 1M rows |
+| Then also probe for 32 times the neighbors, with bounds of 2 standard errors | 0.961 | Likewise |
+| **A second pass if the exact distances are almost equal** | 0.958 | None measured |
+
+Behind a cutoff, the first squared distance exceeds 0.98 of the tenth. That held for all 1,200 queries without the nearest 1%
+or more, and for none of the directory or farthest-files queries with 40 or more candidates. It now triggers the second pass, for
+32 times the neighbors, and no second pass drops clusters. Cells are before → after, with the large-segment path forced:
+
+| Corpus | Excluded rows | Prose recall | Code recall | Rounds | MB before the last round |
+|---|---|---|---|---|---|
+| Django | 0.1% | 0.914 → 0.962 | 0.972 → 0.983 | 2.0 → 3.1 | 0.9 → 2.1 |
+| | 1% | 0.891 → 0.958 | 0.935 → 0.986 | 2.1 → 4.0 | 1.7 → 8.0 |
+| | 50% | 0.913 → 0.915 | 0.910 → 0.941 | 5.9 → 6.3 | 66 → 69 |
+| | 99% | 0.952 → 0.985 | 0.975 → 0.991 | 2.1 → 3.4 | 1.3 → 6.1 |
+| Second corpus, not tuned on | 0.1% | 0.951 → 0.980 | 0.974 → 0.981 | 2.0 → 2.9 | 1.0 → 2.2 |
+| | 1% | 0.931 → 0.976 | 0.958 → 0.989 | 2.0 → 4.0 | 1.7 → 7.7 |
+| | 50% | 0.936 → 0.937 | 0.937 → 0.945 | 5.5 → 5.8 | 52 → 54 |
+| | 99% | 0.962 → 0.985 | 0.969 → 0.989 | 2.1 → 3.5 | 1.1 → 5.7 |
+
+With a second pass, the megabytes include the rows of the first, which used to be the last round. Without forcing, Django's
+prose recall rose from 0.936 to 0.966 at 0.1%, and from 0.924 to 0.959 at 1%. **Excluding the nearest half still misses the
+goal of 0.95**; bounds of 3 standard errors gave only 0.919. None of this was measured at 1M rows or more.
+
 ## Tests
 
 Random requests run on random layouts with deletions, against a linear scan: 40 seeds of 100 requests in the suite,

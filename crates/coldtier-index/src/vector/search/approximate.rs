@@ -4,7 +4,7 @@ use super::candidates::CandidateCollector;
 use super::column::MatchingRows;
 use super::probe::probe_clusters;
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
-use crate::model::Result;
+use crate::model::{DistanceMetric, Result};
 use crate::plan::try_join_all;
 use crate::vector::depth::NEIGHBOR_COUNTS;
 use crate::vector::space::convert_to_squared_distance;
@@ -29,6 +29,12 @@ const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
 const SECOND_PASS_ERROR_COUNT: f32 = 2.3;
 const SECOND_PASS_NEIGHBOR_COUNT: usize = 4096;
 
+/// Above this ratio of the first to the tenth squared distance, an opposing filter has truncated the
+/// distribution of distances. The neighbors then lie in any cluster that reaches the cutoff, so a
+/// second pass probes for a multiple of their count. See `journal/filters.md`.
+const TRUNCATED_DISTANCE_RATIO_MIN: f32 = 0.98;
+const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
+
 /// The parameters of one selection of candidates.
 struct Pass {
     /// The number of neighbors for which clusters and candidates are chosen.
@@ -37,6 +43,8 @@ struct Pass {
     error_count: f32,
     /// A known upper bound of the squared distance of the last neighbor.
     threshold: f32,
+    /// Whether the probe may omit isolated clusters.
+    may_drop_clusters: bool,
 }
 
 /// The outcome of one selection of candidates.
@@ -68,8 +76,12 @@ pub(super) async fn search_approximately(
         return score_positions(rows, positions.collect(), search).await;
     }
 
-    let pass =
-        Pass { neighbor_count, error_count: FIRST_PASS_ERROR_COUNT, threshold: f32::INFINITY };
+    let pass = Pass {
+        neighbor_count,
+        error_count: FIRST_PASS_ERROR_COUNT,
+        threshold: f32::INFINITY,
+        may_drop_clusters: true,
+    };
     let mut candidates = select_candidates(rows, query, &pass).await?;
     let dense_ratio =
         if candidates.is_opposed { OPPOSED_DENSE_CANDIDATE_RATIO } else { DENSE_CANDIDATE_RATIO };
@@ -78,22 +90,33 @@ pub(super) async fn search_approximately(
         candidates = select_candidates(rows, query, &pass).await?;
     }
     let Candidates { positions, candidate_count, threshold, is_opposed } = candidates;
-    let neighbors = score_positions(rows, positions, search).await?;
+    let planned_search = VectorSearch { top_k: neighbor_count, ..*search };
+    let mut neighbors = score_positions(rows, positions, &planned_search).await?;
+    let is_truncated = is_opposed && are_distances_truncated(&neighbors, search.metric);
+    retain_nearest(&mut neighbors, search.top_k);
     let get_squared_distance = |rank: usize| {
         neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
     };
     // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
     let last_rank = neighbors.len().saturating_sub(1);
-    if get_squared_distance(if is_opposed { last_rank } else { last_rank / 2 }) <= threshold
+    let tested_rank = if is_opposed { last_rank } else { last_rank / 2 };
+    let is_refuted = get_squared_distance(tested_rank) > threshold;
+    if !(is_refuted || is_truncated)
         || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
     {
         return Ok(neighbors);
     }
 
+    let second_pass_count = if is_refuted {
+        SECOND_PASS_NEIGHBOR_COUNT
+    } else {
+        SECOND_PASS_NEIGHBOR_COUNT.min(neighbor_count * TRUNCATED_NEIGHBOR_FACTOR)
+    };
     let pass = Pass {
-        neighbor_count: neighbor_count.max(SECOND_PASS_NEIGHBOR_COUNT),
+        neighbor_count: neighbor_count.max(second_pass_count),
         error_count: SECOND_PASS_ERROR_COUNT,
         threshold: get_squared_distance(last_rank),
+        may_drop_clusters: false,
     };
     let positions = select_candidates(rows, query, &pass).await?.positions;
     let mut merged = score_positions(rows, positions, search).await?;
@@ -102,6 +125,13 @@ pub(super) async fn search_approximately(
     retain_nearest(&mut merged, usize::MAX);
     merged.dedup();
     Ok(merged)
+}
+
+/// Reports whether the first of the sorted `neighbors` are almost equidistant, but not duplicates.
+fn are_distances_truncated(neighbors: &[Neighbor], metric: DistanceMetric) -> bool {
+    let Some([first, .., last]) = neighbors.get(..PLANNED_NEIGHBOR_COUNT_MIN) else { return false };
+    let [first, last] = [first, last].map(|n| convert_to_squared_distance(metric, n.distance));
+    (TRUNCATED_DISTANCE_RATIO_MIN * last..last).contains(&first)
 }
 
 /// Scans all segments against one threshold.
@@ -114,7 +144,7 @@ async fn select_candidates(
         if rows.is_direct_scoring_cheaper() {
             return Ok(None);
         }
-        probe_clusters(rows, query, pass.neighbor_count).await.map(Some)
+        probe_clusters(rows, query, pass.neighbor_count, pass.may_drop_clusters).await.map(Some)
     }))
     .await?;
 

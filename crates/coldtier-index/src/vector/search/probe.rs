@@ -36,10 +36,12 @@ pub(super) struct Probe {
 }
 
 /// Reads the clusters that hold the `neighbor_count` matches nearest to the normalized `query`.
+/// With `may_drop_clusters`, a large snapshot omits those that are not worth their reads.
 pub(super) async fn probe_clusters(
     rows: &MatchingRows<'_>,
     query: &[f32],
     neighbor_count: usize,
+    may_drop_clusters: bool,
 ) -> Result<Probe> {
     let (index, data) = (rows.column.index, rows.column.open_data());
     let directory = index.read_directory(data).await?;
@@ -55,7 +57,7 @@ pub(super) async fn probe_clusters(
     let error_factor = index.header.error_sample.compute_error_factor(&rotated);
     let depths = index.header.depths.adjust_to_query(error_factor);
     let Selection { positions, ranges, is_opposed } =
-        select_clusters(rows, &directory, &tables, depths, neighbor_count)?;
+        select_clusters(rows, &directory, &tables, depths, neighbor_count, may_drop_clusters)?;
     let clusters = data.read_preliminary_ranges(&ranges).await?;
     Ok(Probe { query: rotated, tables, positions, clusters, is_opposed })
 }
@@ -75,6 +77,7 @@ fn select_clusters(
     tables: &LookupTables,
     depths: ProbeDepths,
     neighbor_count: usize,
+    may_drop_clusters: bool,
 ) -> Result<Selection> {
     let index = rows.column.index;
     let header = &index.header;
@@ -96,7 +99,8 @@ fn select_clusters(
             }
         }
     }
-    if rows.column.is_in_large_snapshot
+    if may_drop_clusters
+        && rows.column.is_in_large_snapshot
         && let Some(model) = depths.create_model(header.clustered_count)
     {
         retain_cheap_clusters(&mut clusters, model, neighbor_count, total_match_count);

@@ -37,6 +37,21 @@ fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>]
     assert_recall(label, fixture, queries, top_k, |_| None::<fn(usize) -> bool>);
 }
 
+fn assert_recall_without_nearest_rows(
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    excluded_counts: &[usize],
+) {
+    for &excluded_count in excluded_counts {
+        assert_recall(&format!("{excluded_count} excluded"), fixture, queries, 10, |search| {
+            let ranked = fixture.rank_rows(search, |_| true);
+            let farthest: RoaringBitmap =
+                ranked[excluded_count..].iter().map(|&r| r as u32).collect();
+            Some(move |row| farthest.contains(row as u32))
+        });
+    }
+}
+
 #[test]
 fn recall_holds_for_any_distribution_and_top_k() {
     type Generator = fn(u64, usize) -> Vec<Vec<f32>>;
@@ -93,14 +108,7 @@ fn recall_holds_under_filters_and_deletions_in_any_column() {
 fn recall_holds_when_the_filter_excludes_all_nearer_rows() {
     let fixture = Fixture::build(CosineDistance, generate_topical(1, 10_000, 1.0));
     let queries = generate_topical(2, QUERY_COUNT, 1.0);
-    for excluded_count in [100, 5000, 9700] {
-        assert_recall(&format!("{excluded_count} excluded"), &fixture, &queries, 10, |search| {
-            let ranked = fixture.rank_rows(search, |_| true);
-            let farthest: RoaringBitmap =
-                ranked[excluded_count..].iter().map(|&r| r as u32).collect();
-            Some(move |row| farthest.contains(row as u32))
-        });
-    }
+    assert_recall_without_nearest_rows(&fixture, &queries, &[100, 5000, 9700]);
 }
 
 #[test]
@@ -138,6 +146,14 @@ fn recall_holds_when_isolated_clusters_are_dropped() {
     let queries: Vec<_> = widen(generate_uniform(2, 20, 12));
     assert_unfiltered_recall("unfiltered", &fixture, &queries, 10);
     assert_recall("one in 5", &fixture, &queries, 10, |_| Some(|row| row % 5 == 0));
+}
+
+#[test]
+fn recall_holds_in_a_large_segment_when_the_filter_excludes_all_nearer_rows() {
+    let widen = |vectors: Vec<Vec<f32>>| vectors.iter().map(|vector| vector.repeat(384)).collect();
+    let fixture = Fixture::build(EuclideanSquared, widen(generate_uniform(1, 20_000, 12)));
+    let queries: Vec<_> = widen(generate_uniform(2, 20, 12));
+    assert_recall_without_nearest_rows(&fixture, &queries, &[200, 1000]);
 }
 
 #[test]
