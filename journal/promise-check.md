@@ -37,6 +37,11 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 | 2: the fix below; the same faults and 31 more | 118 | 1,417,334 | 9,744 (903) | 0 |
 | 3: release build with handover, replicas and outage detection; the faults of run 2 | 118 | 1,426,135 | 8,556 (697) | 0 |
 | 4: release build of `a6f72c7`; the faults of run 2, repeated independently | 118 | 1,422,389 | 9,467 (865) | 0 |
+| 5: release build of `f239bf7`, with replicas of the corpus | 2 | 1,230,072 | 221 (39) | 0 |
+
+Run 5 was meant to repeat run 4, but its traffic ended before the random faults were injected, so it has only the single kill and the single pause.
+It sent 2,200 queries/s to two namespaces of 50,000 rows. Five replicas started and answered about 825,000 queries; 849,793 versions and 8,463 writes
+of the corpus were right. Partitions, packet loss and power loss remain to be repeated on this code.
 
 ## Finding: an abandoned write overwrote a newer one
 
@@ -93,6 +98,14 @@ compacted meanwhile. Queries of two or three round trips took over 2 s on it. So
 row changes three things at once, and does not show the gain of each. In the third row an evicted node also preloads before it rejoins.
 Single runs on different machines do not show what that gains, or why the slowest query of the kill rose by 219 ms. That run had no violation
 in 182,313 operations. The table excludes queries through the faulted node: just after the pause, 380 recorded ones took over 500 ms, and the slowest 1,265 ms.
+
+## Finding: pausing a busy replica misses 1.5 s
+
+Run 5 had 6.6 times the corpus rate of the table above, and its busiest node used 80% of its cores. The kill cost at most 331 ms. The paused node was a replica of both namespaces,
+and the slowest query through the others took 3,175 ms. The slow-query log again points to the return: 4.4 s after it resumed, that node finished a
+cold query of two round trips in 2,870 ms. The run also had 12,277 answers of 429 (a namespace's queries waited over 500 ms for a core), none of them
+through a live node within the measured windows. The report has no time series, so their time and cause are not established. Neither is fixed.
+A local rehearsal on a shared machine, before the fix for loading replicas below, also missed with 1,585 ms.
 
 ## Finding: the record does not reach the replicas
 
