@@ -42,6 +42,7 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 Run 5 was meant to repeat run 4, but its traffic ended before the random faults were injected, so it has only the single kill and the single pause.
 It sent 2,200 queries/s to two namespaces of 50,000 rows. Five replicas started and answered about 825,000 queries; 849,793 versions and 8,463 writes
 of the corpus were right. Partitions, packet loss and power loss remain to be repeated on this code.
+A local run with random faults and 3,000 queries/s gave no verdict: the benchmark process exited with "Too many open files" before its read-back.
 
 ## Finding: an abandoned write overwrote a newer one
 
