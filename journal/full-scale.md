@@ -1,8 +1,8 @@
 # What broke at full scale
 
-One run: 200M rows in 2M namespaces on 300 nodes, with 48 store shards and 24 load generators, and
-beside it 12 nodes at production density. The figures are in `docs/performance.md`. Every phase ran
-once, so none has an error bar.
+The first run had 200M rows in 2M namespaces on 300 nodes, with 48 store shards and 24 load generators, and
+beside it 12 nodes at production density. [The second](#the-second-run) tested the fixes on a quarter of
+the corpus. The figures are in `docs/performance.md`. Every phase ran once, so none has an error bar.
 
 ## Rehearsal: 15 nodes, 5% of the corpus
 
@@ -28,7 +28,7 @@ The fleet's warm p99 was 121 ms. Twenty of the 24 load generators saw 18 to 33 m
 miss. The other four saw 78 to 1,324 ms and all 14,242 misses, and each owns one of the four
 namespaces that got the most 429s: one of 1M rows and three of 50,000.
 
-The likely cause, not confirmed: these namespaces are hot enough for read replicas. They also take
+The cause, [confirmed later](replicas.md): these namespaces are hot enough for read replicas. They also take
 tens of writes a second, so they compact constantly. An owner's cache is filled by its own upload,
 but a replica must fetch each new segment from the store while queries wait. The fix would be for a
 replica to load a compaction's output before it adopts the head, or to pass queries to the owner
@@ -74,3 +74,46 @@ A store machine was lost, with its data, after the second cache loss. That ended
 `throttled` cache loss, the node losses, the partition, the storage outage and the rolling deploy.
 The load was not raised, since the p99 was already above 50 ms at 20,000 queries a second. The median
 node used 15% of its cores, the median store 8% and the median generator 22%.
+
+## The second run
+
+Each workload ends with minutes of checking and restoring, during which the fleet is idle. The
+`scenario` workload therefore runs all phases under one continuous load and checks once.
+
+### Rehearsals
+
+48 nodes with 5% of the corpus confirmed two fixes. With [staged objects](replicas.md), the warm p99 was
+22 to 24 ms at 100 and at 50,000 rows, without a failure. [Resident memory](memory.md) stayed within its bound.
+
+[Congestion control](congestion-control.md) did worse than its model. The first version gave first
+queries a p99 of 554 ms without errors, but left the stores at 14 to 25% CPU, and later queries waited
+up to 19 s. The second version, at production density, gave 11.9 s where the model gave 0.7 s, and made
+the slowest query after a node kill 5.7 s instead of 964 ms. The model shared bandwidth fairly. A plain
+HTTP client showed that this network does not: single connections stall for up to 17 s while the others
+stay fast. That measurement takes a minute and should have come before the design. The third version
+tolerates stalls.
+
+### 300 nodes, 50M rows
+
+The 112 machines for the full corpus could not be started, so 300 processes ran on 34 machines with a
+quarter of it, at the full 20,000 queries a second. They were ready 5 s after their start. The loaders
+without a namespace of 1M rows finished in about 2 minutes, and the slowest took 291 s.
+
+**One shard collapsed at the cache loss and stayed so for the next 8 minutes.** The shards together sent
+up to 5 GB/s, and the p99 of the reporting generators' queries was back at 100 ms after 12 s. But in the
+steady phase, one shard still sent 186 MB/s, while most sent 3 MB/s. 3% of all cold queries and 4% of the
+file saves failed; a shard has 7% of the namespaces. The cause was
+[the read fallback](congestion-control.md#congestion-collapse-through-read-fallbacks). The rehearsal had
+a sixth of the entry nodes, and its one large namespace had 13 queries a second.
+
+The partition and the 20 s after it failed 2% of the queries, against 0.4% before. Whether all of those
+also needed the collapsed shard was not isolated.
+
+### Mistakes of method
+
+- The load generators first got a start time that had already passed, and the fleet idled for 6 minutes.
+- To recover that machine time, 22 of the 34 node machines were removed before the last two phases. The
+  rest were overloaded and failed about half of the queries, so those phases say nothing about a deploy
+  or `throttled`. The two generators that finished still read back every acknowledged write.
+- The fleet was stopped before ten generators had finished. A generator writes its report only after the
+  read-back, so eight left only their printed table, without a verdict, and two nothing.

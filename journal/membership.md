@@ -109,6 +109,17 @@ sent 20,100 queries a second to 2% of those namespaces, six times, each after a 
 No answer was stale or wrong, and only the paused node ever saw its own eviction. The write figures are optimistic: they
 come from 64 recorded namespaces, of which one node in 300 usually owns none. The one run with 3.8 s matches the table above.
 
+## Open failure: a node can miss its own eviction
+
+Simulation seed 13244, one of 100,000, commits a write over a newer one. Its client had given up without closing the
+connection. The entry node was evicted at epoch 11, which must fence the writes that it holds. It never saw that
+eviction: the next map that it read, epoch 12, had five members again, apparently with its old incarnation.
+
+The first guess was a join request that a partition had delayed. Ignoring the request of a node that answers the
+coordinator's probe as a member changed nothing, since that check never triggered. A join that was probed earlier and
+still waited in a coordinator is the next suspect. Recording each member's join epoch in the map would let a node
+detect any eviction that it missed.
+
 ## Known limits
 
 - A cluster of two has no majority after one failure, so it fails over by takeover in about 11 s.
