@@ -109,16 +109,34 @@ sent 20,100 queries a second to 2% of those namespaces, six times, each after a 
 No answer was stale or wrong, and only the paused node ever saw its own eviction. The write figures are optimistic: they
 come from 64 recorded namespaces, of which one node in 300 usually owns none. The one run with 3.8 s matches the table above.
 
-## Open failure: a node can miss its own eviction
+## A removal must be final
 
-Simulation seed 13244, one of 100,000, commits a write over a newer one. Its client had given up without closing the
-connection. The entry node was evicted at epoch 11, which must fence the writes that it holds. It never saw that
-eviction: the next map that it read, epoch 12, had five members again, apparently with its old incarnation.
+Simulation seed 13244, one of 100,000, committed a write over a newer one. Its client had given up without closing the
+connection. The entry node was evicted, which must fence the writes that it holds, but it never saw that version of the map:
 
-The first guess was a join request that a partition had delayed. Ignoring the request of a node that answers the
-coordinator's probe as a member changed nothing, since that check never triggered. A join that was probed earlier and
-still waited in a coordinator is the next suspect. Recording each member's join epoch in the map would let a node
-detect any eviction that it missed.
+| Time, s | Event |
+|--:|---|
+| 8.98 | A coordinator sends a swap that admits the node. No response arrives. |
+| 9.60 | The node sees itself as a member, in epoch 9. |
+| 10.98 | The swap times out, and the coordinator reads the map in order to repeat its edit. |
+| 11.05 | Another member evicts the node, in epoch 10. |
+| 11.16 | The coordinator has read epoch 10 and admits the same incarnation again, in epoch 11. |
+| 11.19 | The node reads epoch 11 and is still a member. |
+
+The wrong assumption was in a comment: "edits are idempotent, so an unknown outcome needs no resolution". A join was
+idempotent only without a removal between its two applications.
+
+| Option | Result |
+|---|---|
+| Ignore the join of a node that answers the probe as a member | The first guess, made before the log showed the timeout. It never triggered, because the repeated edit does not probe again. |
+| Do not repeat an edit after an unknown outcome | Closes this path only. A join can also wait in an inbox, or be part of a takeover. |
+| Record each member's join epoch, and treat a change as an eviction | A node that saw neither its admission nor its eviction learns nothing, and owners would need a second check on forwarders. |
+| Refuse a join that is older than the map's last removal | Exact, with one integer. In a full restart every batch removes predecessors and would void the next batch. |
+| **Tombstones and an expiry** | Chosen. |
+
+An incarnation records the epoch of its creation and can join for 64 epochs. The map keeps a tombstone of a removed
+incarnation for that long, so members that lived longer leave none. One predicate, `is_retired`, makes an editor ignore
+the join and makes the node choose a new incarnation. Only the first and the last option were built.
 
 ## Known limits
 

@@ -75,7 +75,7 @@ impl Cluster {
     ) -> Self {
         let ClusterConfig { name, address, slot_count } = config;
         let incarnation = Incarnation::from_bits(runtime.generate_u64());
-        let identity = Member { name, address, incarnation, is_draining: false };
+        let identity = Member { name, address, incarnation, created_epoch: 0, is_draining: false };
         let map = RoutingMap::new(slot_count, runtime.generate_u128());
         let context = Arc::new(Context {
             storage,

@@ -82,8 +82,8 @@ impl State {
         }
     }
 
-    /// Replaces the map by the newer `map`. If it evicts this node, the node continues as
-    /// `spare_incarnation`.
+    /// Replaces the map by the newer `map`. If it retires this node's incarnation, the node
+    /// continues as `spare_incarnation`.
     pub(crate) fn install_map(
         &mut self,
         map: RoutingMap,
@@ -92,16 +92,20 @@ impl State {
         now: Instant,
     ) {
         self.was_fully_active |= self.is_member() && self.leases.is_fully_active(now);
-        if self.is_member() && !map.has_member(self.identity.incarnation) {
+        let is_retired = map.is_retired(&self.identity);
+        if is_retired && (self.is_member() || map.has_tombstone(&self.identity)) {
             if self.phase != Phase::Leaving {
                 tracing::warn!(epoch = map.epoch, "this node was evicted");
             }
-            self.identity.incarnation = spare_incarnation;
             if self.phase == Phase::Serving {
                 self.phase = Phase::Starting;
             }
             self.was_evicted = true;
             self.was_fully_active = false;
+        }
+        if is_retired {
+            self.identity.incarnation = spare_incarnation;
+            self.identity.created_epoch = map.epoch;
         }
         if map.takeover != self.map.takeover {
             self.takeover_seen_at = now;
@@ -187,7 +191,44 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::tests::{create_map, create_member};
+    use crate::map::JOIN_EPOCH_COUNT;
+    use crate::map::tests::{apply_changes, create_map, create_member};
+
+    fn install_map(state: &mut State, map: RoutingMap) {
+        let spare_incarnation = Incarnation::from_bits(map.epoch);
+        state.install_map(map, ETag::new("etag"), spare_incarnation, Instant::default());
+    }
+
+    #[test]
+    fn node_that_skips_versions_notices_its_eviction() {
+        for has_seen_admission in [true, false] {
+            let node = create_member(2, 0);
+            let join = [Change::Join(node.clone())];
+            let mut state = State::new(node.clone(), create_map(8, 2), Instant::default());
+            let admitted = apply_changes(&state.map, &join);
+            if has_seen_admission {
+                install_map(&mut state, admitted.clone());
+            }
+            let evicted = apply_changes(&admitted, &[Change::Remove(node.incarnation)]);
+            // A coordinator repeats an edit whose outcome it does not know.
+            install_map(&mut state, apply_changes(&evicted, &join));
+            assert!(!state.map.has_member(node.incarnation));
+            assert_ne!(state.identity.incarnation, node.incarnation);
+            assert!(state.was_evicted);
+        }
+    }
+
+    #[test]
+    fn expired_incarnation_is_replaced_by_one_that_can_join() {
+        let (node, mut map) = (create_member(2, 0), create_map(8, 2));
+        let mut state = State::new(node.clone(), map.clone(), Instant::default());
+        map.epoch += JOIN_EPOCH_COUNT;
+        assert_eq!(apply_changes(&map, &[Change::Join(node)]), map);
+        install_map(&mut state, map.clone());
+        assert!(!state.was_evicted);
+        let joined = apply_changes(&map, &[Change::Join(state.identity.clone())]);
+        assert!(joined.has_member(state.identity.incarnation));
+    }
 
     #[test]
     fn stall_of_the_request_threads_refuses_buffered_writes() {

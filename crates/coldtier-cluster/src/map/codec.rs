@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Incarnation, Member, RoutingMap, Slot, Takeover};
+use super::{Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -32,6 +32,7 @@ struct StoredMap {
     editor: Option<Incarnation>,
     takeover: Option<Takeover>,
     members: Vec<Member>,
+    tombstones: Vec<Tombstone>,
     slots: Vec<StoredSlot>,
 }
 
@@ -74,6 +75,7 @@ impl RoutingMap {
             editor: self.editor,
             takeover: self.takeover,
             members: self.members.clone(),
+            tombstones: self.tombstones.clone(),
             slots: self.slots.iter().map(encode_slot).collect(),
         };
         let mut bytes = postcard::to_extend(&stored, vec![FORMAT_VERSION])
@@ -101,7 +103,7 @@ impl RoutingMap {
         }
         let slots: Option<_> = stored.slots.iter().map(|slot| slot.decode(&stored)).collect();
         let slots = slots.ok_or(MapDecodeError::Invalid("slot"))?;
-        let StoredMap { epoch, secret, editor, takeover, members, .. } = stored;
-        Ok(Self { epoch, secret, editor, takeover, members, slots })
+        let StoredMap { epoch, secret, editor, takeover, members, tombstones, .. } = stored;
+        Ok(Self { epoch, secret, editor, takeover, members, tombstones, slots })
     }
 }

@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::placement::compute_moves;
-use super::{Incarnation, Member, RoutingMap, Slot, Takeover};
+use super::{Incarnation, JOIN_EPOCH_COUNT, Member, RoutingMap, Slot, Takeover, Tombstone};
 
 /// One change of the map. Applying a change twice has the effect of applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
-    /// Adds a member. It inherits the slots of an earlier incarnation with the same name.
+    /// Adds a member, unless it is retired. It inherits the slots of an earlier incarnation with the
+    /// same name.
     Join(Member),
     /// Moves all slots away from a member.
     Drain(Incarnation),
@@ -34,6 +35,7 @@ impl RoutingMap {
         for change in changes {
             next.apply_change(change);
         }
+        next.tombstones.retain(|removed| removed.created_epoch + JOIN_EPOCH_COUNT >= next.epoch);
         for (slot_index, owner) in compute_moves(&next, is_movable) {
             next.slots[slot_index].assign(owner, next.epoch);
         }
@@ -61,7 +63,7 @@ impl RoutingMap {
     }
 
     fn add_member(&mut self, member: &Member) {
-        if self.has_member(member.incarnation) {
+        if self.has_member(member.incarnation) || self.is_retired(member) {
             return;
         }
         if let Some(predecessor) = self.find_member_by_name(&member.name) {
@@ -72,7 +74,9 @@ impl RoutingMap {
     }
 
     fn remove_member(&mut self, incarnation: Incarnation, successor: Option<Incarnation>) {
-        self.members.retain(|member| member.incarnation != incarnation);
+        let Some(index) = self.find_member_index(incarnation) else { return };
+        let Member { created_epoch, .. } = self.members.remove(index);
+        self.tombstones.push(Tombstone { incarnation, created_epoch });
         for slot in self.slots.iter_mut().filter(|slot| slot.owner == Some(incarnation)) {
             match successor {
                 Some(successor) => slot.assign(successor, self.epoch),

@@ -19,6 +19,10 @@ pub use transfer::SlotTransfer;
 /// The number of members that send heartbeats to each member.
 const OBSERVER_COUNT: usize = 4;
 
+/// The number of epochs after its creation in which an incarnation can join. It bounds how long the
+/// map remembers a removed member.
+pub(crate) const JOIN_EPOCH_COUNT: u64 = 64;
+
 /// Identifies one period of membership of one process. A restart or an eviction ends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(NonZeroU64);
@@ -45,8 +49,17 @@ pub struct Member {
     pub address: String,
     /// The current period of membership.
     pub incarnation: Incarnation,
+    /// The newest epoch that the node had seen when it chose `incarnation`.
+    pub created_epoch: u64,
     /// A draining member forwards requests but is assigned no slots.
     pub is_draining: bool,
+}
+
+/// A former member whose request to join has not expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    incarnation: Incarnation,
+    created_epoch: u64,
 }
 
 /// The assignment of one slot. Within a slot, an epoch identifies a tenure.
@@ -80,6 +93,7 @@ pub struct RoutingMap {
     pub(crate) takeover: Option<Takeover>,
     /// Sorted by incarnation, which is a random order.
     pub(crate) members: Vec<Member>,
+    pub(crate) tombstones: Vec<Tombstone>,
     pub(crate) slots: Vec<Slot>,
 }
 
@@ -87,7 +101,8 @@ impl RoutingMap {
     /// Creates the map of a cluster that does not exist yet.
     pub(crate) fn new(slot_count: NonZeroU16, secret: u128) -> Self {
         let slots = vec![Slot::default(); usize::from(slot_count.get())];
-        Self { epoch: 0, secret, editor: None, takeover: None, members: Vec::new(), slots }
+        let (members, tombstones) = (Vec::new(), Vec::new());
+        Self { epoch: 0, secret, editor: None, takeover: None, members, tombstones, slots }
     }
 
     /// Returns the version of the map.
@@ -128,6 +143,19 @@ impl RoutingMap {
     /// Returns whether `incarnation` is a member.
     pub fn has_member(&self, incarnation: Incarnation) -> bool {
         self.find_member_index(incarnation).is_some()
+    }
+
+    /// Returns whether `member` is absent from this version and all later ones.
+    ///
+    /// A removal is final, so a node that skips versions still notices its eviction, and the
+    /// eviction fences the writes that it holds.
+    pub(crate) fn is_retired(&self, member: &Member) -> bool {
+        let is_expired = member.created_epoch + JOIN_EPOCH_COUNT < self.epoch;
+        !self.has_member(member.incarnation) && (is_expired || self.has_tombstone(member))
+    }
+
+    pub(crate) fn has_tombstone(&self, member: &Member) -> bool {
+        self.tombstones.iter().any(|tombstone| tombstone.incarnation == member.incarnation)
     }
 
     pub(crate) fn find_member_index(&self, incarnation: Incarnation) -> Option<usize> {

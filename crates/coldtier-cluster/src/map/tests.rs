@@ -14,6 +14,7 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
         incarnation: Incarnation::from_bits(xxh3_64(
             format!("{name_index}/{start_count}").as_bytes(),
         )),
+        created_epoch: 0,
         is_draining: false,
     }
 }

@@ -46,12 +46,12 @@ async fn complete_takeover(context: &Context, map: &RoutingMap) {
         map.members.iter().filter(|member| member.incarnation != incarnation).collect();
     let statuses =
         context.peers.collect_statuses(map, others.clone(), usize::MAX, PROBE_TIMEOUT).await;
-    let mut changes = vec![Change::ClearTakeover, Change::Join(identity)];
+    let mut changes = vec![Change::ClearTakeover, Change::Join(identity.clone())];
     let silent = others.iter().filter(|member| !statuses.contains_key(&member.incarnation));
     changes.extend(silent.map(|member| Change::Remove(member.incarnation)));
     let edit = |current: &RoutingMap| {
-        let is_uncleared = current.takeover == map.takeover;
-        is_uncleared.then(|| current.apply_changes(incarnation, &changes, |_| false)).flatten()
+        let is_valid = current.takeover == map.takeover && !current.is_retired(&identity);
+        is_valid.then(|| current.apply_changes(incarnation, &changes, |_| false)).flatten()
     };
     if let Some(replaced_map) = context.edit_map(edit).await {
         tracing::warn!(removed_count = others.len() - statuses.len(), "completed a takeover");
