@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use coldtier_simstore::admin::AdminClient;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -16,6 +17,8 @@ use crate::affinity::CoreAssignment;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time from the readiness of one batch of a deploy to the SIGTERM of the next.
+const DEPLOY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Options of a [`LocalCluster`].
 #[derive(Clone, Debug)]
@@ -55,7 +58,9 @@ impl LocalClusterConfig {
 }
 
 /// The state of a node's disk cache after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Disk {
     /// As the previous process left it.
@@ -147,16 +152,36 @@ impl LocalCluster {
 
     /// Sends SIGTERM to a node and waits until it has drained and exited.
     pub async fn drain_node(&mut self, node_index: usize) -> Result<ExitStatus> {
-        let node = &mut self.nodes[node_index];
-        node.send_signal(Signal::TERM)?;
-        let deadline = Instant::now() + EXIT_TIMEOUT;
-        while Instant::now() < deadline {
-            if let Some(status) = node.poll_exit()? {
-                return Ok(status);
+        self.nodes[node_index].send_signal(Signal::TERM)?;
+        self.nodes[node_index].wait_for_exit().await
+    }
+
+    /// Drains and restarts all nodes, `batch_size` at a time.
+    pub async fn deploy_nodes(&mut self, batch_size: NonZeroUsize, disk: Disk) -> Result<()> {
+        for batch in Vec::from_iter(0..self.nodes.len()).chunks(batch_size.get()) {
+            batch.iter().try_for_each(|&index| self.nodes[index].send_signal(Signal::TERM))?;
+            for &index in batch {
+                let status = self.nodes[index].wait_for_exit().await?;
+                ensure!(status.success(), "node {index} exited with {status}");
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            self.restart_nodes(batch, disk).await?;
+            tokio::time::sleep(DEPLOY_INTERVAL).await;
         }
-        bail!("node {node_index} did not exit within {EXIT_TIMEOUT:?} of SIGTERM")
+        Ok(())
+    }
+
+    /// Sends SIGKILL to the first `node_count` nodes that run.
+    pub fn kill_nodes(&mut self, node_count: usize) {
+        let running_nodes = self.nodes.iter_mut().filter(|node| node.child.is_some());
+        std::thread::scope(|scope| {
+            running_nodes.take(node_count).for_each(|node| drop(scope.spawn(|| node.kill_child())));
+        });
+    }
+
+    /// Starts the nodes that do not run, and waits until they are ready.
+    pub async fn restart_stopped_nodes(&mut self, disk: Disk) -> Result<()> {
+        let is_stopped = |&index: &usize| self.nodes[index].child.is_none();
+        self.restart_nodes(&Vec::from_iter((0..self.nodes.len()).filter(is_stopped)), disk).await
     }
 
     /// Kills a node if it runs, starts it again and waits until it is ready.
@@ -274,6 +299,17 @@ impl Process {
             self.child = None;
         }
         Ok(status)
+    }
+
+    async fn wait_for_exit(&mut self) -> Result<ExitStatus> {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(status) = self.poll_exit()? {
+                return Ok(status);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        bail!("process at {} did not exit within {EXIT_TIMEOUT:?}", self.get_url())
     }
 
     fn kill_child(&mut self) {

@@ -1,5 +1,6 @@
 //! The `deploy` workload: every node is replaced in turn under the mix.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,14 +9,11 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::driver::Driver;
-use crate::local_cluster::{Disk, LocalCluster};
+use crate::local_cluster::Disk;
 use crate::summary::{QuerySummary, WriteSummary};
 use crate::table;
 use crate::traffic::TrafficArgs;
 
-/// The time from a node's readiness to the next node's SIGTERM.
-const NODE_INTERVAL: Duration = Duration::from_secs(1);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Ends the traffic if a deploy hangs.
 const TRAFFIC_DURATION_MAX: Duration = Duration::from_secs(3600);
@@ -34,7 +32,7 @@ pub(crate) struct DeployArgs {
     traffic: TrafficArgs,
 }
 
-/// From the first SIGTERM until `NODE_INTERVAL` after the last node is ready.
+/// From the first SIGTERM until shortly after the last node is ready.
 struct Deploy {
     disk: Disk,
     window: Range<Duration>,
@@ -52,7 +50,9 @@ pub(super) async fn measure_deploy(run: &mut Run, arguments: &DeployArgs) -> Res
         driver.sleep_until(before.end).await;
         let mut deploys = Vec::new();
         for &disk in &arguments.disks {
-            deploys.push(replace_nodes(cluster, driver, disk).await?);
+            let start = driver.get_time();
+            cluster.deploy_nodes(NonZeroUsize::MIN, disk).await?;
+            deploys.push(Deploy { disk, window: start..driver.get_time() });
         }
         anyhow::Ok(deploys)
     };
@@ -71,17 +71,6 @@ pub(super) async fn measure_deploy(run: &mut Run, arguments: &DeployArgs) -> Res
     let deploys = deploys?;
     run.check_answers().await;
     Ok(report_deploys(run, &before, &deploys))
-}
-
-async fn replace_nodes(cluster: &mut LocalCluster, driver: &Driver, disk: Disk) -> Result<Deploy> {
-    let start = driver.get_time();
-    for node_index in 0..driver.client.get_node_count() {
-        let status = cluster.drain_node(node_index).await?;
-        ensure!(status.success(), "node {node_index} exited with {status}");
-        cluster.restart_node(node_index, disk).await?;
-        tokio::time::sleep(NODE_INTERVAL).await;
-    }
-    Ok(Deploy { disk, window: start..driver.get_time() })
 }
 
 fn report_deploys(run: &Run, before: &Range<Duration>, deploys: &[Deploy]) -> Measurement {

@@ -1,7 +1,7 @@
 //! The `scenario` workload: the mix runs without a pause through a list of phases.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use super::cache_loss::{DROP_SKEW, select_first_queries_after_loss};
 use super::time_series::{Interval, UsageSeries};
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::select_first_queries;
+use crate::local_cluster::{Disk, LocalCluster};
 use crate::summary::{
     Latency, QuerySummary, WriteSummary, count_errors, summarize_by_size, summarize_send_delays,
 };
@@ -47,6 +48,16 @@ struct Phase {
     store_faults: Option<Vec<Fault>>,
     #[serde(default)]
     drop_caches: bool,
+    nodes: Option<NodeAction>,
+}
+
+/// A change to the processes of a local cluster.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+enum NodeAction {
+    Kill { count: usize },
+    Restart { disk: Disk },
+    Deploy { batch_size: NonZeroUsize, disk: Disk },
 }
 
 impl Phase {
@@ -100,13 +111,15 @@ pub(super) async fn measure_scenario(
     let start = traffic.wait_for_start().await?;
     let phases_start = start + arguments.traffic.warmup;
     let end = phases_start + phases.iter().map(Phase::get_duration).sum();
+    let mut cluster = run.target.local_cluster.take();
     let record_phases = async {
         tokio::select! {
-            records = run_phases(run, &traffic, phases, phases_start) => records,
+            records = run_phases(run, cluster.as_mut(), &traffic, phases, phases_start) => records,
             never = run.driver.client.monitor_readiness(HEALTH_CHECK_INTERVAL) => match never {},
         }
     };
     let ((), records) = tokio::join!(traffic.run_open_loop(start..end), record_phases);
+    run.target.local_cluster = cluster;
     run.check_answers().await;
 
     let reports = Vec::from_iter(records.into_iter().map(|r| report_phase(run, &traffic, r)));
@@ -125,11 +138,16 @@ fn read_phases(run: &Run, path: &Path) -> Result<Vec<Phase>> {
         !(run.target.stores.shards.is_empty() && phases.iter().any(changes_store)),
         "`profile` and `store_faults` need --store-url"
     );
+    ensure!(
+        run.target.local_cluster.is_some() || phases.iter().all(|phase| phase.nodes.is_none()),
+        "`nodes` needs a local cluster"
+    );
     Ok(phases)
 }
 
 async fn run_phases(
     run: &Run,
+    mut cluster: Option<&mut LocalCluster>,
     traffic: &Traffic,
     phases: Vec<Phase>,
     mut start: Duration,
@@ -140,7 +158,9 @@ async fn run_phases(
         let duration = phase.get_duration();
         traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
         let record_usage = UsageSeries::record_usage(run, start..start + duration);
-        let (setup, series) = tokio::join!(apply_changes(run, &phase), record_usage);
+        let setup = apply_changes(run, cluster.as_deref_mut(), &phase);
+        let (setup, series) = tokio::join!(tokio::time::timeout(duration, setup), record_usage);
+        let setup = setup.context("the changes took longer than the phase").flatten();
         let setup_error = setup.err().map(|error| format!("{error:#}"));
         let unready_nodes = run.driver.client.take_unready_nodes();
         records.push(PhaseRecord { phase, series, unready_nodes, setup_error });
@@ -150,7 +170,7 @@ async fn run_phases(
 }
 
 /// Only the first shard makes the calls.
-async fn apply_changes(run: &Run, phase: &Phase) -> Result<()> {
+async fn apply_changes(run: &Run, cluster: Option<&mut LocalCluster>, phase: &Phase) -> Result<()> {
     if run.corpus.get_arguments().shard.index > 0 {
         return Ok(());
     }
@@ -163,6 +183,16 @@ async fn apply_changes(run: &Run, phase: &Phase) -> Result<()> {
     }
     if phase.drop_caches {
         run.target.client.drop_caches().await.context("dropping caches")?;
+    }
+    match phase.nodes.zip(cluster) {
+        Some((NodeAction::Kill { count }, cluster)) => cluster.kill_nodes(count),
+        Some((NodeAction::Restart { disk }, cluster)) => {
+            cluster.restart_stopped_nodes(disk).await?
+        }
+        Some((NodeAction::Deploy { batch_size, disk }, cluster)) => {
+            cluster.deploy_nodes(batch_size, disk).await?;
+        }
+        None => {}
     }
     Ok(())
 }

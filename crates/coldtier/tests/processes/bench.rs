@@ -71,6 +71,26 @@ async fn scenario_workload_applies_and_reports_each_phase() {
 }
 
 #[tokio::test]
+async fn scenario_workload_kills_and_restarts_nodes() {
+    let _reservation = reserve_cluster_cores().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let phases = serde_json::json!([
+        {"name": "kill", "seconds": 3, "nodes": {"action": "kill", "count": 1}},
+        {"name": "restart", "seconds": 1, "nodes": {"action": "restart", "disk": "empty"}},
+    ]);
+    std::fs::write(&file, phases.to_string()).unwrap();
+    let options = "--nodes 1 --rows 50 --namespaces 4 --warmup 2s --rate 50 --write-ratio 0.25";
+    let report =
+        run_workload(&format!("scenario --phases-file {} {options}", file.path().display())).await;
+
+    let [kill, restart] = [0, 1].map(|index| &report["results"]["phases"][index]);
+    assert_eq!(kill["unready_node_count"], 1);
+    // The node is ready only when the lease of its predecessor has expired.
+    assert!(restart["setup_error"].as_str().unwrap().contains("longer than the phase"));
+    assert!(report["check"]["read_back_count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
 async fn node_loss_workload_writes_a_record_that_check_accepts() {
     let _reservation = reserve_core().await;
     let cluster = start_cluster(2, "instant").await;
