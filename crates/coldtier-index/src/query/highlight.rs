@@ -10,7 +10,7 @@ use super::query_tokens::QueryTokens;
 use crate::model::{
     Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, TextQuery, Value,
 };
-use crate::text::Tokenizer;
+use crate::text::{Tokenizer, locate_slice};
 
 /// A [`Highlight`] with tokenized queries.
 pub(super) struct Highlighter<'a> {
@@ -124,10 +124,4 @@ fn split_fragments(text: &str, boundary: FragmentBoundary) -> Box<dyn Iterator<I
             Box::new(text.split("\n\n").flat_map(|part| part.split("\r\n\r\n")).map(str::trim))
         }
     }
-}
-
-/// Returns the position of `slice`, which must borrow from `text`.
-fn locate_slice(text: &str, slice: &str) -> Range<usize> {
-    let start = slice.as_ptr().addr() - text.as_ptr().addr();
-    start..start + slice.len()
 }

@@ -7,7 +7,7 @@ use crate::text::Tokenizer;
 pub(super) struct QueryTokens {
     /// The tokens that must match exactly, in order and with repetitions.
     pub(super) exact: Vec<String>,
-    /// The last token, with `last_as_prefix`.
+    /// With `last_as_prefix`, the token of the last word, unless the tokenizer drops that word.
     pub(super) prefix: Option<String>,
 }
 
@@ -18,11 +18,21 @@ impl QueryTokens {
             TextInput::Text(text) => std::slice::from_ref(text),
             TextInput::Tokens(tokens) => tokens,
         };
-        let mut exact = Vec::new();
+        let last_word = match query.last_as_prefix {
+            true => texts.iter().rev().find_map(|text| tokenizer.find_last_word(text)),
+            false => None,
+        };
+        let get_end = |slice: &str| slice.as_bytes().as_ptr_range().end;
+        let (mut exact, mut prefix) = (Vec::new(), None);
         for text in texts {
-            tokenizer.for_each_token(text, |token| exact.push(token.to_owned()));
+            tokenizer.for_each_token_with_source(text, |token, source| match last_word {
+                Some(word) if std::ptr::eq(word, source) => prefix = Some(token.to_owned()),
+                // The last part of an incomplete identifier, `Us` of `getUs`, is no indexed token.
+                Some(word) if get_end(word) == get_end(source) => {}
+                _ => exact.push(token.to_owned()),
+            });
         }
-        Self { prefix: exact.pop_if(|_| query.last_as_prefix), exact }
+        Self { exact, prefix }
     }
 
     pub(super) fn count_tokens(&self) -> usize {

@@ -10,6 +10,7 @@ mod split;
 mod tests;
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use rust_stemmers::Stemmer;
 
@@ -49,23 +50,35 @@ impl Tokenizer {
     /// Like [`Self::for_each_token`], and also passes the slice of `text` that gave the token.
     pub fn for_each_token_with_source(&self, text: &str, mut emit: impl FnMut(&str, &str)) {
         let mut buffer = String::new();
-        let mut normalize =
-            |raw: &str| self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw));
-        match self.kind {
-            TokenizerKind::Code => split::split_code(text, normalize),
-            TokenizerKind::WordV3 | TokenizerKind::WordV4 => {
-                split::split_unicode_words(text, normalize)
+        self.split_text(text, |raw| {
+            self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw))
+        });
+    }
+
+    /// Returns the slice of `text` that is its last word, or its last whole identifier.
+    pub(crate) fn find_last_word<'a>(&self, text: &'a str) -> Option<&'a str> {
+        let mut last_range = 0..0;
+        self.split_text(text, |raw| {
+            let range = locate_slice(text, raw);
+            if !raw.is_empty() && range.start >= last_range.end {
+                last_range = range;
             }
+        });
+        Some(&text[last_range]).filter(|word| !word.is_empty())
+    }
+
+    fn split_text(&self, text: &str, mut emit: impl FnMut(&str)) {
+        match self.kind {
+            TokenizerKind::Code => split::split_code(text, emit),
+            TokenizerKind::WordV3 | TokenizerKind::WordV4 => split::split_unicode_words(text, emit),
             TokenizerKind::WordV2 => {
                 let is_standalone = |c| split::is_emoji(c) || split::is_ideograph(c);
-                split::split_alphanumeric_runs(text, is_standalone, normalize)
+                split::split_alphanumeric_runs(text, is_standalone, emit)
             }
-            TokenizerKind::WordV1 => {
-                split::split_alphanumeric_runs(text, split::is_emoji, normalize)
-            }
-            TokenizerKind::WordV0 => split::split_alphanumeric_runs(text, |_| false, normalize),
-            TokenizerKind::Whitespace => text.split_whitespace().for_each(normalize),
-            TokenizerKind::PreTokenizedArray => normalize(text),
+            TokenizerKind::WordV1 => split::split_alphanumeric_runs(text, split::is_emoji, emit),
+            TokenizerKind::WordV0 => split::split_alphanumeric_runs(text, |_| false, emit),
+            TokenizerKind::Whitespace => text.split_whitespace().for_each(emit),
+            TokenizerKind::PreTokenizedArray => emit(text),
         }
     }
 
@@ -95,6 +108,12 @@ impl Tokenizer {
             emit(&token);
         }
     }
+}
+
+/// Returns the position of `slice`, which must borrow from `text`.
+pub(crate) fn locate_slice(text: &str, slice: &str) -> Range<usize> {
+    let start = slice.as_ptr().addr() - text.as_ptr().addr();
+    start..start + slice.len()
 }
 
 #[inline]

@@ -162,3 +162,27 @@ async fn only_eventual_queries_succeed_while_storage_is_unreachable() {
     assert_eq!(node.get("/readyz").await.status, 503);
     assert_eq!(node.get("/healthz").await.status, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_as_prefix_applies_to_the_last_word() {
+    let node = TestNode::start().await;
+    let text = "fn getUserName(parseHTTPResponse, MAX_SIZE_2)";
+    let options = json!({"tokenizer": "code"});
+    node.write(json!({
+        "schema": {
+            "code": {"type": "string", "full_text_search": options},
+            "prose": {"type": "string", "full_text_search": {"remove_stopwords": true}},
+        },
+        "upsert_rows": [
+            {"id": 1, "code": text, "prose": "string of bytes"},
+            {"id": 2, "code": "get user", "prose": "stringent"},
+        ],
+    }))
+    .await;
+    let prefixes = (1..=text.len()).map(|length| ("code", &text[..length]));
+    for (attribute, prefix) in prefixes.chain([("prose", "string of")]) {
+        let filter = json!([attribute, "ContainsAllTokens", prefix, {"last_as_prefix": true}]);
+        let response = node.query(json!({"filters": filter, "top_k": 2})).await;
+        assert_eq!(collect_ids(&response["rows"]), json!([1]), "{prefix:?}");
+    }
+}

@@ -78,9 +78,16 @@ impl Reference<'_> {
             TextInput::Text(text) => text.clone(),
             TextInput::Tokens(tokens) => tokens.join(" "),
         };
-        let tokens = self.tokenize_value(name, &Value::String(text));
-        let prefix_position = if query.last_as_prefix { tokens.len() } else { 0 };
-        tokens.into_iter().zip(1..).map(|(token, n)| (token, n == prefix_position)).collect()
+        let tokenize = |text: &str| self.tokenize_value(name, &Value::String(text.into()));
+        let (earlier_words, last_word) = text.rsplit_once(' ').unwrap_or(("", &text));
+        let (mut last_tokens, mut prefix) = (tokenize(last_word), None);
+        if query.last_as_prefix && !last_tokens.is_empty() {
+            // The whole word is the prefix, and its last part is incomplete.
+            prefix = Some((last_tokens.remove(0), true));
+            last_tokens.pop();
+        }
+        let exact = tokenize(earlier_words).into_iter().chain(last_tokens);
+        exact.map(|token| (token, false)).chain(prefix).collect()
     }
 
     fn list_matches(&self, filter: &Option<Filter>) -> Vec<usize> {
