@@ -102,7 +102,8 @@ async fn rows_deleted_during_a_compaction_stay_deleted() {
 async fn schema_change_rebuilds_the_segments() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..500)).await.unwrap();
-    let full_text = Some(Some(FullTextOptions::new(TokenizerKind::Code)));
+    let full_text =
+        Some(Some(FullTextChange { tokenizer: Some("code".into()), ..Default::default() }));
     let schema = [("path".into(), AttributeChange { full_text, ..Default::default() })].into();
     node.write_rows(WriteRequest { schema, ..Default::default() }).await.unwrap();
 

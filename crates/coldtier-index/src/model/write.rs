@@ -1,7 +1,9 @@
 use std::collections::BTreeMap;
 
+use serde::Deserialize;
+
 use super::{
-    AttributeId, DistanceMetric, Document, ElementType, Filter, FullTextOptions, Id, NamedValues,
+    AttributeId, DistanceMetric, Document, ElementType, Filter, Id, Language, NamedValues,
     ScalarType, Value,
 };
 
@@ -77,7 +79,7 @@ pub struct AttributeChange {
     /// Whether the attribute is filterable.
     pub filterable: Option<bool>,
     /// The full-text settings; `Some(None)` removes the index.
-    pub full_text: Option<Option<FullTextOptions>>,
+    pub full_text: Option<Option<FullTextChange>>,
     /// Whether glob filters are enabled.
     pub glob: Option<bool>,
     /// Whether regex filters are enabled.
@@ -88,6 +90,23 @@ pub struct AttributeChange {
     pub distance_metric: Option<DistanceMetric>,
     /// Removes the attribute.
     pub drop: bool,
+}
+
+/// A change of [`super::FullTextOptions`]. `None` keeps the current or default setting.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the fields are those of `FullTextOptions`")]
+pub struct FullTextChange {
+    pub k1: Option<f64>,
+    pub b: Option<f64>,
+    pub k3: Option<f64>,
+    pub tokenizer: Option<String>,
+    pub case_sensitive: Option<bool>,
+    pub stemming: Option<bool>,
+    pub remove_stopwords: Option<bool>,
+    pub ascii_folding: Option<bool>,
+    pub language: Option<Language>,
+    pub max_token_length: Option<u64>,
 }
 
 /// Values to set on a document. [`Value::Null`] removes an attribute.

@@ -59,7 +59,10 @@ pub(crate) fn convert_write(write: &oracle::Write) -> WriteRequest {
     };
     let text = AttributeChange {
         declared_type: Some(DeclaredType::Scalar(ScalarType::String)),
-        full_text: Some(Some(FullTextOptions::new(TokenizerKind::Code))),
+        full_text: Some(Some(FullTextChange {
+            tokenizer: Some("code".into()),
+            ..Default::default()
+        })),
         ..Default::default()
     };
     let convert_document = |document: &oracle::Document| UntypedRow {

@@ -10,6 +10,7 @@ macro_rules! reject {
 }
 
 mod expression;
+mod full_text;
 mod inference;
 mod pattern_budget;
 mod query;

@@ -1,14 +1,12 @@
 //! Schema evolution: applies a write's declarations and inferred types.
 
+use super::full_text::{apply_full_text_change, check_full_text_options};
 use super::inference::{infer_attribute_types, infer_id_type};
-use super::{add_context, check_limit, check_name, check_range};
-use crate::model::limits::{
-    ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, SCORE_PARAMETER_MAX, VECTOR_COLUMN_COUNT_MAX,
-};
+use super::{add_context, check_limit, check_name};
+use crate::model::limits::{ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, VECTOR_COLUMN_COUNT_MAX};
 use crate::model::{
-    Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, FullTextOptions,
-    ID_ATTRIBUTE, Result, ScalarType, Schema, TokenizerKind, VECTOR_ATTRIBUTE, ValueType,
-    VectorType, WriteRequest, quote_text,
+    Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, ID_ATTRIBUTE, Result,
+    ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
 };
 
 /// Returns the schema after `request`.
@@ -91,7 +89,11 @@ fn apply_change(
         (None, None) => reject!("a new attribute requires a type"),
     };
     attribute.filterable = change.filterable.unwrap_or(attribute.filterable);
-    attribute.full_text = change.full_text.clone().unwrap_or(attribute.full_text);
+    if let Some(change) = &change.full_text {
+        let current = attribute.full_text.take();
+        let options = change.as_ref().map(|change| apply_full_text_change(current, change));
+        attribute.full_text = options.transpose()?;
+    }
     attribute.glob = change.glob.unwrap_or(attribute.glob);
     attribute.regex = change.regex.unwrap_or(attribute.regex);
     check_index_settings(&attribute)?;
@@ -155,29 +157,6 @@ fn check_index_settings(attribute: &Attribute) -> Result<()> {
         }
     }
     attribute.full_text.iter().try_for_each(|options| check_full_text_options(options, value_type))
-}
-
-fn check_full_text_options(options: &FullTextOptions, value_type: ValueType) -> Result<()> {
-    check_range("k1", options.k1, 0.0, SCORE_PARAMETER_MAX)?;
-    check_range("b", options.b, 0.0, 1.0)?;
-    check_range("k3", options.k3, 0.0, SCORE_PARAMETER_MAX)?;
-    if !(1..=254).contains(&options.max_token_length) {
-        reject!("max_token_length is {}, expected 1 to 254", options.max_token_length);
-    }
-    let uses_language = options.stemming || options.remove_stopwords;
-    match options.tokenizer {
-        TokenizerKind::PreTokenizedArray if !matches!(value_type, ValueType::Array(_)) => {
-            reject!("tokenizer pre_tokenized_array requires type []string, not {value_type}")
-        }
-        TokenizerKind::PreTokenizedArray if uses_language || !options.case_sensitive => reject!(
-            "tokenizer pre_tokenized_array requires case_sensitive, and supports neither stemming \
-             nor remove_stopwords"
-        ),
-        TokenizerKind::Whitespace if uses_language => {
-            reject!("tokenizer whitespace supports neither stemming nor remove_stopwords")
-        }
-        _ => Ok(()),
-    }
 }
 
 fn check_ann_settings(value_type: ValueType, change: &AttributeChange) -> Result<()> {

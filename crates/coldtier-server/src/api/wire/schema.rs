@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use coldtier_engine::NamespaceMetadata;
 use coldtier_index::model::{
-    Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextOptions, ID_ATTRIBUTE,
-    Language, Schema, TokenizerKind, ValueType, format_datetime, quote_text,
+    Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextChange, ID_ATTRIBUTE, Schema,
+    ValueType, format_datetime, quote_text,
 };
 use serde::Deserialize;
-use serde::de::IntoDeserializer;
 use serde_json::json;
 
 use super::json::{Json, Members, Shorthand};
@@ -22,7 +21,7 @@ pub(super) struct AttributeConfig {
     #[serde(rename = "type")]
     type_name: Option<String>,
     filterable: Option<bool>,
-    full_text_search: Option<Shorthand<bool, FullTextConfig>>,
+    full_text_search: Option<Shorthand<bool, FullTextChange>>,
     ann: Option<Shorthand<bool, AnnConfig>>,
     glob: Option<bool>,
     regex: Option<bool>,
@@ -35,21 +34,6 @@ pub(super) struct AttributeConfig {
 #[serde(deny_unknown_fields)]
 struct AnnConfig {
     distance_metric: Option<DistanceMetric>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FullTextConfig {
-    k1: Option<f64>,
-    b: Option<f64>,
-    k3: Option<f64>,
-    tokenizer: Option<String>,
-    case_sensitive: Option<bool>,
-    stemming: Option<bool>,
-    remove_stopwords: Option<bool>,
-    ascii_folding: Option<bool>,
-    language: Option<Language>,
-    max_token_length: Option<u64>,
 }
 
 pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, AttributeChange>> {
@@ -79,9 +63,8 @@ fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
             .ok_or_else(|| ApiError::reject_unsupported(format_args!("type {}", quote_text(&name))))
     });
     let full_text = config.full_text_search.map(|setting| match setting {
-        Shorthand::Scalar(false) => Ok(None),
-        Shorthand::Scalar(true) => parse_full_text_config(FullTextConfig::default()).map(Some),
-        Shorthand::Full(config) => parse_full_text_config(config).map(Some),
+        Shorthand::Scalar(is_enabled) => is_enabled.then(FullTextChange::default),
+        Shorthand::Full(change) => Some(change),
     });
     let (ann, distance_metric) = match config.ann {
         None => (None, None),
@@ -91,41 +74,12 @@ fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
     Ok(AttributeChange {
         declared_type: declared_type.transpose()?,
         filterable: config.filterable,
-        full_text: full_text.transpose()?,
+        full_text,
         glob: config.glob,
         regex: config.regex,
         ann,
         distance_metric,
         drop: config.drop == Some(true),
-    })
-}
-
-fn parse_full_text_config(config: FullTextConfig) -> Result<FullTextOptions> {
-    let tokenizer = config.tokenizer.as_deref().map_or(Ok(TokenizerKind::WordV4), |name| {
-        TokenizerKind::deserialize(name.into_deserializer()).map_err(|_: serde_json::Error| {
-            ApiError::reject_unsupported(format_args!("tokenizer {}", quote_text(name)))
-        })
-    })?;
-    let defaults = FullTextOptions::new(tokenizer);
-    let max_token_length =
-        config.max_token_length.map_or(Ok(defaults.max_token_length), |length| {
-            u8::try_from(length).map_err(|_| {
-                ApiError::reject_value(format_args!(
-                    "max_token_length is {length}, expected 1 to 254"
-                ))
-            })
-        })?;
-    Ok(FullTextOptions {
-        k1: config.k1.unwrap_or(defaults.k1),
-        b: config.b.unwrap_or(defaults.b),
-        k3: config.k3.unwrap_or(defaults.k3),
-        tokenizer,
-        case_sensitive: config.case_sensitive.unwrap_or(defaults.case_sensitive),
-        stemming: config.stemming.unwrap_or(defaults.stemming),
-        remove_stopwords: config.remove_stopwords.unwrap_or(defaults.remove_stopwords),
-        ascii_folding: config.ascii_folding.unwrap_or(defaults.ascii_folding),
-        language: config.language.unwrap_or(defaults.language),
-        max_token_length,
     })
 }
 

@@ -47,6 +47,32 @@ async fn changes_and_drops_attributes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_omitted_full_text_option_keeps_its_value() {
+    let node = TestNode::start_with_documents().await;
+    for (change, expected) in [
+        (json!({"k1": 2}), json!(["code", 2.0, 128])),
+        (json!(true), json!(["code", 2.0, 128])),
+        (json!({"tokenizer": "word_v2"}), json!(["word_v2", 2.0, 39])),
+        (json!({"max_token_length": 20}), json!(["word_v2", 2.0, 20])),
+        (json!({"tokenizer": "code"}), json!(["code", 2.0, 20])),
+        (json!(false), json!([null, null, null])),
+        (json!(true), json!(["word_v4", 1.2, 39])),
+    ] {
+        let reply = node.post(SCHEMA_PATH, json!({"text": {"full_text_search": change}})).await;
+        let options = &reply.expect_json()["text"]["full_text_search"];
+        let actual = ["tokenizer", "k1", "max_token_length"].map(|name| &options[name]);
+        assert_eq!(json!(actual), expected, "{change}");
+    }
+    for (change, fragment) in [
+        (json!({"tokenizer": "nori"}), "tokenizer \"nori\" is not supported"),
+        (json!({"max_token_length": 255}), "max_token_length is 255"),
+    ] {
+        let reply = node.post(SCHEMA_PATH, json!({"text": {"full_text_search": change}})).await;
+        reply.assert_error(400, fragment);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn creates_deletes_and_recreates_a_namespace() {
     let node = TestNode::start().await;
     let rows = json!([{"id": 1}]);

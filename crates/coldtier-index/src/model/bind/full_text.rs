@@ -1,0 +1,70 @@
+//! Changes and checks the settings of a full-text index.
+
+use serde::Deserialize;
+use serde::de::value::{Error, StrDeserializer};
+
+use super::check_range;
+use crate::model::limits::SCORE_PARAMETER_MAX;
+use crate::model::{FullTextChange, FullTextOptions, Result, TokenizerKind, ValueType, quote_text};
+
+/// An omitted setting keeps its value. If that is the tokenizer's default, it follows the tokenizer.
+pub(super) fn apply_full_text_change(
+    current: Option<FullTextOptions>,
+    change: &FullTextChange,
+) -> Result<FullTextOptions> {
+    let mut current = current.unwrap_or(FullTextOptions::new(TokenizerKind::WordV4));
+    let tokenizer = change.tokenizer.as_deref().map_or(Ok(current.tokenizer), parse_tokenizer)?;
+    let [old_defaults, new_defaults] = [current.tokenizer, tokenizer].map(FullTextOptions::new);
+    if current.case_sensitive == old_defaults.case_sensitive {
+        current.case_sensitive = new_defaults.case_sensitive;
+    }
+    if current.max_token_length == old_defaults.max_token_length {
+        current.max_token_length = new_defaults.max_token_length;
+    }
+    Ok(FullTextOptions {
+        k1: change.k1.unwrap_or(current.k1),
+        b: change.b.unwrap_or(current.b),
+        k3: change.k3.unwrap_or(current.k3),
+        tokenizer,
+        case_sensitive: change.case_sensitive.unwrap_or(current.case_sensitive),
+        stemming: change.stemming.unwrap_or(current.stemming),
+        remove_stopwords: change.remove_stopwords.unwrap_or(current.remove_stopwords),
+        ascii_folding: change.ascii_folding.unwrap_or(current.ascii_folding),
+        language: change.language.unwrap_or(current.language),
+        max_token_length: match change.max_token_length {
+            None => current.max_token_length,
+            Some(length @ 1..=254) => length as u8,
+            Some(length) => reject!("max_token_length is {length}, expected 1 to 254"),
+        },
+    })
+}
+
+fn parse_tokenizer(name: &str) -> Result<TokenizerKind> {
+    match TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) {
+        Ok(tokenizer) => Ok(tokenizer),
+        Err(_) => reject!("tokenizer {} is not supported", quote_text(name)),
+    }
+}
+
+pub(super) fn check_full_text_options(
+    options: &FullTextOptions,
+    value_type: ValueType,
+) -> Result<()> {
+    check_range("k1", options.k1, 0.0, SCORE_PARAMETER_MAX)?;
+    check_range("b", options.b, 0.0, 1.0)?;
+    check_range("k3", options.k3, 0.0, SCORE_PARAMETER_MAX)?;
+    let uses_language = options.stemming || options.remove_stopwords;
+    match options.tokenizer {
+        TokenizerKind::PreTokenizedArray if !matches!(value_type, ValueType::Array(_)) => {
+            reject!("tokenizer pre_tokenized_array requires type []string, not {value_type}")
+        }
+        TokenizerKind::PreTokenizedArray if uses_language || !options.case_sensitive => reject!(
+            "tokenizer pre_tokenized_array requires case_sensitive, and supports neither stemming \
+             nor remove_stopwords"
+        ),
+        TokenizerKind::Whitespace if uses_language => {
+            reject!("tokenizer whitespace supports neither stemming nor remove_stopwords")
+        }
+        _ => Ok(()),
+    }
+}
