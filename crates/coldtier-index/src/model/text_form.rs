@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, SecondsFormat};
+use chrono::{DateTime, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime, SecondsFormat};
 use uuid::Uuid;
 
 use super::{DeclaredType, DistanceMetric, ElementType, Id, ScalarType, Value, ValueType};
@@ -23,6 +23,13 @@ const QUOTED_LENGTH_MAX: usize = 80;
 
 /// Parses an ISO 8601 date with optional time and zone to UTC milliseconds.
 pub fn parse_datetime(text: &str) -> Option<i64> {
+    // The library also accepts a shorter year, and would read `01-02-24` as a date of the year 1.
+    if text.trim_start_matches(['+', '-']).bytes().take_while(u8::is_ascii_digit).count() < 4 {
+        return None;
+    }
+    if let Ok(datetime) = text.parse::<DateTime<FixedOffset>>() {
+        return Some(datetime.timestamp_millis());
+    }
     let text = text.replacen(' ', "T", 1);
     let with_zone = ["%Y-%m-%dT%H:%M:%S%.f%#z", "%Y-%m-%dT%H:%M%#z"]
         .iter()
@@ -187,11 +194,16 @@ mod tests {
             "2024-03-02T00:00:00.000999999Z",
             "2024-03-02T01:30:00+01:30",
             "2024-03-01T23:00-0100",
+            "2024-03-02t00:00:00z",
+            "2024-03-02 00:00:00 UTC",
+            "2024-03-02 01:00:00+01",
         ] {
             let formatted = parse_datetime(text).map(format_datetime);
             assert_eq!(formatted.as_deref(), Some("2024-03-02T00:00:00.000000000Z"), "{text}");
         }
-        assert_eq!(parse_datetime("2024-02-30"), None);
+        for text in ["2024-02-30", "01-02-24", "24-03-02T00:00:00Z"] {
+            assert_eq!(parse_datetime(text), None, "{text}");
+        }
     }
 
     #[test]

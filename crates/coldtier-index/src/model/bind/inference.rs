@@ -91,12 +91,17 @@ fn infer_scalar_type(value: &Value) -> Option<ScalarType> {
     }
 }
 
-/// JavaScript writes `1.0` as `1`, so a later fraction makes a new integer attribute a float.
+/// A later value can make a new integer attribute a `uint`, or a `float`: JavaScript writes `1.0`
+/// as `1`.
 fn widen_type(first: DeclaredType, later: DeclaredType) -> DeclaredType {
     use DeclaredType::{Array, Scalar};
-    use ScalarType::{Float, Int};
+    use ScalarType::{Float, Int, Uint};
     match (first, later) {
-        (Scalar(Int), Scalar(Float)) | (Array(Int), Array(Float)) => later,
+        (Scalar(from), Scalar(to)) | (Array(from), Array(to))
+            if matches!((from, to), (Int, Uint) | (Int | Uint, Float)) =>
+        {
+            later
+        }
         _ => first,
     }
 }

@@ -54,6 +54,16 @@ async fn infers_float_when_any_value_has_a_fraction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_inferred_number_type_does_not_depend_on_the_row_order() {
+    let (node, large) = (TestNode::start().await, 1_u64 << 63);
+    let columns = json!({"id": [1, 2], "a": [5, large], "b": [large, 5], "c": [large, 0.5], "d": [0.5, large]});
+    node.write(json!({"upsert_columns": columns})).await;
+    let schema = node.get("/v1/namespaces/documents/schema").await.expect_json();
+    let types = ["a", "b", "c", "d"].map(|name| &schema[name]["type"]);
+    assert_eq!(types, ["uint", "uint", "float", "float"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn reports_counts_and_ids_of_the_operations_that_were_sent() {
     let node = TestNode::start_with_documents().await;
     let response = node
