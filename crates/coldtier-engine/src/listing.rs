@@ -10,7 +10,7 @@ use coldtier_storage::{Priority, RequestContext, keys};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Engine, NamespacePage, Result};
+use crate::{Engine, NamespaceName, NamespacePage, Result};
 
 /// Sorts after every marker of a namespace, and before the markers of the next name.
 const SUFFIX_AFTER_MARKERS: &str = "z";
@@ -27,6 +27,10 @@ impl Engine {
         cursor: Option<&str>,
         page_size: usize,
     ) -> Result<NamespacePage> {
+        // Any other character could match the separator of a marker, or make an invalid key.
+        if !prefix.is_empty() && NamespaceName::parse(prefix).is_err() {
+            return Ok(NamespacePage { names: Vec::new(), next_cursor: None });
+        }
         let deadline = self.runtime.now() + self.config.query_timeout;
         let context = RequestContext::new(Priority::Query, xxh3_64(prefix.as_bytes()), deadline);
         let start_shard = |shard_prefix| Shard {

@@ -80,7 +80,7 @@ impl Route {
             segments => segments,
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
-        match (method.as_str(), segments) {
+        match (if method == Method::HEAD { "GET" } else { method.as_str() }, segments) {
             (_, ["v1" | "v2", "namespaces", _, feature @ ("async" | "operations"), ..]) => {
                 Err(ApiError::reject_unsupported(format_args!("the {feature} route")))
             }

@@ -32,6 +32,10 @@ pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>>
         let message = format_args!("page_size is {page_size}, expected 1 to {PAGE_SIZE_MAX}");
         return Err(ApiError::reject_value(message));
     }
+    if let Some(cursor) = cursor.as_deref().filter(|cursor| !cursor.is_empty()) {
+        NamespaceName::parse(cursor)
+            .map_err(|error| ApiError::from(error).add_context("cursor"))?;
+    }
     let mut names = Vec::new();
     let mut next_cursor = None;
     for prefix in scope.get_grant()?.intersect_prefix(&prefix) {

@@ -25,8 +25,13 @@ thread_local! {
     static STRUCTURE_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Parses a request body.
+/// Parses a request body, which is a JSON object.
 pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    // A derived deserializer would take the elements of an array for the fields of its struct.
+    if body.trim_ascii_start().starts_with(b"[") {
+        return Err(ApiError::reject_shape("the body is an array, expected a JSON object"));
+    }
     STRUCTURE_BYTES.set(0);
     let error = match serde_json::from_slice(body) {
         Ok(parsed) => return Ok(parsed),
@@ -157,15 +162,23 @@ impl<'de, S: Deserialize<'de>, T: Deserialize<'de>> Visitor<'de> for ShorthandVi
     }
 
     fn visit_bool<E: de::Error>(self, value: bool) -> Result<Self::Value, E> {
-        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+        deserialize_scalar(value)
     }
 
     fn visit_u64<E: de::Error>(self, value: u64) -> Result<Self::Value, E> {
-        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+        deserialize_scalar(value)
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<Self::Value, E> {
+        deserialize_scalar(value)
+    }
+
+    fn visit_f64<E: de::Error>(self, value: f64) -> Result<Self::Value, E> {
+        deserialize_scalar(value)
     }
 
     fn visit_str<E: de::Error>(self, value: &str) -> Result<Self::Value, E> {
-        S::deserialize(value.into_deserializer()).map(Shorthand::Scalar)
+        deserialize_scalar(value)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Self::Value, A::Error> {
@@ -175,6 +188,19 @@ impl<'de, S: Deserialize<'de>, T: Deserialize<'de>> Visitor<'de> for ShorthandVi
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
         T::deserialize(MapAccessDeserializer::new(map)).map(Shorthand::Full)
     }
+}
+
+/// An error names what each of the two forms expects.
+fn deserialize_scalar<'de, S: Deserialize<'de>, T: Deserialize<'de>, E: de::Error>(
+    value: impl IntoDeserializer<'de, E> + Copy,
+) -> Result<Shorthand<S, T>, E> {
+    S::deserialize(value.into_deserializer()).map(Shorthand::Scalar).map_err(|scalar_error| {
+        let full_error = T::deserialize(value.into_deserializer()).err().map(|e| e.to_string());
+        match full_error.as_ref().and_then(|message| message.rsplit_once(", expected ")) {
+            Some((_, full_form)) => E::custom(format_args!("{scalar_error} or {full_form}")),
+            None => scalar_error,
+        }
+    })
 }
 
 /// Any JSON value, for the positional grammars of filters and scores.

@@ -251,3 +251,14 @@ async fn random_expressions_cause_no_server_error() {
     }
     assert!(success_count > 300, "only {success_count} queries were valid");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shape_error_names_every_accepted_form() {
+    let node = TestNode::start_with_documents().await;
+    node.post(NAMESPACE_PATH, json!([{"id": 1}])).await.assert_error(422, "expected a JSON object");
+    let cases = json!([
+        [{"include_attributes": "path"}, 422, "expected a boolean or a sequence"],
+        [{"limit": -1}, 422, "expected usize or struct Limit"],
+    ]);
+    assert_rejections(&node, QUERY_PATH, json!({"rank_by": ["id", "asc"]}), cases).await;
+}

@@ -112,6 +112,11 @@ async fn copies_branches_and_lists_namespaces() {
         format!("/v1/namespaces?prefix=copy&cursor={}", first["next_cursor"].as_str().unwrap());
     assert_eq!(node.get(&path).await.expect_json(), json!({"namespaces": [{"id": "copy-2"}]}));
     node.get("/v1/namespaces?page_size=1001").await.assert_error(400, "page_size is 1001");
+    node.get("/v1/namespaces?cursor=a/b").await.assert_error(400, "cursor: namespace name");
+    for prefix in ["copy-1!", "a/../"] {
+        let page = node.get(&format!("/v1/namespaces?prefix={prefix}")).await.expect_json();
+        assert_eq!(page, json!({"namespaces": []}), "{prefix}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -163,3 +163,13 @@ async fn disables_backpressure_only_for_plain_upserts_and_deletes() {
     let reply = node.send_request("POST", NAMESPACE_PATH, &[], write.to_string()).await;
     reply.assert_error(400, "disable_backpressure");
 }
+
+#[tokio::test(start_paused = true)]
+async fn accepts_a_head_request_and_a_byte_order_mark() {
+    let node = TestNode::start().await;
+    let reply = node.send_unchecked_request("HEAD", "/readyz", &[], ()).await;
+    assert_eq!((reply.status, reply.body.len()), (200, 0));
+    let body = format!("\u{feff}{}", json!({"upsert_rows": [{"id": 1}]}));
+    node.send_unchecked_request("POST", NAMESPACE_PATH, &[], body).await.expect_json();
+    assert_eq!(node.export_rows().await, json!([{"id": 1}]));
+}
