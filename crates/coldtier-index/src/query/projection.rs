@@ -148,6 +148,7 @@ pub(super) async fn read_result_rows(
         IdSource::Index => (read_ids(context, hits, id_source).await?, Vec::new()),
         IdSource::Rows => {
             let rows = read_rows(context, hits).await?;
+            rows.iter().for_each(Row::prefetch_attributes);
             (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows)
         }
     };

@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::{LiveSegment, Postings, Term};
+use super::{LiveSegment, Postings, SuspendedCursor, Term};
 use crate::model::{AttributeId, Result};
 
 /// Only longer posting lists are cached, so the cache is under 2% of the size of the postings.
@@ -78,11 +78,11 @@ impl DeletedPostingCache {
 
 /// Counts the postings of `ordinals`, which ascend.
 fn count_by_seeking(postings: &Postings, ordinals: impl Iterator<Item = u32>) -> Result<u32> {
-    let (mut cursor, mut count) = (postings.open_cursor()?, 0);
-    for ordinal in ordinals {
-        count += u32::from(cursor.seek(ordinal)? == ordinal);
-    }
-    Ok(count)
+    let mut ordinals = ordinals.peekable();
+    let Some(&first) = ordinals.peek() else { return Ok(0) };
+    SuspendedCursor::default().resume_at(postings, first, |cursor| {
+        ordinals.map(|ordinal| Ok(u32::from(cursor.seek(ordinal)? == ordinal))).sum()
+    })
 }
 
 /// Counts the postings of `rows`.

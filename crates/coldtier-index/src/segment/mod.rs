@@ -38,7 +38,7 @@ pub use field::Field;
 pub(crate) use field::FieldTotals;
 pub(crate) use key::{KeyRange, decode_key, encode_key};
 pub use postings::Postings;
-pub(crate) use postings::{BLOCK_LENGTH, PostingCursor};
+pub(crate) use postings::{BLOCK_LENGTH, SuspendedCursor};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use row::Row;

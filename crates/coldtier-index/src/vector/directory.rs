@@ -10,10 +10,13 @@
 use std::ops::Range;
 
 use super::codes::{BlockWriter, LookupTables, ShapedCode, get_block_length, iterate_blocks};
-use super::simd::{BLOCK_ROW_COUNT, Simd};
+use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
 
 const BOUNDARY_LENGTH: usize = 8;
+
+/// The number of centroid blocks by which prefetching precedes the ranking.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns the number of bytes of a directory.
 pub(super) fn get_directory_length(cluster_count: usize, bit_count: usize) -> usize {
@@ -153,13 +156,29 @@ impl<'a> Directory<'a> {
     pub(super) fn rank_clusters(&self, tables: &LookupTables) -> ClusterRanking {
         let simd = Simd::detect();
         let coefficients = tables.get_coefficients(0.0, 0.0);
-        let mut keys = Vec::with_capacity(self.boundaries.len() + BLOCK_ROW_COUNT);
+        let mut keys = vec![0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
         let mut scores = [0.0; BLOCK_ROW_COUNT];
-        for block in iterate_blocks(self.centroid_blocks, self.bit_count) {
-            simd.score_block(block, block, tables.get_groups(), &coefficients, 0.0, &mut scores);
-            let indexes = keys.len() as u32..;
-            keys.extend(scores.iter().zip(indexes).map(|(&score, index)| pack_key(score, index)));
-        }
+        let blocks = iterate_blocks(self.centroid_blocks, self.bit_count);
+        let mut upcoming_blocks =
+            iterate_blocks(self.centroid_blocks, self.bit_count).skip(PREFETCH_DISTANCE);
+        let key_groups = keys.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut();
+        let groups = key_groups.zip(self.boundaries.chunks(BLOCK_ROW_COUNT));
+        simd.vectorize(
+            #[inline(always)]
+            || {
+                for (block_index, (block, (keys, boundaries))) in blocks.zip(groups).enumerate() {
+                    // The caller reads the boundaries in rank order, one cache miss at a time.
+                    prefetch_bytes(boundaries.as_flattened().as_flattened());
+                    let (upcoming, tables) =
+                        (upcoming_blocks.next().unwrap_or(block), tables.get_groups());
+                    simd.score_block(block, upcoming, tables, &coefficients, 0.0, &mut scores);
+                    for (lane, key) in keys.iter_mut().enumerate() {
+                        *key =
+                            pack_key(scores[lane], (block_index * BLOCK_ROW_COUNT + lane) as u32);
+                    }
+                }
+            },
+        );
         keys.truncate(self.boundaries.len() - 1);
         ClusterRanking { keys, sorted_count: 0, next_index: 0 }
     }

@@ -9,6 +9,12 @@ pub(super) struct Extent<T> {
     pub(super) value: T,
 }
 
+impl<T> Extent<T> {
+    pub(super) fn contains(&self, range: &Range<u64>) -> bool {
+        self.range.start <= range.start && range.end <= self.range.end
+    }
+}
+
 /// Extents may overlap, but none contains another. Ends therefore ascend with starts, and the last
 /// extent that starts at or before an offset is the one that reaches furthest.
 pub(super) struct ExtentMap<T>(BTreeMap<u64, Extent<T>>);
@@ -27,7 +33,7 @@ impl<T> ExtentMap<T> {
     /// Returns the extent that contains all of `range`.
     pub(super) fn find(&self, range: &Range<u64>) -> Option<&Extent<T>> {
         let (_, extent) = self.0.range(..=range.start).next_back()?;
-        (range.end <= extent.range.end).then_some(extent)
+        extent.contains(range).then_some(extent)
     }
 
     /// Adds an extent and returns those that it replaces, or `None` if another already contains it.

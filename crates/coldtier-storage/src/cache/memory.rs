@@ -15,12 +15,16 @@ use parking_lot::Mutex;
 
 use super::extent_map::{Extent, get_length};
 use super::object::{FillToken, Object};
-use super::pages::{Block, align_range};
+use super::pages::{BLOCK_SIZE, Block, align_range};
 
 /// The bookkeeping of one block: its queue entry, map entry and allocation headers.
 const BLOCK_OVERHEAD: u64 = 320;
 /// The bookkeeping of an object that has blocks: its key, state and first map node.
 const OBJECT_OVERHEAD: u64 = 1536;
+
+/// A lookup of many ranges remembers this many blocks. A probe's clusters share a few dozen, and
+/// each search of the map costs several mispredicted branches.
+const RECENT_BLOCK_COUNT: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum QueueKind {
@@ -92,8 +96,13 @@ impl MemoryCache {
         ranges: &[Range<u64>],
     ) -> Vec<Option<Bytes>> {
         let extents = object.extents.read();
+        let mut recent_extents: [Option<&Extent<MemoryEntry>>; _] = [None; RECENT_BLOCK_COUNT];
         let get_range = |range: &Range<u64>| {
-            let entry = &extents.find(range).filter(|_| !range.is_empty())?.value;
+            let recent =
+                &mut recent_extents[(range.start / BLOCK_SIZE) as usize % RECENT_BLOCK_COUNT];
+            *recent =
+                recent.filter(|extent| extent.contains(range)).or_else(|| extents.find(range));
+            let entry = &recent.filter(|_| !range.is_empty())?.value;
             entry.mark_referenced();
             Some(entry.block.slice(range))
         };

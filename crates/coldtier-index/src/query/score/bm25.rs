@@ -39,11 +39,14 @@ pub(super) async fn read_terms(
     let mean_length = totals.map(|t| t.token_count).sum::<u64>() as f64 / document_count;
     let (k1, b, k3) = (options.k1, options.b, options.k3);
 
-    let mut clauses: Vec<_> = tokens.iter().map(|_| Clause::default()).collect();
+    let create_clause =
+        |_| Clause { sources: Vec::with_capacity(segments.len()), ..Clause::default() };
+    let mut clauses: Vec<_> = tokens.iter().map(create_clause).collect();
     let mut prefix_matches = Vec::new();
     for (segment, live) in segments.into_iter().zip(&context.snapshot.segments) {
         let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
         let norms = Arc::new(LengthNorms { lengths: segment.lengths, intercept, slope });
+        segment.terms.iter().flatten().for_each(|term| term.postings.prefetch_start());
         let live_counts =
             live.count_live_postings(attribute.get_definition()?.id, &segment.terms)?;
         for ((clause, term), count) in clauses.iter_mut().zip(segment.terms).zip(live_counts) {

@@ -5,13 +5,13 @@
 //! lower bound of the k-th best score. Once the remaining weights cannot lift an unseen row to the
 //! threshold, the remaining clauses are looked up only for the rows that can still reach it.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::weighted_sum::{BlockScorer, ClauseCursor, WeightedSum};
 use crate::model::Result;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::segment::BLOCK_LENGTH;
 use crate::vector::{Simd, compute_mask, iterate_set_bits};
 
 /// Rows per window. It bounds the partial scores at 512 KiB, whatever the segment's size.
@@ -69,7 +69,10 @@ pub(super) fn find_best_hits(
     count: usize,
 ) -> Result<Vec<Hit>> {
     let mut collector = Collector::new(count);
-    for (segment_index, matches) in matches.iter().enumerate() {
+    // The largest segment yields the highest threshold for the others.
+    let mut segments: Vec<_> = matches.iter().enumerate().collect();
+    segments.sort_by_key(|(_, matches)| Reverse(matches.get_capacity()));
+    for (segment_index, matches) in segments {
         let mut cursors = sum.open_cursors(segment_index);
         let remaining_weights = compute_remaining_weights(&cursors);
         let mut window = Window::new(matches, &remaining_weights, count);
@@ -98,7 +101,7 @@ struct Window<'a> {
     remaining_weights: &'a [f64],
     count: usize,
     threshold: f64,
-    /// Partial scores by offset in the window. All are 0 between windows.
+    /// Partial scores by offset in the window.
     scores: Vec<f64>,
     /// The offsets of the matching rows whose partial score exceeds `threshold`.
     leaders: Vec<usize>,
@@ -108,13 +111,12 @@ struct Window<'a> {
 
 impl<'a> Window<'a> {
     fn new(matches: &'a RowSet, remaining_weights: &'a [f64], count: usize) -> Self {
-        let length = matches.get_capacity().min(WINDOW_ROW_COUNT) as usize;
         Self {
             matches,
             remaining_weights,
             count,
             threshold: 0.0,
-            scores: vec![0.0; length.next_multiple_of(WORD_ROW_COUNT)],
+            scores: Vec::new(),
             block_scorer: BlockScorer::new(Some(matches)),
             leaders: Vec::new(),
             selection_buffer: Vec::new(),
@@ -130,6 +132,8 @@ impl<'a> Window<'a> {
         threshold: f64,
     ) -> Result<Vec<(u32, f64)>> {
         self.threshold = threshold;
+        self.scores.clear();
+        self.scores.resize(ordinals.len().next_multiple_of(WORD_ROW_COUNT), 0.0);
         let mut index = 0;
         while index < cursors.len()
             && self.remaining_weights[index] >= self.threshold * SCAN_END_FRACTION
@@ -148,13 +152,10 @@ impl<'a> Window<'a> {
 
     fn scan_clause(&mut self, cursor: &mut ClauseCursor<'_>, ordinals: Range<u32>) -> Result<()> {
         let (start, threshold) = (ordinals.start, self.threshold);
-        let mut previous_scores = [0.0; BLOCK_LENGTH];
         cursor.scan_rows(ordinals, &mut self.block_scorer, |ordinals, scores| {
-            let previous_scores = &mut previous_scores[..ordinals.len()];
-            add_scores(&mut self.scores, start, ordinals, scores, previous_scores);
-            for_each_crossing(previous_scores, scores, threshold, |index| {
-                if self.matches.contains(ordinals[index]) {
-                    self.leaders.push((ordinals[index] - start) as usize);
+            add_scores(&mut self.scores, start, (ordinals, scores), threshold, |ordinal| {
+                if self.matches.contains(ordinal) {
+                    self.leaders.push((ordinal - start) as usize);
                 }
             });
         })?;
@@ -179,11 +180,11 @@ impl<'a> Window<'a> {
         self.threshold / ROUNDING_MARGIN - self.remaining_weights[index]
     }
 
-    /// Resets the partial scores, and returns those that can reach the threshold.
+    /// Returns the rows whose partial scores can reach the threshold.
     fn take_candidates(&mut self, start: u32, index: usize) -> Vec<(u32, f64)> {
         let min_score = self.get_min_partial_score(index).max(f64::MIN_POSITIVE);
         let mut candidates = Vec::new();
-        let groups = self.scores.as_chunks_mut::<WORD_ROW_COUNT>().0.iter_mut();
+        let groups = self.scores.as_chunks::<WORD_ROW_COUNT>().0.iter();
         let words = &self.matches.get_words()[start as usize / WORD_ROW_COUNT..];
         Simd::detect().vectorize(
             #[inline(always)]
@@ -194,7 +195,6 @@ impl<'a> Window<'a> {
                     for bit in iterate_set_bits(mask) {
                         candidates.push((group_start + bit, group[bit as usize]));
                     }
-                    *group = [0.0; _];
                 }
             },
         );
@@ -212,44 +212,25 @@ impl<'a> Window<'a> {
     }
 }
 
-/// Adds `scores` to the `partial_scores` of `ordinals`, and writes what those were before.
-/// `partial_scores` begins at ordinal `start`.
+/// Adds `scores` to the `partial_scores` of `ordinals`, and calls `visit_leader` with each ordinal
+/// whose score thereby exceeds `threshold`. `partial_scores` begins at ordinal `start`.
 #[inline(never)]
 fn add_scores(
     partial_scores: &mut [f64],
     start: u32,
-    ordinals: &[u32],
-    scores: &[f64],
-    previous_scores: &mut [f64],
-) {
-    for ((&ordinal, score), previous) in ordinals.iter().zip(scores).zip(previous_scores) {
-        let partial_score = &mut partial_scores[(ordinal - start) as usize];
-        *previous = *partial_score;
-        *partial_score = *previous + score;
-    }
-}
-
-/// Calls `visit` with each index at which adding the score crosses `threshold`. Testing in a pass
-/// of its own replaces an unpredictable branch per posting with vector comparisons.
-fn for_each_crossing(
-    previous_scores: &[f64],
-    scores: &[f64],
+    (ordinals, scores): (&[u32], &[f64]),
     threshold: f64,
-    mut visit: impl FnMut(usize),
+    mut visit_leader: impl FnMut(u32),
 ) {
-    let chunks = previous_scores.chunks(u64::BITS as usize).zip(scores.chunks(u64::BITS as usize));
-    for (chunk_index, (previous_scores, scores)) in chunks.enumerate() {
-        let mask = Simd::detect().vectorize(
-            #[inline(always)]
-            || {
-                let mut mask = 0;
-                for (index, (&previous, &score)) in previous_scores.iter().zip(scores).enumerate() {
-                    let crosses = (previous <= threshold) & (previous + score > threshold);
-                    mask |= u64::from(crosses) << index;
-                }
-                mask
-            },
-        );
-        iterate_set_bits(mask).for_each(|bit| visit(chunk_index * 64 + bit as usize));
+    for (&ordinal, score) in ordinals.iter().zip(scores) {
+        let partial_score = &mut partial_scores[(ordinal - start) as usize];
+        let previous = *partial_score;
+        *partial_score += score;
+        if *partial_score > threshold {
+            std::hint::cold_path();
+            if previous <= threshold {
+                visit_leader(ordinal);
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::segment::{BLOCK_LENGTH, ColumnValues, PostingCursor, Postings};
+use crate::segment::{BLOCK_LENGTH, ColumnValues, Postings, SuspendedCursor};
 use crate::vector::Simd;
 
 /// Rows that are on average closer than this are scored by a scan of the postings, not by seeks.
@@ -134,10 +134,11 @@ impl WeightedSum {
     pub(super) fn open_cursors(&self, segment_index: usize) -> Vec<ClauseCursor<'_>> {
         let cursors = self.clauses.iter().filter_map(|clause| {
             let source = clause.sources[segment_index].as_ref()?;
-            if let Source::Term(postings, _) = source {
-                postings.prefetch_start();
-            }
-            Some(ClauseCursor { weight: clause.weight, source, postings: None })
+            Some(ClauseCursor {
+                weight: clause.weight,
+                source,
+                postings: SuspendedCursor::default(),
+            })
         });
         cursors.collect()
     }
@@ -190,8 +191,7 @@ impl Clause {
 pub(super) struct ClauseCursor<'a> {
     pub(super) weight: f64,
     source: &'a Source,
-    /// Opened on first use.
-    postings: Option<Box<PostingCursor>>,
+    postings: SuspendedCursor,
 }
 
 impl ClauseCursor<'_> {
@@ -204,8 +204,8 @@ impl ClauseCursor<'_> {
         mut visit: impl FnMut(&[u32], &[f64]),
     ) -> Result<()> {
         let weight = self.weight;
-        let (cursor, norms) = match self.source {
-            Source::Term(postings, norms) => (open_lazily(&mut self.postings, postings)?, norms),
+        let (postings, norms) = match self.source {
+            Source::Term(postings, norms) => (postings, norms),
             Source::Rows(rows) => {
                 let mut selected = rows.iter_range(ordinals).peekable();
                 let mut block = Vec::with_capacity(BLOCK_LENGTH);
@@ -217,50 +217,43 @@ impl ClauseCursor<'_> {
                 return Ok(());
             }
         };
-        cursor.seek(ordinals.start)?;
-        while cursor.get_ordinal() < ordinals.end {
-            let (block, frequencies) = cursor.get_block();
-            let length = match block.last() {
-                Some(&last) if last < ordinals.end => block.len(),
-                _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
-            };
-            let postings = (&block[..length], frequencies);
-            let (rows, scores) = scorer.score_postings(postings, weight, norms);
-            visit(rows, scores);
-            cursor.advance_by(length)?;
-        }
-        Ok(())
+        self.postings.resume_at(postings, ordinals.start, |cursor| {
+            while cursor.get_ordinal() < ordinals.end {
+                let (block, frequencies) = cursor.get_block();
+                let length = match block.last() {
+                    Some(&last) if last < ordinals.end => block.len(),
+                    _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
+                };
+                let postings = (&block[..length], frequencies);
+                let (rows, scores) = scorer.score_postings(postings, weight, norms);
+                visit(rows, scores);
+                cursor.advance_by(length)?;
+            }
+            Ok(())
+        })
     }
 
     /// Adds the clause to the score of each of `rows`, whose ordinals ascend. It decodes only the
     /// posting blocks that can hold one of them.
     pub(super) fn add_to_rows(&mut self, rows: &mut [(u32, f64)]) -> Result<()> {
-        match self.source {
-            Source::Term(postings, norms) => {
-                let cursor = open_lazily(&mut self.postings, postings)?;
-                for (ordinal, score) in rows {
-                    if cursor.seek(*ordinal)? == *ordinal {
-                        let length = norms.get_length(*ordinal);
-                        *score +=
-                            self.weight * norms.saturate_frequency(cursor.get_frequency(), length);
-                    }
-                }
-            }
+        let weight = self.weight;
+        let (postings, norms) = match self.source {
+            Source::Term(postings, norms) => (postings, norms),
             Source::Rows(members) => {
                 let selected = rows.iter_mut().filter(|(ordinal, _)| members.contains(*ordinal));
-                selected.for_each(|(_, score)| *score += self.weight);
+                selected.for_each(|(_, score)| *score += weight);
+                return Ok(());
             }
-        }
-        Ok(())
+        };
+        let Some(&(first_ordinal, _)) = rows.first() else { return Ok(()) };
+        self.postings.resume_at(postings, first_ordinal, |cursor| {
+            for (ordinal, score) in rows {
+                if cursor.seek(*ordinal)? == *ordinal {
+                    let length = norms.get_length(*ordinal);
+                    *score += weight * norms.saturate_frequency(cursor.get_frequency(), length);
+                }
+            }
+            Ok(())
+        })
     }
-}
-
-fn open_lazily<'a>(
-    cursor: &'a mut Option<Box<PostingCursor>>,
-    postings: &Postings,
-) -> Result<&'a mut PostingCursor> {
-    Ok(match cursor {
-        Some(cursor) => cursor,
-        None => cursor.insert(Box::new(postings.open_cursor()?)),
-    })
 }

@@ -2,9 +2,15 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 
-use super::{BLOCK_LENGTH, Block, END_ORDINAL, Postings, SkipEntry, read_varint_posting};
+use super::{
+    BLOCK_LENGTH, Block, END_ORDINAL, PREFETCH_DISTANCE, Postings, SkipEntry, read_varint_posting,
+};
 use crate::model::Result;
 use crate::segment::encoding::{Decoder, create_corruption_error};
+
+/// Packed gaps are positive, and up to this width a block's sum to at most 2^31. Its ordinals then
+/// ascend unless they wrap, which leaves the last below the first.
+const SMALL_GAP_BIT_WIDTH_MAX: u8 = 24;
 
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
 #[derive(Clone)]
@@ -16,14 +22,45 @@ pub(crate) struct PostingCursor {
     length: usize,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
-    /// The bit width of the block's frequencies, until they are unpacked on first use.
+    /// The bit width of the block's frequencies, until [`Self::get_block`] unpacks them.
     packed_frequency_width: Option<u8>,
+}
+
+/// The block at which a cursor stopped. Unlike the cursor, it has no decoding buffers.
+#[derive(Default)]
+pub(crate) struct SuspendedCursor(Option<Block>);
+
+impl SuspendedCursor {
+    /// Calls `visit` with a cursor of `postings` at the first posting from `target` on, which must
+    /// not precede the block at which the previous call stopped.
+    #[inline]
+    pub(crate) fn resume_at<T>(
+        &mut self,
+        postings: &Postings,
+        target: u32,
+        visit: impl FnOnce(&mut PostingCursor) -> Result<T>,
+    ) -> Result<T> {
+        let block = self.0.unwrap_or_else(|| postings.get_first_block());
+        let mut cursor = PostingCursor::create_undecoded(postings.clone(), block);
+        cursor.decode_block_of(target)?;
+        cursor.seek(target)?;
+        let result = visit(&mut cursor);
+        self.0 = Some(cursor.block);
+        result
+    }
 }
 
 impl PostingCursor {
     pub(super) fn open(postings: Postings) -> Result<Self> {
         let block = postings.get_first_block();
-        let mut cursor = Self {
+        let mut cursor = Self::create_undecoded(postings, block);
+        cursor.decode_block()?;
+        Ok(cursor)
+    }
+
+    #[inline(always)]
+    fn create_undecoded(postings: Postings, block: Block) -> Self {
+        Self {
             postings,
             block,
             position: 0,
@@ -31,9 +68,7 @@ impl PostingCursor {
             ordinals: [0; BLOCK_LENGTH],
             frequencies: [0; BLOCK_LENGTH],
             packed_frequency_width: None,
-        };
-        cursor.decode_block()?;
-        Ok(cursor)
+        }
     }
 
     /// Returns the current ordinal, or [`END_ORDINAL`].
@@ -44,9 +79,13 @@ impl PostingCursor {
 
     /// Returns the term frequency of the current posting.
     #[inline]
-    pub(crate) fn get_frequency(&mut self) -> u32 {
-        self.unpack_frequencies();
-        self.frequencies[self.position % BLOCK_LENGTH]
+    pub(crate) fn get_frequency(&self) -> u32 {
+        let position = self.position % BLOCK_LENGTH;
+        let Some(bit_width) = self.packed_frequency_width else {
+            return self.frequencies[position];
+        };
+        let bytes = self.postings.get_packed_frequencies(&self.block, bit_width);
+        extract_element(bytes, bit_width, position).wrapping_add(1)
     }
 
     /// Returns the ordinals from the current posting to the end of its block.
@@ -84,12 +123,19 @@ impl PostingCursor {
             return Ok(self.get_ordinal());
         }
         if self.block.last_ordinal < target {
-            while self.block.last_ordinal < target {
-                self.block = self.postings.get_next_block(&self.block);
-            }
-            self.decode_block()?;
+            self.decode_block_of(target)?;
         }
         self.advance_by(self.get_ordinals().partition_point(|&ordinal| ordinal < target))
+    }
+
+    /// Decodes the first block, from the current one on, that can hold `target`.
+    fn decode_block_of(&mut self, target: u32) -> Result<()> {
+        let mut block = self.block;
+        while block.last_ordinal < target {
+            block = self.postings.get_next_block(&block);
+        }
+        self.block = block;
+        self.decode_block()
     }
 
     fn decode_block(&mut self) -> Result<()> {
@@ -103,7 +149,10 @@ impl PostingCursor {
             return Ok(());
         }
         let bytes = Decoder::open_at(&self.postings.bytes, start)?.read_bytes(end - start)?;
+        let mut has_small_gaps = false;
         if let Some(entry) = self.postings.get_skip_entry(index) {
+            self.postings.prefetch_range(start + PREFETCH_DISTANCE..end + PREFETCH_DISTANCE);
+            has_small_gaps = entry.ordinal_bit_width <= SMALL_GAP_BIT_WIDTH_MAX;
             unpack_ordinals(bytes, &entry, previous_ordinal, &mut self.ordinals)?;
             self.packed_frequency_width = Some(entry.frequency_bit_width);
         } else {
@@ -115,27 +164,29 @@ impl PostingCursor {
                     (ordinal, posting.frequency);
             }
         }
-        self.validate_ordinals()
+        self.validate_ordinals(has_small_gaps)
     }
 
     #[inline]
     fn unpack_frequencies(&mut self) {
         if let Some(bit_width) = self.packed_frequency_width.take() {
-            // The frequencies end the block, whose bounds `decode_block` has checked.
-            let start = self.block.end - BitPacker4x::compressed_block_size(bit_width);
-            let bytes = &self.postings.bytes[start..];
+            let bytes = self.postings.get_packed_frequencies(&self.block, bit_width);
             BitPacker4x::new().decompress(bytes, &mut self.frequencies, bit_width);
             self.frequencies.iter_mut().for_each(|value| *value = value.wrapping_add(1));
         }
     }
 
-    fn validate_ordinals(&self) -> Result<()> {
+    fn validate_ordinals(&self, has_small_gaps: bool) -> Result<()> {
         let Block { index, previous_ordinal, .. } = self.block;
         let ordinals = &self.ordinals[..self.length];
-        // `fold` has no early exit, so it vectorizes.
-        let pairs = ordinals.iter().zip(&ordinals[1..]);
-        let is_ascending = pairs.fold(true, |is_ascending, (a, b)| is_ascending & (a < b));
         let last_ordinal = ordinals[self.length - 1];
+        let is_ascending = if has_small_gaps {
+            ordinals[0] <= last_ordinal
+        } else {
+            // `fold` has no early exit, so it vectorizes.
+            let pairs = ordinals.iter().zip(&ordinals[1..]);
+            pairs.fold(true, |is_ascending, (a, b)| is_ascending & (a < b))
+        };
         if !is_ascending
             || previous_ordinal >= Some(ordinals[0])
             || last_ordinal >= self.postings.row_count
@@ -162,4 +213,17 @@ fn unpack_ordinals(
     let packer = BitPacker4x::new();
     packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, entry.ordinal_bit_width);
     Ok(())
+}
+
+/// Returns element `index` of a block of [`BitPacker4x`], which interleaves the 32-bit words of four
+/// bit streams and has element `i` in stream `i % 4`.
+#[inline]
+fn extract_element(bytes: &[u8], bit_width: u8, index: usize) -> u32 {
+    let bit_offset = index / 4 * usize::from(bit_width);
+    let get_word = |word_index: usize| {
+        let word = bytes.as_chunks().0.get(4 * word_index + index % 4);
+        word.map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
+    };
+    let bits = get_word(bit_offset / 32 + 1) << 32 | get_word(bit_offset / 32);
+    (bits >> (bit_offset % 32) & ((1 << bit_width) - 1)) as u32
 }

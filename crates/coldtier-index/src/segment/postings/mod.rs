@@ -4,10 +4,12 @@
 mod cursor;
 mod writer;
 
+use std::ops::Range;
+
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 
-pub(crate) use self::cursor::PostingCursor;
+pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
 pub(super) use self::writer::{write_postings, write_varint_postings};
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
@@ -18,6 +20,10 @@ pub(crate) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 
 /// The ordinal of an exhausted cursor. It exceeds every row's ordinal.
 pub(super) const END_ORDINAL: u32 = u32::MAX;
+
+/// The number of bytes by which prefetching precedes decoding. Most lists end before the hardware
+/// prefetcher starts.
+const PREFETCH_DISTANCE: usize = 768;
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,10 +111,16 @@ impl Postings {
         self.document_count
     }
 
-    /// Starts loading the list's first bytes. Most lists end before the hardware prefetcher starts.
+    /// Starts loading the beginning of the skip table and of the blocks.
     pub(crate) fn prefetch_start(&self) {
-        const PREFETCHED_BYTES_MAX: usize = 2048;
-        prefetch_bytes(&self.bytes[..self.bytes.len().min(PREFETCHED_BYTES_MAX)]);
+        let blocks_start = self.get_skip_table_size();
+        self.prefetch_range(0..blocks_start.min(PREFETCH_DISTANCE));
+        self.prefetch_range(blocks_start..blocks_start + PREFETCH_DISTANCE);
+    }
+
+    #[inline]
+    fn prefetch_range(&self, range: Range<usize>) {
+        prefetch_bytes(self.bytes.get(range.start..range.end.min(self.bytes.len())).unwrap_or(&[]));
     }
 
     /// Returns a cursor at the first posting.
@@ -121,12 +133,13 @@ impl Postings {
         if self.document_count == 1 {
             return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
         }
-        let mut cursor = self.open_cursor()?;
-        while cursor.get_ordinal() != END_ORDINAL {
-            visit(cursor.get_ordinals());
-            cursor.advance_block()?;
-        }
-        Ok(())
+        SuspendedCursor::default().resume_at(self, 0, |cursor| {
+            while cursor.get_ordinal() != END_ORDINAL {
+                visit(cursor.get_ordinals());
+                cursor.advance_block()?;
+            }
+            Ok(())
+        })
     }
 
     /// Decodes a list of one posting, which is common enough to be worth avoiding a cursor.
@@ -149,6 +162,12 @@ impl Postings {
     fn get_skip_entry(&self, block_index: usize) -> Option<SkipEntry> {
         let (entries, _) = self.bytes[..self.get_skip_table_size()].as_chunks();
         entries.get(block_index).map(SkipEntry::parse)
+    }
+
+    /// Returns the bytes that end the full `block`, whose bounds its decoding has checked.
+    #[inline]
+    fn get_packed_frequencies(&self, block: &Block, bit_width: u8) -> &[u8] {
+        &self.bytes[block.end - BitPacker4x::compressed_block_size(bit_width)..block.end]
     }
 
     fn get_first_block(&self) -> Block {

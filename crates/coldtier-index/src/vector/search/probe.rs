@@ -129,15 +129,15 @@ impl Probe {
         let error_factor = error_sample
             .compute_error_factor(&subtract_centroid(nearest, &self.query))
             .unwrap_or(1.0);
-        let centroid_distances = self.compute_centroid_distances();
         let blocks = self.list_matching_blocks(rows);
         let mut upcoming_blocks = blocks.iter().skip(PREFETCH_DISTANCE);
         let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
         simd.vectorize(
             #[inline(always)]
             || {
-                for cluster in blocks.chunk_by(|a, b| a.cluster_index == b.cluster_index) {
-                    let centroid_distance = centroid_distances[cluster[0].cluster_index as usize];
+                for cluster in blocks.chunk_by(|_, next| next.centroid.is_empty()) {
+                    let centroid_distance =
+                        compute_centroid_distance(cluster[0].centroid, &self.query);
                     let unit_error = self
                         .tables
                         .compute_unit_error(error_factor * error_factor * centroid_distance);
@@ -146,9 +146,10 @@ impl Probe {
                         .get_coefficients(centroid_distance, lower_error_count * unit_error);
                     let unit_width = (lower_error_count + error_count) * unit_error;
 
-                    for &MatchingBlock { block, start, row_bits, .. } in cluster {
-                        let upcoming =
-                            upcoming_blocks.next().map_or(block, |upcoming| upcoming.block);
+                    for current @ &MatchingBlock { block, start, row_bits, .. } in cluster {
+                        let &MatchingBlock { block: upcoming, centroid, .. } =
+                            upcoming_blocks.next().unwrap_or(current);
+                        prefetch_bytes(centroid);
                         prefetch_bytes(upcoming.offsets);
                         prefetch_bytes(upcoming.scales);
                         let threshold = collector.get_threshold();
@@ -173,34 +174,23 @@ impl Probe {
         );
     }
 
-    fn compute_centroid_distances(&self) -> Vec<f32> {
-        let mut upcoming_clusters = self.clusters.iter().skip(PREFETCH_DISTANCE);
-        let compute_distance = |cluster: &Bytes| {
-            if let Some(upcoming) = upcoming_clusters.next() {
-                prefetch_bytes(split_cluster(upcoming, self.query.len()).0);
-            }
-            compute_centroid_distance(cluster, &self.query)
-        };
-        self.clusters.iter().map(compute_distance).collect()
-    }
-
     /// Lists the blocks before the scan, so that it prefetches only those that it scores.
     fn list_matching_blocks(&self, rows: &MatchingRows<'_>) -> Vec<MatchingBlock<'_>> {
         let bit_count = self.query.len();
         let block_count =
             self.positions.iter().map(|all| all.len().div_ceil(BLOCK_ROW_COUNT)).sum();
         let mut matching = Vec::with_capacity(block_count);
-        for ((positions, cluster), cluster_index) in
-            self.positions.iter().zip(&self.clusters).zip(0..)
-        {
-            let blocks = iterate_blocks(split_cluster(cluster, bit_count).1, bit_count);
+        for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
+            let (mut centroid, blocks) = split_cluster(cluster, bit_count);
+            let blocks = iterate_blocks(blocks, bit_count);
             for (block, start) in blocks.zip(positions.clone().step_by(BLOCK_ROW_COUNT)) {
                 let padding_count =
                     BLOCK_ROW_COUNT.saturating_sub((positions.end - start) as usize);
                 let row_bits = u16::MAX >> padding_count
                     & rows.mask.as_ref().map_or(u16::MAX, |mask| mask.get_block_bits(start));
                 if row_bits != 0 {
-                    matching.push(MatchingBlock { block, cluster_index, start, row_bits });
+                    let centroid = std::mem::take(&mut centroid);
+                    matching.push(MatchingBlock { block, centroid, start, row_bits });
                 }
             }
         }
@@ -211,8 +201,8 @@ impl Probe {
 /// A block of codes that has a matching row.
 struct MatchingBlock<'a> {
     block: Block<'a>,
-    /// The index in [`Probe::clusters`].
-    cluster_index: u32,
+    /// The centroid in the first listed block of a cluster, and otherwise empty.
+    centroid: &'a [u8],
     /// The position of the first row.
     start: u32,
     row_bits: u16,

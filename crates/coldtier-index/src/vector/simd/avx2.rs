@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
-    TableGroup, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
+    ScoreCoefficients, TableGroup, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -147,4 +147,35 @@ pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
         }
     }
     portable::decode_f16(byte_rest, output_rest);
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn sum_terms<T: Copy>(
+    left: &[[f32; LANE_COUNT]],
+    right: &[[T; LANE_COUNT]],
+    compute_term: impl Fn(f32, T) -> f32 + Copy,
+) -> f32 {
+    let mut sums = [_mm256_setzero_ps(); 8];
+    for chunks in left.iter().zip(right) {
+        for (index, sum) in sums.iter_mut().enumerate() {
+            let terms: [f32; 8] = compute_terms(chunks, 8 * index, compute_term);
+            *sum = _mm256_add_ps(*sum, _mm256_castsi256_ps(load_register(&terms)));
+        }
+    }
+    for length in [4, 2, 1] {
+        for index in 0..length {
+            sums[index] = _mm256_add_ps(sums[index], sums[index + length]);
+        }
+    }
+    sum_lanes(sums[0])
+}
+
+/// Adds the two halves of `sums` until one lane remains.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn sum_lanes(sums: __m256) -> f32 {
+    let sums = _mm_add_ps(_mm256_castps256_ps128(sums), _mm256_extractf128_ps::<1>(sums));
+    let sums = _mm_add_ps(sums, _mm_movehl_ps(sums, sums));
+    _mm_cvtss_f32(_mm_add_ss(sums, _mm_movehdup_ps(sums)))
 }

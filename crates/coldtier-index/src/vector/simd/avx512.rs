@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
-    TableGroup, avx2, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
+    ScoreCoefficients, TableGroup, avx2, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -134,4 +134,23 @@ pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
         unsafe { _mm512_storeu_ps(output.as_mut_ptr(), values) };
     }
     portable::decode_f16(byte_rest, output_rest);
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+pub(super) fn sum_terms<T: Copy>(
+    left: &[[f32; LANE_COUNT]],
+    right: &[[T; LANE_COUNT]],
+    compute_term: impl Fn(f32, T) -> f32 + Copy,
+) -> f32 {
+    let mut sums = [_mm512_setzero_ps(); 4];
+    for chunks in left.iter().zip(right) {
+        for (index, sum) in sums.iter_mut().enumerate() {
+            let terms: [f32; 16] = compute_terms(chunks, 16 * index, compute_term);
+            *sum = _mm512_add_ps(*sum, _mm512_castsi512_ps(load_register(&terms)));
+        }
+    }
+    let sums = _mm512_add_ps(_mm512_add_ps(sums[0], sums[2]), _mm512_add_ps(sums[1], sums[3]));
+    let sums = _mm512_add_ps(sums, _mm512_shuffle_f32x4::<0b11_10>(sums, sums));
+    avx2::sum_lanes(_mm512_castps512_ps256(sums))
 }

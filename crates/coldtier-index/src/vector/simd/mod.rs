@@ -157,30 +157,12 @@ impl Simd {
         self,
         left: &[f32],
         right: &[T],
-        compute_term: impl Fn(f32, T) -> f32,
+        compute_term: impl Fn(f32, T) -> f32 + Copy,
     ) -> f32 {
-        self.vectorize(
-            #[inline(always)]
-            || {
-                let (left_chunks, left_rest) = left.as_chunks::<LANE_COUNT>();
-                let (right_chunks, right_rest) = right.as_chunks::<LANE_COUNT>();
-                let mut sums = [0.0; LANE_COUNT];
-                for (left, right) in left_chunks.iter().zip(right_chunks) {
-                    // One loop over all lanes is not unrolled in time to keep `sums` in registers.
-                    for lane in 0..LANE_COUNT / 4 {
-                        for start in [0, 16, 32, 48] {
-                            sums[start + lane] +=
-                                compute_term(left[start + lane], right[start + lane]);
-                        }
-                    }
-                }
-                // Indexing `sums` by a variable count would keep it in memory in the loop above.
-                let rest = left_rest.iter().zip(right_rest).map(|(&x, &y)| compute_term(x, y));
-                let sums = add_halves::<16>(&add_halves::<32>(&sums));
-                let [a, b, c, d] = add_halves::<4>(&add_halves::<8>(&sums));
-                (a + c) + (b + d) + rest.sum::<f32>()
-            },
-        )
+        let (left_chunks, left_rest) = left.as_chunks();
+        let (right_chunks, right_rest) = right.as_chunks();
+        let rest = left_rest.iter().zip(right_rest).map(|(&x, &y)| compute_term(x, y));
+        dispatch!(self, sum_terms(left_chunks, right_chunks, compute_term)) + rest.sum::<f32>()
     }
 
     /// Computes the dot product of two vectors.
@@ -189,10 +171,20 @@ impl Simd {
     }
 }
 
-/// Adds the two halves of `values`, which has `2 * LENGTH` elements.
+/// Returns `compute_term` of the `LENGTH` lanes from `start` on. The compiler vectorizes this, but
+/// keeps an array of partial sums in memory, so the kernels accumulate with intrinsics.
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn add_halves<const LENGTH: usize>(values: &[f32]) -> [f32; LENGTH] {
-    std::array::from_fn(|lane| values[lane] + values[lane + LENGTH])
+fn compute_terms<const LENGTH: usize, T: Copy>(
+    (left, right): (&[f32; LANE_COUNT], &[T; LANE_COUNT]),
+    start: usize,
+    compute_term: impl Fn(f32, T) -> f32,
+) -> [f32; LENGTH] {
+    let mut terms = [0.0; LENGTH];
+    for (lane, term) in terms.iter_mut().enumerate() {
+        *term = compute_term(left[start + lane], right[start + lane]);
+    }
+    terms
 }
 
 /// Returns the word whose bit `i` is `predicate(values[i])`, for at most 64 `values`. It is

@@ -3,8 +3,8 @@
 use half::f16;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, ScoreCoefficients,
-    TableGroup,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
+    ScoreCoefficients, TableGroup,
 };
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
@@ -66,4 +66,26 @@ pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {
     for (value, &element) in output.iter_mut().zip(bytes.as_chunks().0) {
         *value = f16::from_le_bytes(element).to_f32();
     }
+}
+
+pub(super) fn sum_terms<T: Copy>(
+    left: &[[f32; LANE_COUNT]],
+    right: &[[T; LANE_COUNT]],
+    compute_term: impl Fn(f32, T) -> f32 + Copy,
+) -> f32 {
+    let mut sums = [0.0; LANE_COUNT];
+    for (left, right) in left.iter().zip(right) {
+        for lane in 0..LANE_COUNT {
+            sums[lane] += compute_term(left[lane], right[lane]);
+        }
+    }
+    let sums = add_halves::<16>(&add_halves::<32>(&sums));
+    let [a, b, c, d] = add_halves::<4>(&add_halves::<8>(&sums));
+    (a + c) + (b + d)
+}
+
+/// Adds the two halves of `values`, which has `2 * LENGTH` elements.
+#[inline(always)]
+fn add_halves<const LENGTH: usize>(values: &[f32]) -> [f32; LENGTH] {
+    std::array::from_fn(|lane| values[lane] + values[lane + LENGTH])
 }
