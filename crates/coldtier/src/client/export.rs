@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -51,25 +51,44 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
         fs::write(path, format!("{:#}\n", metadata["schema"]))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let output: Box<dyn Write + Send> = if args.file == *STANDARD_STREAM {
-        Box::new(io::stdout())
-    } else {
-        let file = File::create(&args.file);
-        Box::new(file.with_context(|| format!("cannot create {}", args.file.display()))?)
+    let format = args.format.unwrap_or(FileFormat::infer_from_path(&args.file));
+    let write_to = |output| write_rows(&client, &args.namespace, &metadata, format, output);
+    let create_file = |path: &Path| {
+        File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
+    if args.file == *STANDARD_STREAM {
+        return write_to(Box::new(io::stdout())).await;
+    }
+    if args.file.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return write_to(Box::new(create_file(&args.file)?)).await;
+    }
+    // A failed export must neither replace an earlier file nor leave one that looks complete.
+    let partial_path = args.file.with_added_extension("partial");
+    write_to(Box::new(create_file(&partial_path)?)).await?;
+    fs::rename(&partial_path, &args.file)
+        .with_context(|| format!("cannot rename {}", partial_path.display()))
+}
+
+async fn write_rows(
+    client: &ApiClient,
+    namespace: &str,
+    metadata: &Value,
+    format: FileFormat,
+    output: Box<dyn Write + Send>,
+) -> Result<()> {
     let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
-    match args.format.unwrap_or(FileFormat::infer_from_path(&args.file)) {
+    match format {
         FileFormat::Jsonl => {
             let write_page = |rows: &[&RawValue]| {
                 Ok(rows.iter().try_for_each(|row| writeln!(output, "{row}"))?)
             };
-            scan_pages(&client, &args.namespace, &metadata, "float", write_page).await?;
+            scan_pages(client, namespace, metadata, "float", write_page).await?;
             Ok(output.flush()?)
         }
         FileFormat::Parquet => {
             let mut writer = ParquetWriter::new(output, &metadata["schema"])?;
             let write_page = |rows: &[&RawValue]| writer.write_row_group(rows);
-            scan_pages(&client, &args.namespace, &metadata, "base64", write_page).await?;
+            scan_pages(client, namespace, metadata, "base64", write_page).await?;
             writer.finish_file()
         }
     }

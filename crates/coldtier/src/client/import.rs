@@ -61,6 +61,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     let schema =
         args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema).or(source.schema);
     let client = ApiClient::new(args.connection)?;
+    let has_id_type = schema.as_ref().is_some_and(|schema| !schema["id"].is_null());
     let options = build_write_options(&client, &namespace, schema, args.distance_metric).await?;
 
     // The next batch is parsed while the previous one is written.
@@ -83,6 +84,10 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         row_count += batch.row_count;
         progress_bar.set_position(batch.progress);
         progress_bar.set_message(format!("{row_count} rows"));
+    }
+    if row_count == 0 && has_id_type {
+        let body = format!(r#"{{{options}"create_namespace":true}}"#);
+        client.send_write(&namespace, body.into()).await?;
     }
     progress_bar.finish_and_clear();
     eprintln!("Imported {row_count} rows into {namespace}.");

@@ -43,7 +43,10 @@ fn read_rows(mut input: impl BufRead) -> impl Iterator<Item = Result<SourceRow>>
         number += 1;
         let mut line = String::new();
         let read_result = input.by_ref().take(LINE_LENGTH_MAX).read_line(&mut line);
-        let length = read_result.with_context(|| format!("line {number}"))? as u64;
+        let length = read_result.with_context(|| match number {
+            1 => "line 1: expected uncompressed JSON Lines in UTF-8, or --format parquet".into(),
+            _ => format!("line {number}"),
+        })? as u64;
         ensure!(length < LINE_LENGTH_MAX, "line {number} is longer than {LINE_LENGTH_MAX} bytes");
         if length == 0 {
             return Ok(None);

@@ -22,6 +22,7 @@ type LogicalTypes = HashMap<String, LogicalType>;
 
 pub(super) fn open_source(path: &Path) -> Result<RowSource> {
     ensure!(path != STANDARD_STREAM, "Parquet cannot be read from standard input");
+    ensure!(!path.is_dir(), "it is a directory; import each of its files");
     let reader = SerializedFileReader::new(File::open(path)?)?;
     let metadata = reader.metadata().file_metadata();
     let progress_length = metadata.num_rows().try_into().ok();
@@ -100,6 +101,7 @@ fn convert_field(field: &Field, logical_type: Option<&LogicalType>) -> Result<Va
             .iter()
             .map(|element| convert_field(element, logical_type))
             .collect::<Result<_>>()?,
+        Field::Decimal(_) => bail!("value {field} is a decimal; cast it to a float or a string"),
         _ => bail!("value {field} is not a number, string, timestamp or list of those"),
     })
 }

@@ -3,9 +3,11 @@
 use std::process::{Command, Output};
 
 use coldtier_bench::LocalCluster;
+use coldtier_simstore::{Fault, FaultKind};
 use serde_json::{Value, json};
 
-use crate::support::{EXECUTABLE, reserve_core, start_cluster};
+use crate::namespace::Namespace;
+use crate::support::{EXECUTABLE, create_client, reserve_core, start_cluster};
 
 /// Runs commands in the cluster's temporary directory.
 struct Shell(LocalCluster);
@@ -106,6 +108,34 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
     assert_contains(&shell.get_error("import sizes absent.jsonl"), "cannot read absent.jsonl");
     assert_contains(&shell.get_error("import sizes invalid.jsonl --format parquet"), "cannot read");
     assert_contains(&shell.get_error("export absent"), "status 404");
+}
+
+#[tokio::test]
+async fn an_empty_namespace_survives_export_and_import() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    shell.write_file("empty.jsonl", "");
+    shell.get_output(r#"import first empty.jsonl --schema {"id":"uuid","vector":"[2]f16"}"#);
+    shell.get_output("export first empty.parquet");
+    shell.get_output("import second empty.parquet");
+    assert_contains(&shell.get_output("inspect second"), "[2]f16");
+}
+
+#[tokio::test]
+async fn a_failed_export_keeps_the_earlier_file() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let client = create_client(&shell.0);
+    Namespace::load_synthetic(&client, "damaged", 600).await;
+    let fault = Fault::new(FaultKind::Error { status: 404 });
+    let faults = [Fault { key_contains: Some("/damaged/0-".into()), ..fault }];
+    shell.0.create_store_client().unwrap().set_faults(&faults).await.unwrap();
+    client.drop_caches().await.unwrap();
+
+    shell.write_file("backup.jsonl", "earlier");
+    assert_contains(&shell.get_error("export damaged backup.jsonl"), "status 500");
+    let content = std::fs::read_to_string(shell.0.get_data_directory().join("backup.jsonl"));
+    assert_eq!(content.unwrap(), "earlier");
 }
 
 #[tokio::test]
