@@ -279,7 +279,8 @@ impl Process {
         }
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
         command.arg(format!("--listen=127.0.0.1:{}", self.port)).args(arguments);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.arg("--exit-on-stdin-close").stdin(Stdio::piped());
+        command.stdout(log.try_clone()?).stderr(log);
         let child =
             command.spawn().with_context(|| format!("starting {:?}", command.get_program()));
         self.child = Some(child?);
