@@ -42,7 +42,7 @@ enum Command {
 #[derive(Debug, clap::Args)]
 struct GenerateArgs {
     /// Writes each namespace as a corpus directory below this one.
-    #[arg(long, env = "COLDTIER_OUTPUT")]
+    #[arg(long)]
     output: Option<PathBuf>,
     #[command(flatten)]
     corpus: CorpusArgs,

@@ -28,15 +28,15 @@ const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[command(next_help_heading = "Loading")]
 pub(crate) struct LoaderArgs {
     /// Rows in each write.
-    #[arg(long, env = "COLDTIER_BATCH_ROWS", default_value_t = 5000)]
+    #[arg(long, default_value_t = 5000)]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub batch_rows: u32,
     /// Full batches in flight; smaller ones count in proportion.
-    #[arg(long, env = "COLDTIER_CONCURRENCY", default_value_t = 8)]
+    #[arg(long, default_value_t = 8)]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000))]
     pub concurrency: u32,
     /// Send `disable_backpressure`, which saves rewrites at a cost to cold queries during the load.
-    #[arg(long, env = "COLDTIER_DISABLE_BACKPRESSURE")]
+    #[arg(long)]
     pub disable_backpressure: bool,
 }
 

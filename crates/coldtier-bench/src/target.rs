@@ -23,41 +23,41 @@ const OPERATOR_TIMEOUT: Duration = Duration::from_secs(600);
 #[command(next_help_heading = "Cluster")]
 pub(crate) struct TargetArgs {
     /// Base URLs of the nodes, comma-separated. Without them, a local cluster is started.
-    #[arg(long, env = "COLDTIER_URL", value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',')]
     pub url: Vec<String>,
     /// Endpoints of the simulated store's shards, for request counts and --profile.
-    #[arg(long, env = "COLDTIER_STORE_URL", value_delimiter = ',', requires = "url")]
+    #[arg(long, value_delimiter = ',', requires = "url")]
     pub store_url: Vec<String>,
     /// API key with write and admin access.
-    #[arg(long, env = "COLDTIER_API_KEY", hide_env_values = true)]
+    #[arg(long, hide_env_values = true)]
     #[serde(skip)]
     pub api_key: Option<String>,
     /// Store profile to set before measuring. A local store starts with `brief`.
-    #[arg(long, env = "COLDTIER_PROFILE", value_enum)]
+    #[arg(long, value_enum)]
     pub profile: Option<Profile>,
     /// Nodes of the local cluster.
-    #[arg(long, env = "COLDTIER_NODES", default_value_t = 3, conflicts_with = "url")]
+    #[arg(long, default_value_t = 3, conflicts_with = "url")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub nodes: u16,
     /// Argument for each local node, such as --node-arg=--threads=2; may repeat.
-    #[arg(long, env = "COLDTIER_NODE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
+    #[arg(long, allow_hyphen_values = true, conflicts_with = "url")]
     pub node_arg: Vec<String>,
     /// Argument for the local store, such as --store-arg=--bucket-bandwidth=300; may repeat.
-    #[arg(long, env = "COLDTIER_STORE_ARG", allow_hyphen_values = true, conflicts_with = "url")]
+    #[arg(long, allow_hyphen_values = true, conflicts_with = "url")]
     pub store_arg: Vec<String>,
     /// Buckets of the local cluster, comma-separated.
-    #[arg(long, env = "COLDTIER_BUCKETS", value_delimiter = ',', conflicts_with = "url")]
+    #[arg(long, value_delimiter = ',', conflicts_with = "url")]
     #[arg(default_value = "coldtier")]
     pub buckets: Vec<String>,
     /// Confines each local node to this many cores of its own; needs `taskset`.
-    #[arg(long, env = "COLDTIER_CORES_PER_NODE", conflicts_with = "url")]
+    #[arg(long, conflicts_with = "url")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub cores_per_node: Option<u16>,
     /// Keeps the local cluster's store, caches and logs here instead of a temporary directory.
-    #[arg(long, env = "COLDTIER_DATA_DIR", conflicts_with = "url")]
+    #[arg(long, conflicts_with = "url")]
     pub data_dir: Option<PathBuf>,
     /// Runs the local cluster from this `coldtier` binary instead of the current one.
-    #[arg(long, env = "COLDTIER_EXECUTABLE", conflicts_with = "url")]
+    #[arg(long, conflicts_with = "url")]
     pub executable: Option<PathBuf>,
 }
 

@@ -27,47 +27,47 @@ const LISTEN_BACKLOG: u32 = 4096;
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServeArgs {
     /// Address for clients and for the other nodes.
-    #[arg(long, env = "COLDTIER_LISTEN", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
     /// Address at which the other nodes reach this one [default: the listen address, with the host
     /// name in place of a wildcard].
-    #[arg(long, env = "COLDTIER_ADVERTISE", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<Authority>,
     /// Unique name that keeps this node's namespaces on it across restarts [default: the
     /// advertised address].
-    #[arg(long, env = "COLDTIER_NODE_NAME", value_name = "NAME")]
+    #[arg(long, value_name = "NAME")]
     pub node_name: Option<String>,
     /// The object store.
     #[command(flatten)]
     pub store: StoreArgs,
     /// Directory for the disk cache and scratch files. It holds nothing durable.
-    #[arg(long, env = "COLDTIER_CACHE_DIR", value_name = "DIR")]
+    #[arg(long, value_name = "DIR")]
     pub cache_dir: PathBuf,
     /// Memory for cached heads (up to a quarter) and segment blocks. The cache shrinks as needed to
     /// keep the process within this size plus 512 MiB.
-    #[arg(long, env = "COLDTIER_MEMORY_CACHE_SIZE", value_name = "SIZE", default_value = "512MiB")]
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     pub memory_cache_size: ByteSize,
     /// Disk space for cached segment blocks; 0 turns the disk cache off.
-    #[arg(long, env = "COLDTIER_DISK_CACHE_SIZE", value_name = "SIZE", default_value = "4GiB")]
+    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     pub disk_cache_size: ByteSize,
     /// Threads for requests, and for each pool of computation [default: one per core].
-    #[arg(long, env = "COLDTIER_THREADS", value_name = "N")]
+    #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Longest wait for the next owners' caches to fill, before this node joins or drains.
-    #[arg(long, env = "COLDTIER_HANDOVER_TIMEOUT", value_name = "DURATION", default_value = "20s")]
+    #[arg(long, value_name = "DURATION", default_value = "20s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub handover_timeout: Duration,
     /// Check storage on every strong query. This adds a storage round trip, and removes the
     /// assumption that the nodes' clock rates differ by under 10%.
-    #[arg(long, env = "COLDTIER_VALIDATE_READS")]
+    #[arg(long)]
     pub validate_reads: bool,
     /// Time for which replaced objects stay in the store [default: 2m]. Less than 90s can cost
     /// queries a round trip, but never changes an answer.
-    #[arg(long, env = "COLDTIER_GARBAGE_GRACE_PERIOD", value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION")]
     pub garbage_grace_period: Option<humantime::Duration>,
     /// Time in which the cluster visits every namespace to delete what failed nodes left behind
     /// [default: 24h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
-    #[arg(long, env = "COLDTIER_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_sweep_interval)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_sweep_interval)]
     pub sweep_interval: Option<Duration>,
     /// The API keys.
     #[command(flatten)]

@@ -30,15 +30,15 @@ const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 pub struct TlsArgs {
     /// PEM certificate chain, valid for the advertised host. The node then accepts only TLS, and
     /// reloads the three TLS files every 2 s.
-    #[arg(long, env = "COLDTIER_TLS_CERTIFICATE_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     #[arg(requires_all = ["tls_key_file", "tls_ca_file"])]
     pub tls_certificate_file: Option<PathBuf>,
     /// PEM private key of the certificate.
-    #[arg(long, env = "COLDTIER_TLS_KEY_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     #[arg(requires = "tls_certificate_file")]
     pub tls_key_file: Option<PathBuf>,
     /// PEM certificates of the authorities that issued the other nodes' certificates.
-    #[arg(long, env = "COLDTIER_TLS_CA_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     #[arg(requires = "tls_certificate_file")]
     pub tls_ca_file: Option<PathBuf>,
 }

@@ -29,10 +29,10 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 #[derive(Clone, Debug, clap::Args)]
 pub struct SimstoreArgs {
     /// HOST:PORT to listen on. The store does not authenticate requests.
-    #[arg(long, env = "COLDTIER_LISTEN", default_value = "127.0.0.1:9000")]
+    #[arg(long, default_value = "127.0.0.1:9000")]
     pub listen: String,
     /// Directory that holds the objects.
-    #[arg(long, env = "COLDTIER_DATA_DIR")]
+    #[arg(long)]
     pub data_dir: PathBuf,
     /// Initial settings.
     #[command(flatten)]

@@ -25,16 +25,10 @@ const DEFAULT_REGION: &str = "us-east-1";
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreArgs {
     /// Object store, as `s3://BUCKET/PREFIX[?endpoint=URL]`. Repeat it to spread keys over buckets
-    #[arg(
-        long = "store",
-        value_name = "URL",
-        env = "COLDTIER_STORE",
-        value_delimiter = ',',
-        required = true
-    )]
+    #[arg(long = "store", value_name = "URL", value_delimiter = ',', required = true)]
     pub stores: Vec<String>,
     /// Use the role of the instance or container instead of `AWS_ACCESS_KEY_ID`
-    #[arg(long, env = "COLDTIER_INSTANCE_CREDENTIALS")]
+    #[arg(long)]
     pub instance_credentials: bool,
 }
 

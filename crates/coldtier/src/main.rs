@@ -74,12 +74,12 @@ fn run_command(command: Command) -> Result<()> {
 
 /// Gives every flag of every subcommand a variable: `--data-dir` gets `COLDTIER_DATA_DIR`.
 fn add_environment_variables(command: clap::Command) -> clap::Command {
-    let add_variable = |argument: clap::Arg| match (argument.get_long(), argument.get_env()) {
-        (Some(flag), None) => {
+    let add_variable = |argument: clap::Arg| match argument.get_long() {
+        Some(flag) => {
             let name = format!("COLDTIER_{}", flag.to_uppercase().replace('-', "_"));
             argument.env(name)
         }
-        _ => argument,
+        None => argument,
     };
     command.mut_args(add_variable).mut_subcommands(add_environment_variables)
 }

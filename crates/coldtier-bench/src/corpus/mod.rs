@@ -37,25 +37,25 @@ pub enum Shape {
 #[command(next_help_heading = "Corpus")]
 pub struct CorpusArgs {
     /// Shape of the synthetic corpus.
-    #[arg(long, env = "COLDTIER_CORPUS", value_enum, default_value_t = Shape::Uniform)]
+    #[arg(long, value_enum, default_value_t = Shape::Uniform)]
     pub corpus: Shape,
     /// Use copies of this corpus directory instead of synthetic data.
-    #[arg(long, env = "COLDTIER_CORPUS_DIR", conflicts_with_all = ["corpus", "rows", "scale"])]
+    #[arg(long, conflicts_with_all = ["corpus", "rows", "scale"])]
     pub corpus_dir: Option<PathBuf>,
     /// Namespaces of the uniform corpus, or copies of --corpus-dir [default: 8].
-    #[arg(long, env = "COLDTIER_NAMESPACES", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub namespaces: Option<u32>,
     /// Rows in each namespace of the uniform corpus [default: 50000].
-    #[arg(long, env = "COLDTIER_ROWS", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rows: Option<u32>,
     /// Multiplies the namespace count of the scaled and production corpora [default: 1].
-    #[arg(long, env = "COLDTIER_SCALE", value_parser = parse_positive)]
+    #[arg(long, value_parser = parse_positive)]
     pub scale: Option<f64>,
     /// Seed of the synthetic data.
-    #[arg(long, env = "COLDTIER_SEED", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Use only the namespaces whose index modulo COUNT is INDEX; one shard per load generator.
-    #[arg(long, env = "COLDTIER_SHARD", value_name = "INDEX/COUNT", default_value = "0/1")]
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub shard: Shard,
 }
 

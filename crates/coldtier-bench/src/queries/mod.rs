@@ -94,14 +94,14 @@ impl fmt::Display for QueryClass {
 #[command(next_help_heading = "Queries")]
 pub struct QueryArgs {
     /// Rows that each query asks for.
-    #[arg(long, env = "COLDTIER_TOP_K", default_value_t = 10)]
+    #[arg(long, default_value_t = 10)]
     #[arg(value_parser = value_parser!(u16).range(1..=10_000))]
     pub top_k: u16,
     /// Return only ids, instead of id, path and text.
-    #[arg(long, env = "COLDTIER_IDS_ONLY")]
+    #[arg(long)]
     pub ids_only: bool,
     /// Seed of the queries, edits and arrival times.
-    #[arg(long, env = "COLDTIER_TRAFFIC_SEED", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     pub traffic_seed: u64,
 }
 

@@ -52,28 +52,28 @@ pub enum Mix {
 #[command(next_help_heading = "Traffic")]
 pub struct TrafficArgs {
     /// Queries per second, summed over all shards [default: 67 per node].
-    #[arg(long, env = "COLDTIER_RATE", value_parser = parse_positive)]
+    #[arg(long, value_parser = parse_positive)]
     pub rate: Option<f64>,
     /// Length of the measurement.
-    #[arg(long, env = "COLDTIER_DURATION", default_value = "60s")]
+    #[arg(long, default_value = "60s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub duration: Duration,
     /// Length of the traffic before the measurement.
-    #[arg(long, env = "COLDTIER_WARMUP", default_value = "10s")]
+    #[arg(long, default_value = "10s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub warmup: Duration,
     /// Starts the warmup at this UTC time, such as 2030-01-01T12:00:00Z, to align shards.
-    #[arg(long, env = "COLDTIER_START_AT", value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
     pub start_at: Option<SystemTime>,
     /// The searches to send.
-    #[arg(long, env = "COLDTIER_MIX", value_enum, default_value_t = Mix::Mixed)]
+    #[arg(long, value_enum, default_value_t = Mix::Mixed)]
     pub mix: Mix,
     /// Writes per query, from 0 to 0.25.
-    #[arg(long, env = "COLDTIER_WRITE_RATIO", default_value_t = 0.05)]
+    #[arg(long, default_value_t = 0.05)]
     #[arg(value_parser = parse_write_ratio)]
     pub write_ratio: f64,
     /// Responses to compare with the oracle: about this many, plus as many that read storage.
-    #[arg(long, env = "COLDTIER_CHECK_COUNT", default_value_t = 4000)]
+    #[arg(long, default_value_t = 4000)]
     pub check_count: u64,
     /// Options of every query.
     #[command(flatten)]

@@ -31,7 +31,7 @@ enum Method {
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct CacheLossArgs {
     /// How the caches are lost, after --warmup.
-    #[arg(long, env = "COLDTIER_METHOD", value_enum, default_value_t = Method::Drop)]
+    #[arg(long, value_enum, default_value_t = Method::Drop)]
     method: Method,
     #[command(flatten)]
     pub common: CommonArgs,

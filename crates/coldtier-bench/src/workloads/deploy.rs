@@ -23,7 +23,7 @@ const SLOW_QUERY_MS: f64 = 50.0;
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct DeployArgs {
     /// The disk cache of a replaced node; one deploy for each value.
-    #[arg(long, env = "COLDTIER_DISKS", value_enum, value_delimiter = ',')]
+    #[arg(long, value_enum, value_delimiter = ',')]
     #[arg(default_value = "empty,kept")]
     disks: Vec<Disk>,
     #[command(flatten)]

@@ -53,15 +53,15 @@ enum Phase {
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct HotTenantArgs {
     /// What the tenant does; each lasts for --warmup plus --duration.
-    #[arg(long, env = "COLDTIER_PHASES", value_enum, value_delimiter = ',')]
+    #[arg(long, value_enum, value_delimiter = ',')]
     #[arg(default_value = "idle,half,saturate,expensive,bulk")]
     phases: Vec<Phase>,
     /// The tenant's queries in flight, for each node.
-    #[arg(long, env = "COLDTIER_CONNECTIONS", default_value_t = 32)]
+    #[arg(long, default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     connections: u16,
     /// The tenant's writes per query while it saturates the cluster.
-    #[arg(long, env = "COLDTIER_SATURATION_WRITE_RATIO", default_value_t = 0.002)]
+    #[arg(long, default_value_t = 0.002)]
     #[arg(value_parser = parse_write_ratio)]
     saturation_write_ratio: f64,
     #[command(flatten)]

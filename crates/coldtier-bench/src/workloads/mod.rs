@@ -57,10 +57,10 @@ pub(crate) enum Workload {
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct CommonArgs {
     /// File for the JSON report [default: bench-<WORKLOAD>.json].
-    #[arg(long, env = "COLDTIER_OUTPUT")]
+    #[arg(long)]
     output: Option<PathBuf>,
     /// Use the corpus that is already in the cluster.
-    #[arg(long, env = "COLDTIER_SKIP_LOAD")]
+    #[arg(long)]
     skip_load: bool,
     #[command(flatten)]
     target: TargetArgs,

@@ -22,10 +22,10 @@ use crate::traffic::TrafficArgs;
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct NodeLossArgs {
     /// File for the record, which `coldtier bench check` reads.
-    #[arg(long, env = "COLDTIER_RECORD", default_value = "bench-node-loss.jsonl")]
+    #[arg(long, default_value = "bench-node-loss.jsonl")]
     record: PathBuf,
     /// Recorded events per second, besides --rate; 2% are groups of concurrent writes.
-    #[arg(long, env = "COLDTIER_RECORD_RATE", default_value_t = 1000.0)]
+    #[arg(long, default_value_t = 1000.0)]
     #[arg(value_parser = parse_positive)]
     record_rate: f64,
     #[command(flatten)]

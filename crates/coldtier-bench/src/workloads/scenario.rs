@@ -28,7 +28,7 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct ScenarioArgs {
     /// JSON file with the list of phases.
-    #[arg(long, env = "COLDTIER_PHASES_FILE", conflicts_with = "duration")]
+    #[arg(long, conflicts_with = "duration")]
     phases_file: PathBuf,
     #[command(flatten)]
     pub common: CommonArgs,

@@ -24,10 +24,10 @@ const EXPECTED_QUERY_RATE_PER_CONNECTION: f64 = 200.0;
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct SteadyArgs {
     /// Send queries closed loop, and report queries per second per node core.
-    #[arg(long, env = "COLDTIER_SATURATE", conflicts_with = "rate")]
+    #[arg(long, conflicts_with = "rate")]
     saturate: bool,
     /// Queries in flight with --saturate.
-    #[arg(long, env = "COLDTIER_CONNECTIONS", default_value_t = 64, requires = "saturate")]
+    #[arg(long, default_value_t = 64, requires = "saturate")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     connections: u16,
     #[command(flatten)]

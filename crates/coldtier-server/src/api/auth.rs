@@ -19,7 +19,7 @@ use crate::reload::load_periodically;
 #[derive(Clone, Debug, clap::Args)]
 pub struct ApiKeyArgs {
     /// JSON file of hashed API keys, reloaded every 2 s. Required unless listening on loopback.
-    #[arg(long, env = "COLDTIER_API_KEYS_FILE", value_name = "FILE")]
+    #[arg(long, value_name = "FILE")]
     pub api_keys_file: Option<PathBuf>,
 }
 

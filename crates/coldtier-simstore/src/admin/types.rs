@@ -29,22 +29,22 @@ pub enum Profile {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Model of latency, bandwidth and request limits.
-    #[arg(long, env = "COLDTIER_PROFILE", value_enum, default_value_t)]
+    #[arg(long, value_enum, default_value_t)]
     pub profile: Profile,
     /// Key prefix below which the first characters select the throttle partition.
-    #[arg(long, env = "COLDTIER_PARTITION_ROOT", default_value = "")]
+    #[arg(long, default_value = "")]
     pub partition_root: String,
     /// Nodes in the cluster under test; the `throttled` limits are multiplied by this / 300.
-    #[arg(long, env = "COLDTIER_NODE_COUNT", default_value_t = REFERENCE_NODE_COUNT)]
+    #[arg(long, default_value_t = REFERENCE_NODE_COUNT)]
     pub node_count: NonZeroU32,
     /// Store processes that share the `throttled` limits equally.
-    #[arg(long, env = "COLDTIER_SHARD_COUNT", default_value_t = NonZeroU32::MIN)]
+    #[arg(long, default_value_t = NonZeroU32::MIN)]
     pub shard_count: NonZeroU32,
     /// Megabytes per second that the responses of one bucket share [default: unlimited].
-    #[arg(long, env = "COLDTIER_BUCKET_BANDWIDTH", value_name = "MB/S")]
+    #[arg(long, value_name = "MB/S")]
     pub bucket_bandwidth: Option<NonZeroU32>,
     /// Megabytes per second that the responses to one access key id share [default: unlimited].
-    #[arg(long, env = "COLDTIER_CLIENT_BANDWIDTH", value_name = "MB/S")]
+    #[arg(long, value_name = "MB/S")]
     pub client_bandwidth: Option<NonZeroU32>,
 }
 

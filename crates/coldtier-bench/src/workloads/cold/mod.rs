@@ -31,26 +31,26 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct ColdArgs {
     /// Searches to measure, comma-separated, each with prose and with code [default: all].
-    #[arg(long, env = "COLDTIER_CLASSES", value_enum, value_delimiter = ',')]
+    #[arg(long, value_enum, value_delimiter = ',')]
     classes: Vec<Search>,
     /// Cold queries of each class.
-    #[arg(long, env = "COLDTIER_SAMPLES", default_value_t = 20)]
+    #[arg(long, default_value_t = 20)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     samples: u32,
     /// Cold queries per second [default: 250,000 / rows, from 0.5 to 50].
-    #[arg(long, env = "COLDTIER_RATE", value_parser = parse_positive)]
+    #[arg(long, value_parser = parse_positive)]
     rate: Option<f64>,
     /// First edit each namespace this many times, then kill the nodes and empty their disks.
-    #[arg(long, env = "COLDTIER_EDITS", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     edits: u32,
     /// Send a file save as each namespace's first request, and the query once it is acknowledged.
-    #[arg(long, env = "COLDTIER_WRITE_FIRST")]
+    #[arg(long)]
     write_first: bool,
     /// Send this many further queries, in parallel, when a cold query has been answered.
-    #[arg(long, env = "COLDTIER_BURST", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     burst: usize,
     /// Start the next round without waiting for prefetch or repeating the queries warm.
-    #[arg(long, env = "COLDTIER_COLD_ONLY")]
+    #[arg(long)]
     cold_only: bool,
     #[command(flatten)]
     pub common: CommonArgs,
