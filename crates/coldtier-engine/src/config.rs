@@ -9,7 +9,8 @@ const MIB: u64 = 1024 * KIB;
 pub struct EngineConfig {
     /// The memory for cached heads.
     pub head_cache_bytes: u64,
-    /// Where large segment builds spill. Without it they stay in memory.
+    /// Where large segment builds spill. Without it they stay in memory. With it they upload while
+    /// they run, which requires a platform whose blocking functions have threads of their own.
     pub scratch_directory: Option<PathBuf>,
     /// Makes every strong query read the head, which costs one storage round trip and removes the
     /// assumption that clock rates differ by under 10%. See `journal/lease.md`.

@@ -1,16 +1,13 @@
 //! Turns documents into a segment that a commit can add: inline if it fits the tail, else uploaded.
 
-use std::io::{BufWriter, IntoInnerError};
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::{Document, IndexError, Schema};
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{BuiltSegment, ScratchFile, Segment, SegmentBuilder};
+use coldtier_index::segment::{BuiltSegment, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
-use coldtier_storage::{RequestContext, UploadSource};
-use tempfile::{NamedTempFile, TempPath};
+use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
 
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
@@ -24,6 +21,9 @@ const VALUE_OVERHEAD_BYTES: usize = 24;
 
 const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
 
+/// The indexes of very short values can exceed the estimated length of a segment several times.
+const LENGTH_MARGIN_FACTOR: u64 = 3;
+
 /// Returns the pool that builds a write of `row_count` rows.
 pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
     if row_count <= FOREGROUND_ROW_COUNT_MAX {
@@ -36,12 +36,7 @@ pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
 /// A built segment that has no location yet.
 pub(crate) struct SegmentOutput {
     built: BuiltSegment,
-    data: OutputData,
-}
-
-enum OutputData {
-    Memory(Bytes),
-    File(ScratchFile, TempPath),
+    data: Bytes,
 }
 
 /// A segment that is ready to be committed.
@@ -64,24 +59,21 @@ impl SegmentOutput {
         let mut builder = SegmentBuilder::with_capacity(schema, byte_count.sum());
         builder.skip_compression_up_to(uncompressed_bytes_max);
         documents.into_iter().try_for_each(|document| builder.add(&document))?;
-        Self::finish(builder, None)
+        Self::finish(builder)
     }
 
-    /// Finishes `builder` into a file in `scratch_directory`, or else in memory.
-    pub(crate) fn finish(
-        builder: SegmentBuilder,
-        scratch_directory: Option<&Path>,
-    ) -> Result<Self, IndexError> {
-        let Some(directory) = scratch_directory else {
-            let mut data = Vec::with_capacity(builder.estimate_data_length());
-            let built = builder.finish(&mut data)?;
-            return Ok(Self { built, data: OutputData::Memory(data.into()) });
-        };
-        let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
-        let mut writer = BufWriter::with_capacity(256 << 10, ScratchFile::new(file));
-        let built = builder.finish(&mut writer)?;
-        let file = writer.into_inner().map_err(IntoInnerError::into_error)?;
-        Ok(Self { built, data: OutputData::File(file, path) })
+    /// Finishes `builder` in memory.
+    pub(crate) fn finish(builder: SegmentBuilder) -> Result<Self, IndexError> {
+        let mut data = Vec::with_capacity(builder.estimate_data_length());
+        let built = builder.finish(&mut data)?;
+        Ok(Self { built, data: data.into() })
+    }
+}
+
+impl NewSegment {
+    fn open(name: SegmentName, built: BuiltSegment, location: DataLocation) -> Result<Self> {
+        let segment = HeadSegment::new(name.nonce, Segment::open(built.root, location)?);
+        Ok(Self { segment, ordinals: built.ordinals.into() })
     }
 }
 
@@ -121,30 +113,44 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<NewSegment> {
         let name = self.create_segment_name(namespace);
-        let fits_tail = built.root.len() as u64 + built.data_length <= self.config.tail_bytes;
-        let location = match &data {
+        if built.root.len() as u64 + built.data_length <= self.config.tail_bytes {
             // The copy has no spare capacity, which the head cache would not count.
-            OutputData::Memory(bytes) if fits_tail => {
-                DataLocation::Inline(Bytes::copy_from_slice(bytes))
-            }
-            _ => {
-                let source = match &data {
-                    OutputData::Memory(bytes) => UploadSource::Bytes(bytes.clone()),
-                    OutputData::File(_, path) => UploadSource::File(path.to_path_buf()),
-                };
-                let key = ObjectName::Segment(name).get_key(&namespace.name);
-                self.block_cache.upload(&key, source, context).await?;
-                DataLocation::Object(name)
-            }
-        };
-        if let OutputData::File(file, path) = data {
-            // The last reference frees the file's pages, which must not block an async thread.
-            drop(path);
-            let verify = move || file.verify_checksum().map_err(IndexError::from);
-            self.runtime.run_blocking(BlockingClass::Bulk, verify).await?;
+            return NewSegment::open(
+                name,
+                built,
+                DataLocation::Inline(Bytes::copy_from_slice(&data)),
+            );
         }
-        let segment = HeadSegment::new(name.nonce, Segment::open(built.root, location)?);
-        Ok(NewSegment { segment, ordinals: built.ordinals.into() })
+        let key = ObjectName::Segment(name).get_key(&namespace.name);
+        self.block_cache.upload(&key, UploadSource::Bytes(data), context).await?;
+        NewSegment::open(name, built, DataLocation::Object(name))
+    }
+
+    /// Finishes `builder` on `pool`, and uploads its data meanwhile. The commit must check the
+    /// generation of the segment.
+    pub(crate) async fn stream_segment(
+        &self,
+        namespace: &Namespace,
+        builder: SegmentBuilder,
+        pool: BlockingClass,
+        context: &RequestContext,
+    ) -> Result<NewSegment> {
+        let name = self.create_segment_name(namespace);
+        let key = ObjectName::Segment(name).get_key(&namespace.name);
+        let (mut writer, reader) =
+            create_upload_pipe(builder.estimate_data_length() as u64 * LENGTH_MARGIN_FACTOR);
+        let build = move || {
+            let built = builder.finish(&mut writer)?;
+            writer.finish()?;
+            Ok::<_, IndexError>(built)
+        };
+        let upload = self.block_cache.upload(&key, UploadSource::Pipe(reader), context);
+        // A failure of either side makes the other fail too.
+        match futures::join!(self.runtime.run_blocking(pool, build), upload) {
+            (Ok(built), Ok(())) => NewSegment::open(name, built, DataLocation::Object(name)),
+            (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
+            (_, Err(error)) => Err(error.into()),
+        }
     }
 
     /// Names a new object in the newest known upload generation.

@@ -31,6 +31,9 @@ pub enum TaskClass {
     Normal,
     /// Lease renewal and heartbeats, on a thread that request load cannot starve.
     Control,
+    /// Large uploads, on threads that yield to queries. Such a task must not start a
+    /// [`BlockingClass::Disk`] function, whose new thread would inherit the priority.
+    Bulk,
 }
 
 /// Selects the thread pool of a blocking function.
@@ -50,6 +53,8 @@ pub enum BlockingClass {
     LongRunning,
     /// Blocking file I/O.
     Disk,
+    /// File I/O and checksums of bulk writes and compaction, which yield to queries.
+    BulkDisk,
 }
 
 /// The source of every nondeterministic effect except storage and peer transport.

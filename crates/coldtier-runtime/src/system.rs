@@ -23,6 +23,9 @@ const BACKGROUND_NICE_VALUE: i32 = 10;
 /// Each thread of a build holds a few MiB of working memory.
 const BUILD_THREAD_COUNT_MAX: usize = 12;
 
+/// One thread sends about 1 GB a second.
+const UPLOAD_THREAD_COUNT_MAX: usize = 2;
+
 /// This many heavy tenants can each occupy all cores before one waits for another's threads.
 const THROTTLED_THREADS_PER_CORE: usize = 3;
 /// Queries of a heavy tenant yield to those of the others, but not to compaction.
@@ -31,26 +34,41 @@ const THROTTLED_NICE_VALUE: i32 = 5;
 /// The operating system's clocks and threads.
 pub struct SystemPlatform {
     normal_executor: Handle,
-    control_executor: Handle,
+    control_executor: OwnedExecutor,
+    bulk_executor: OwnedExecutor,
     foreground_pool: ThreadPool,
     bulk_pool: ThreadPool,
     throttled_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
-    /// Dropping the sender stops the control thread.
-    _control_shutdown: oneshot::Sender<()>,
+}
+
+/// A Tokio runtime that may be dropped inside another one.
+struct OwnedExecutor {
+    handle: Handle,
+    /// Dropping the sender stops the runtime.
+    _shutdown: oneshot::Sender<()>,
+}
+
+impl OwnedExecutor {
+    fn start(thread_name: &str, builder: &mut Builder) -> io::Result<Self> {
+        let runtime = builder.thread_name(thread_name).enable_all().build()?;
+        let (handle, (shutdown, shutdown_signal)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = std::thread::Builder::new().name(thread_name.into());
+        thread.spawn(move || runtime.block_on(shutdown_signal))?;
+        Ok(Self { handle, _shutdown: shutdown })
+    }
 }
 
 impl SystemPlatform {
     /// Starts the control thread and pools of up to `thread_count` threads. Normal tasks run on the
     /// current Tokio runtime.
     pub fn start(thread_count: usize) -> io::Result<Self> {
-        let control_runtime = Builder::new_current_thread().enable_all().build()?;
-        let control_executor = control_runtime.handle().clone();
-        let (control_shutdown, shutdown_signal) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("control".into())
-            .spawn(move || control_runtime.block_on(shutdown_signal))?;
+        let mut bulk_builder = Builder::new_multi_thread();
+        bulk_builder
+            .worker_threads(thread_count.min(UPLOAD_THREAD_COUNT_MAX))
+            .max_blocking_threads(BUILD_THREAD_COUNT_MAX)
+            .on_thread_start(|| lower_thread_priority(BULK_NICE_VALUE));
         let configure_pool = |name: &'static str| {
             ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into())
         };
@@ -61,7 +79,8 @@ impl SystemPlatform {
         };
         Ok(Self {
             normal_executor: Handle::current(),
-            control_executor,
+            control_executor: OwnedExecutor::start("control", &mut Builder::new_current_thread())?,
+            bulk_executor: OwnedExecutor::start("bulk-io", &mut bulk_builder)?,
             foreground_pool: configure_pool("foreground").build().map_err(io::Error::other)?,
             background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
             bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
@@ -71,7 +90,6 @@ impl SystemPlatform {
                 .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE))
                 .build()
                 .map_err(io::Error::other)?,
-            _control_shutdown: control_shutdown,
         })
     }
 }
@@ -141,7 +159,8 @@ impl Platform for SystemPlatform {
     fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
         match class {
             TaskClass::Normal => self.normal_executor.spawn(task),
-            TaskClass::Control => self.control_executor.spawn(task),
+            TaskClass::Control => self.control_executor.handle.spawn(task),
+            TaskClass::Bulk => self.bulk_executor.handle.spawn(task),
         };
     }
 
@@ -153,6 +172,7 @@ impl Platform for SystemPlatform {
             BlockingClass::Throttled => self.throttled_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
+            BlockingClass::BulkDisk => drop(self.bulk_executor.handle.spawn_blocking(function)),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{BlockingClass, Instant};
 
 const DEFAULT_REQUEST_COST: u64 = 1 << 20;
 
@@ -25,6 +25,11 @@ pub enum Priority {
 }
 
 impl Priority {
+    /// Returns the pool that reads and verifies blocks at this priority.
+    pub(crate) fn select_disk_pool(self) -> BlockingClass {
+        if self == Self::Compaction { BlockingClass::BulkDisk } else { BlockingClass::Disk }
+    }
+
     pub(crate) fn get_name(self) -> &'static str {
         match self {
             Self::Lease => "lease",

@@ -45,13 +45,11 @@ pub enum StorageError {
         /// The last attempt's error.
         source: BackendError,
     },
-    /// The local file of an upload is unreadable.
-    #[error("cannot read the source file of object {key}: {message}")]
-    SourceFile {
+    /// The writer of an upload's pipe was dropped before it finished.
+    #[error("the source of object {key} ended prematurely")]
+    IncompleteSource {
         /// The object's key.
         key: String,
-        /// The path and the operating system's error.
-        message: String,
     },
 }
 

@@ -23,7 +23,8 @@ pub use backend::{
     S3Credentials,
 };
 pub use cache::{
-    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, UploadSource,
+    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, PipeReader, PipeWriter,
+    UploadSource, create_upload_pipe,
 };
 pub use context::{Priority, RequestContext, RequestCounters};
 pub use error::StorageError;

@@ -64,7 +64,7 @@ impl Storage {
     ) -> Result<GetOutcome, StorageError> {
         let operation = Operation::Get { range: None, if_none_match: if_none_match.cloned() };
         match self.execute(key, operation, context).await {
-            Ok(Response::Object { bytes, etag }) => Ok(GetOutcome::Found { bytes, etag }),
+            Ok(Response::Object { bytes, etag, .. }) => Ok(GetOutcome::Found { bytes, etag }),
             Ok(Response::NotModified) if if_none_match.is_some() => Ok(GetOutcome::NotModified),
             Ok(_) => Err(StorageError::from_unexpected_response(key)),
             Err(StorageError::NotFound { .. }) => Ok(GetOutcome::NotFound),
@@ -180,17 +180,17 @@ impl Storage {
         self.scheduler.get_metrics()
     }
 
-    /// Reads the stored bytes in `range`.
+    /// Returns the stored bytes in `range`, and the length of the whole object.
     pub(crate) async fn get_range(
         &self,
         key: &str,
         range: Range<u64>,
         context: &RequestContext,
         promotion: &Promotion,
-    ) -> Result<Bytes, StorageError> {
+    ) -> Result<(Bytes, u64), StorageError> {
         let operation = Operation::Get { range: Some(range), if_none_match: None };
         match self.scheduler.execute(key, operation, context, promotion).await {
-            Ok(Response::Object { bytes, .. }) => Ok(bytes),
+            Ok(Response::Object { bytes, object_length, .. }) => Ok((bytes, object_length)),
             Ok(_) => Err(StorageError::from_unexpected_response(key)),
             Err(error) => Err(StorageError::from_backend(key, error)),
         }

@@ -8,8 +8,8 @@ use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::plan::try_join_all;
 use coldtier_index::segment::{Segment, SegmentBuilder};
 use coldtier_runtime::{BlockingClass, TaskClass};
-use coldtier_storage::{RequestContext, StorageError};
-use futures::stream::{self, StreamExt};
+use coldtier_storage::RequestContext;
+use futures::future;
 use roaring::RoaringBitmap;
 
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_generation};
@@ -19,15 +19,15 @@ use crate::namespace::Namespace;
 use crate::segment_writer::{NewSegment, SegmentOutput};
 use crate::{Engine, EngineError, Result, WriteOutcome};
 
-/// Together these bound the rows that a merge holds outside its builder.
+/// Together these bound the rows that a merge holds outside its builder: a batch for each task.
 const BATCH_BYTES: u64 = 3 << 20;
-const READ_AHEAD_BATCH_COUNT_MIN: usize = 4;
-const READ_AHEAD_BATCH_COUNT_MAX: usize = 24;
+const READ_TASK_COUNT_MIN: usize = 6;
+const READ_TASK_COUNT_MAX: usize = 24;
 
-/// Read-ahead may take this fraction of the input, which clustering needs afterwards anyway.
+/// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
 
-/// A larger output is written to a scratch file.
+/// A larger merge stages its rows in scratch files, and uploads its output while it builds.
 const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
 
 /// If the scratch disk fails, a merge up to this size is repeated in memory, where it needs over
@@ -82,31 +82,33 @@ impl Engine {
 
         let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
         let batches = split_batches(inputs);
-        let start_read = |batch| {
-            let read = read_batch(executor.clone(), schema.clone(), batch);
-            self.runtime.spawn_scoped(TaskClass::Normal, read)
+        let task_count =
+            (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
+        let start_task = |batches: &[Batch]| {
+            let builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
+            let stage = stage_batches(executor.clone(), builder, batches.to_vec());
+            self.runtime.spawn_scoped(TaskClass::Normal, stage)
         };
-        let read_ahead_count = (batches.len() / READ_AHEAD_DIVISOR)
-            .clamp(READ_AHEAD_BATCH_COUNT_MIN, READ_AHEAD_BATCH_COUNT_MAX);
-        let mut reads = stream::iter(batches).map(start_read).buffered(read_ahead_count);
-        while let Some(batch) = reads.next().await {
-            let batch = batch?;
-            let add_batch = move || builder.add_batch(&batch).map(|()| builder);
-            builder = self.runtime.run_blocking(pool, add_batch).await?;
+        let tasks =
+            Vec::from_iter(batches.chunks(batches.len().div_ceil(task_count)).map(start_task));
+        drop(batches);
+        for staged in future::try_join_all(tasks).await? {
+            builder.add_batch(staged)?;
         }
 
         let read_at = self.runtime.now();
-        let finish = move || SegmentOutput::finish(builder, scratch_directory.as_deref());
-        let output = self.runtime.run_blocking(pool, finish).await?;
-        let built_at = self.runtime.now();
-        let output = self.store_segment(namespace, output, context).await?;
+        let output = if scratch_directory.is_some() {
+            self.stream_segment(namespace, builder, pool, context).await?
+        } else {
+            let output = self.runtime.run_blocking(pool, || SegmentOutput::finish(builder)).await?;
+            self.store_segment(namespace, output, context).await?
+        };
         tracing::debug!(
             namespace = %namespace.name,
             input_count = inputs.len(),
             row_count = output.segment.count_rows(),
             read_time = ?(read_at - started_at),
-            build_time = ?(built_at - read_at),
-            upload_time = ?(self.runtime.now() - built_at),
+            build_time = ?(self.runtime.now() - read_at),
             "merged segments",
         );
         Ok(output)
@@ -114,15 +116,11 @@ impl Engine {
 }
 
 fn is_scratch_failure(error: &EngineError) -> bool {
-    matches!(
-        error,
-        EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_))
-            | EngineError::Storage(StorageError::SourceFile { .. })
-    )
+    matches!(error, EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_)))
 }
 
-/// Consecutive live rows that one task reads and stages.
-#[derive(Default)]
+/// Consecutive live rows that are read in one plan.
+#[derive(Clone, Default)]
 struct Batch {
     rows: Vec<(Arc<Segment>, Vec<u32>)>,
     stored_bytes: u64,
@@ -147,23 +145,24 @@ fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
     batches
 }
 
-async fn read_batch(
+/// Adds the rows of `batches` to `builder`, one batch at a time.
+async fn stage_batches(
     mut executor: Executor,
-    schema: Arc<Schema>,
-    batch: Batch,
+    mut builder: SegmentBuilder,
+    batches: Vec<Batch>,
 ) -> Result<SegmentBuilder> {
-    let stage_rows = |reader| async move {
-        let reads =
-            batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
-        let rows = try_join_all(reads.collect::<Vec<_>>()).await?;
-        // Decompression enlarges the rows.
-        let mut staged = SegmentBuilder::with_capacity(schema, batch.stored_bytes as usize * 5 / 4);
-        rows.into_iter()
-            .flatten()
-            .try_for_each(|row| staged.add(&row.decode_document(|_| true)?))?;
-        Ok(staged)
-    };
-    executor.run_plan(stage_rows).await
+    for batch in batches {
+        let stage_rows = |reader| async move {
+            let reads =
+                batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
+            for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
+                builder.add(&row.decode_document(|_| true)?)?;
+            }
+            Ok(builder)
+        };
+        builder = executor.run_plan(stage_rows).await?;
+    }
+    Ok(builder)
 }
 
 #[async_trait]

@@ -30,7 +30,7 @@ mod term_block;
 mod tests;
 mod unpack;
 
-pub use build::{BuiltSegment, ScratchFile, SegmentBuilder};
+pub use build::{BuiltSegment, SegmentBuilder};
 pub use column::Column;
 pub(crate) use column::ColumnValues;
 pub(crate) use dictionary::Dictionary;

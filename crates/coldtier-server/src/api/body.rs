@@ -139,6 +139,10 @@ impl BodyReader {
             }
             buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
             buffer.extend_from_slice(&bytes);
+            if size > SMALL_BODY_BYTES {
+                // Otherwise queries wait while this task drains megabytes from its socket.
+                tokio::task::yield_now().await;
+            }
         }
         reservation.shrink_to(buffer.len());
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })

@@ -154,7 +154,7 @@ async fn serve_request(
     match (fault, outcome) {
         (Some(LoseResponse), _) => None,
         (Some(ResetConnection), _) => Some(Err(create_reset_error())),
-        (Some(CorruptBody), Ok(Response::Object { bytes, etag })) => {
+        (Some(CorruptBody), Ok(Response::Object { bytes, etag, object_length })) => {
             let mut bytes = bytes.to_vec();
             if world.random.sample_bool(0.5) {
                 flip_bit(&mut bytes, &world.random);
@@ -162,7 +162,7 @@ async fn serve_request(
                 bytes.truncate(world.random.sample_range(0..=bytes.len()));
             }
             world.checker.lock().allow_internal_errors();
-            Some(Ok(Response::Object { bytes: bytes.into(), etag }))
+            Some(Ok(Response::Object { bytes: bytes.into(), etag, object_length }))
         }
         (_, outcome) => Some(outcome),
     }

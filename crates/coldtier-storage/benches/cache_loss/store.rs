@@ -108,7 +108,8 @@ impl Backend for Path {
         }
         let range = range.map_or(0..HEAD_LENGTH, |range| range.start as usize..range.end as usize);
         let size_index = request.key.rsplit('/').next().unwrap().parse::<usize>();
-        let bytes = self.store.contents[size_index.or(Err(BackendError::NotFound))?].slice(range);
+        let contents = &self.store.contents[size_index.or(Err(BackendError::NotFound))?];
+        let (bytes, object_length) = (contents.slice(range), contents.len() as u64);
         let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
         let observer = request.observer.as_deref();
         observer.inspect(|observer| observer.record_progress(0));
@@ -116,6 +117,6 @@ impl Backend for Path {
             time = self.transfer_bytes(unit.len() as u64, time).await;
             observer.inspect(|observer| observer.record_progress(unit.len() as u64));
         }
-        Ok(Response::Object { bytes, etag: ETag::new("1".to_owned()) })
+        Ok(Response::Object { bytes, etag: ETag::new("1".to_owned()), object_length })
     }
 }

@@ -119,7 +119,7 @@ impl State {
             }
             Some(_) => return Err(BackendError::RangeNotSatisfiable),
         };
-        Ok(Response::Object { bytes, etag: etag.clone() })
+        Ok(Response::Object { bytes, etag: etag.clone(), object_length: length })
     }
 
     fn check_condition(&self, key: &str, condition: &PutCondition) -> Result<(), BackendError> {

@@ -135,6 +135,21 @@ pub enum Operation {
     },
 }
 
+/// Signing and sending a body of this length takes over a millisecond.
+pub(crate) const BULK_BODY_LENGTH_MIN: usize = 2 << 20;
+
+impl Operation {
+    /// Returns whether this uploads a large part of an immutable object.
+    pub(crate) fn is_bulk_upload(&self) -> bool {
+        match self {
+            Self::Put { body, condition: PutCondition::Always } | Self::UploadPart { body, .. } => {
+                body.len() >= BULK_BODY_LENGTH_MIN
+            }
+            _ => false,
+        }
+    }
+}
+
 /// The precondition of [`Operation::Put`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PutCondition {
@@ -151,6 +166,8 @@ pub enum PutCondition {
 pub enum Response {
     /// The requested bytes.
     Object {
+        /// The length of the whole object.
+        object_length: u64,
         /// The body.
         bytes: Bytes,
         /// The object's version.

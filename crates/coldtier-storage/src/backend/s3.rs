@@ -22,8 +22,8 @@ use tokio::task::block_in_place;
 
 use super::s3_transport::{ClassifyingConnector, convert_error};
 use super::{
-    Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver, PutCondition, Request,
-    Response,
+    BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver,
+    PutCondition, Request, Response,
 };
 use crate::{Priority, SetupError};
 
@@ -38,7 +38,6 @@ const SHORT_READ_POOL_FACTOR: usize = 6;
 const WARM_UP_KEY: &str = "warm-up";
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
-const INLINE_SIGNED_LENGTH_MAX: usize = 2 << 20;
 
 /// The source of the keys that sign requests.
 #[derive(Clone)]
@@ -83,6 +82,8 @@ pub struct S3Backend {
     /// A connection's I/O runs on the executor that opened it. Lease requests come from the control
     /// thread, so a pool of their own keeps them off the loaded executor.
     lease_client: AmazonS3,
+    /// The same for bulk uploads, which come from an executor of low priority.
+    bulk_client: AmazonS3,
     /// Empty, or ends with a slash.
     prefix: String,
 }
@@ -104,6 +105,7 @@ impl S3Backend {
             data_client: create_client(1)?,
             short_read_client: create_client(SHORT_READ_POOL_FACTOR)?,
             lease_client: create_client(1)?,
+            bulk_client: create_client(1)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })
     }
@@ -151,6 +153,7 @@ impl Backend for S3Backend {
         let Request { key, operation, priority, observer } = request;
         let client = match &operation {
             _ if priority == Priority::Lease => &self.lease_client,
+            _ if operation.is_bulk_upload() => &self.bulk_client,
             Operation::Get { range: Some(range), .. }
                 if range.end - range.start <= SHORT_READ_LENGTH_MAX =>
             {
@@ -255,7 +258,8 @@ async fn get_object(
     match client.get_opts(path, options).await {
         Ok(mut result) => {
             let etag = require_etag(result.meta.e_tag.take())?;
-            Ok(Response::Object { bytes: read_body(result, observer).await?, etag })
+            let object_length = result.meta.size;
+            Ok(Response::Object { bytes: read_body(result, observer).await?, etag, object_length })
         }
         Err(object_store::Error::NotModified { .. }) => Ok(Response::NotModified),
         Err(error) => Err(error),
@@ -296,7 +300,7 @@ async fn put_object(
 /// Runs `upload`, whose first poll hashes the body for its signature, at about 2 MB a millisecond.
 /// For a large body, the other tasks of this thread move to another one meanwhile.
 async fn run_upload<F: Future + Unpin>(body_length: usize, mut upload: F) -> F::Output {
-    if body_length > INLINE_SIGNED_LENGTH_MAX
+    if body_length >= BULK_BODY_LENGTH_MIN
         && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
     {
         let poll_once =

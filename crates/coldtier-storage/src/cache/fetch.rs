@@ -65,7 +65,7 @@ impl CachedObject {
     ) -> Result<Vec<Bytes>, StorageError> {
         ranges.iter().try_for_each(|range| self.check_range(range))?;
         let non_empty = ranges.iter().filter(|range| !range.is_empty());
-        let pages = non_empty.map(|range| align_range(range, self.object.length)).collect();
+        let pages = non_empty.map(|range| align_range(range, self.object.get_length())).collect();
         let load = self.load_blocks(normalize_ranges(pages), context);
         let blocks = self.tiers.storage.get_runtime().run_until(context.deadline, load).await;
         self.object.pending_reads.lock().remove_finished();
@@ -101,7 +101,7 @@ impl CachedObject {
 
     /// Returns whether reading all of the object is cheaper than serving its misses one by one.
     pub(super) fn is_hot(&self, pressure: Pressure, pending: &PendingReads) -> bool {
-        let (storage, length) = (&self.tiers.storage, self.object.length);
+        let (storage, length) = (&self.tiers.storage, self.object.get_length());
         let now = storage.get_runtime().now();
         let pending_bytes = pending.sum_promoted_bytes();
         let cost = LoadCost {
@@ -201,7 +201,7 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> Vec<Range<u64>> {
         let Some(disk) = &self.tiers.disk else { return ranges };
-        let found = disk.read_blocks(self.object.id, &ranges, context.deadline).await;
+        let found = disk.read_blocks(self.object.id, &ranges, context).await;
         context
             .counters
             .record_disk_bytes(found.iter().map(|block| block.bytes.len() as u64).sum());
@@ -224,13 +224,15 @@ impl CachedObject {
         let pressure = self.tiers.storage.get_pressure(&self.object.key);
         let mut pending = self.object.pending_reads.lock();
         let mut ranges = ranges.to_vec();
-        if self.object.length <= WHOLE_OBJECT_LENGTH {
-            ranges.extend(self.find_missing(slice::from_ref(&(0..self.object.length)), &pending));
+        if self.object.get_length() <= WHOLE_OBJECT_LENGTH {
+            ranges.extend(
+                self.find_missing(slice::from_ref(&(0..self.object.get_length())), &pending),
+            );
             ranges = normalize_ranges(ranges);
         }
         let now = self.tiers.storage.get_runtime().now();
         let has_demand =
-            context.priority == Priority::Query && self.object.length > SMALL_OBJECT_LENGTH;
+            context.priority == Priority::Query && self.object.get_length() > SMALL_OBJECT_LENGTH;
         let is_later =
             has_demand && !self.object.demand.lock().is_first_query(context.deadline, now);
         let (mut kind, priority) = match is_later {
@@ -251,7 +253,7 @@ impl CachedObject {
             let (mut missing, joined_chunks) = join_reads(&pending, kind, &missing);
             joined_chunks.iter().for_each(PendingRead::promote_read);
             joined.extend(joined_chunks);
-            let grid = ChunkGrid::new(self.object.length, pressure);
+            let grid = ChunkGrid::new(self.object.get_length(), pressure);
             missing.extend(self.find_missing(&grid.align_ranges(&missing), &pending));
             reads = grid.plan_reads(&normalize_ranges(missing));
         }

@@ -109,7 +109,7 @@ impl MemoryCache {
         let mut results: Vec<_> = ranges.iter().map(get_range).collect();
         drop(extents);
         for (result, range) in results.iter_mut().zip(ranges) {
-            if result.is_none() && range.start <= range.end && range.end <= object.length {
+            if result.is_none() && range.start <= range.end && range.end <= object.get_length() {
                 *result = self.join_blocks(object, range);
             }
         }
@@ -163,7 +163,7 @@ impl MemoryCache {
         if range.is_empty() {
             return Some(Bytes::new());
         }
-        let (token, span) = (FillToken::new(object), align_range(range, object.length));
+        let (token, span) = (FillToken::new(object), align_range(range, object.get_length()));
         let mut blocks = Vec::new();
         let uncovered = object.extents.read().subtract_from(slice::from_ref(&span), |_, extent| {
             extent.value.mark_referenced();

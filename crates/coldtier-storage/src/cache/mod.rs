@@ -10,6 +10,7 @@ mod fill_budget;
 mod memory;
 mod object;
 mod pages;
+mod pipe;
 mod planner;
 mod prefetch;
 mod shared_read;
@@ -26,6 +27,7 @@ use self::disk::DiskCache;
 use self::fill_budget::FillBudget;
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id};
+pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};
 use self::prefetch::Prefetcher;
 use crate::{Storage, StorageError};
 
@@ -65,12 +67,11 @@ pub struct CacheMetrics {
 }
 
 /// The logical contents of an upload.
-#[derive(Clone, Debug)]
 pub enum UploadSource {
     /// Contents in memory.
     Bytes(Bytes),
-    /// A file that stays unchanged until the upload returns.
-    File(PathBuf),
+    /// Contents that another thread writes meanwhile.
+    Pipe(PipeReader),
 }
 
 /// Caches immutable objects in memory and on disk. Clones share all state.
@@ -207,14 +208,14 @@ impl CachedObject {
     }
 
     fn check_range(&self, range: &Range<u64>) -> Result<(), StorageError> {
-        let Object { key, length, .. } = &*self.object;
-        if range.start <= range.end && range.end <= *length {
+        let object_length = self.object.get_length();
+        if range.start <= range.end && range.end <= object_length {
             return Ok(());
         }
         Err(StorageError::InvalidRange {
-            key: key.clone(),
+            key: self.object.key.clone(),
             range: range.clone(),
-            object_length: *length,
+            object_length,
         })
     }
 }

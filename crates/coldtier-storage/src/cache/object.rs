@@ -16,7 +16,8 @@ use super::shared_read::PendingReads;
 pub(super) struct Object {
     pub(super) key: String,
     pub(super) id: u128,
-    pub(super) length: u64,
+    /// Zero until the upload ends, if this node uploads the object.
+    length: AtomicU64,
     pub(super) extents: RwLock<ExtentMap<MemoryEntry>>,
     /// Acquired before `extents`, `demand` and the disk's index.
     pub(super) pending_reads: Mutex<PendingReads>,
@@ -43,6 +44,14 @@ impl FillToken {
 }
 
 impl Object {
+    pub(super) fn get_length(&self) -> u64 {
+        self.length.load(Ordering::Acquire)
+    }
+
+    pub(super) fn set_length(&self, length: u64) {
+        self.length.store(length, Ordering::Release);
+    }
+
     /// Revokes all fill tokens, cancels the prefetch and stops sharing reads in flight.
     pub(super) fn invalidate(&self) {
         self.generation.fetch_add(1, Ordering::SeqCst);
@@ -76,7 +85,7 @@ impl ObjectRegistry {
         let object = Arc::new(Object {
             key: key.to_owned(),
             id,
-            length,
+            length: length.into(),
             extents: RwLock::default(),
             pending_reads: Mutex::default(),
             demand: Mutex::default(),

@@ -49,9 +49,10 @@ pub(super) struct PageCodec {
 }
 
 impl PageCodec {
-    /// Returns the codec of a stored object. It omits the key, so the store can copy the object.
-    pub(super) fn for_store(logical_length: u64) -> Self {
-        Self::new(&logical_length.to_le_bytes())
+    /// Returns the codec of a stored object. It omits the key, so the store can copy the object,
+    /// and the length, so an upload can start before that is known.
+    pub(super) fn for_store() -> Self {
+        Self::new(&[])
     }
 
     /// Returns the codec of an object in the disk cache, where other objects overwrite it.

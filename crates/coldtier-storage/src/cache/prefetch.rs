@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use coldtier_runtime::BlockingClass;
 use coldtier_runtime::TaskClass;
 use futures::future::RemoteHandle;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -153,7 +154,7 @@ impl CachedObject {
     fn list_chunks(&self, ranges: &[Range<u64>]) -> Vec<(Range<u64>, Fill)> {
         let limits = self.tiers.get_fill_limits();
         let pressure = self.tiers.storage.get_pressure(&self.object.key);
-        let chunk_length = ChunkGrid::new(self.object.length, pressure).get_chunk_length();
+        let chunk_length = ChunkGrid::new(self.object.get_length(), pressure).get_chunk_length();
         let mut preceding_bytes = 0;
         let mut chunks = Vec::new();
         for range in ranges {
@@ -161,7 +162,7 @@ impl CachedObject {
             if length == 0 {
                 continue;
             }
-            let pages = align_range(&(range.start..range.start + length), self.object.length);
+            let pages = align_range(&(range.start..range.start + length), self.object.get_length());
             for chunk in split_at_multiples(pages.clone(), chunk_length) {
                 let is_for_memory = self.tiers.disk.is_none()
                     || preceding_bytes + (chunk.start - pages.start) < limits.memory_bytes;
@@ -186,7 +187,7 @@ impl CachedObject {
         let blocks = pending.read.clone().await?;
         prefetcher.loaded_bytes.fetch_add(get_length(&pending.range), Ordering::Relaxed);
         if let Some(disk) = &self.tiers.disk {
-            disk.clone().write_blocks(token.clone(), blocks).await;
+            disk.clone().write_blocks(token.clone(), blocks, BlockingClass::Disk).await;
         }
         drop(pending);
         self.object.pending_reads.lock().remove_finished();

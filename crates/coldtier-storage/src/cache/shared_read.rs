@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, TaskClass};
+use coldtier_runtime::TaskClass;
 use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
 
 use super::CachedObject;
@@ -134,7 +134,7 @@ impl CachedObject {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
-                disk.queue_write(token, blocks.clone());
+                disk.queue_write(token, blocks.clone(), context.priority.select_disk_pool());
             }
             Ok(blocks)
         };
@@ -150,26 +150,33 @@ impl CachedObject {
         promotion: &Promotion,
     ) -> Result<Vec<Block>, StorageError> {
         let (storage, key) = (&self.tiers.storage, &self.object.key);
-        let codec = PageCodec::for_store(self.object.length);
+        let stored_length = compute_encoded_length(self.object.get_length());
         let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
         let is_inline = get_length(&range) <= INLINE_VERIFY_LENGTH_MAX;
         let mut attempt_count = 0;
         loop {
-            let encoded =
+            let (encoded, object_length) =
                 match storage.get_range(key, stored_range.clone(), context, promotion).await {
                     // The object is truncated, which the decoder reports.
                     Err(StorageError::Unavailable {
                         source: BackendError::RangeNotSatisfiable,
                         ..
-                    }) => Bytes::new(),
+                    }) => (Bytes::new(), 0),
                     result => result?,
                 };
-            let range = range.clone();
-            let decode = move || codec.decode(range, &encoded);
+            let Range { start, end } = range;
+            let decode = move || {
+                let blocks = PageCodec::for_store().decode(start..end, &encoded)?;
+                // Valid pages in an object of another length belong to another object.
+                if object_length == stored_length { Ok(blocks) } else { Err(start) }
+            };
             let decoded = if is_inline {
                 decode()
             } else {
-                storage.get_runtime().run_blocking(BlockingClass::Disk, decode).await
+                storage
+                    .get_runtime()
+                    .run_blocking(context.priority.select_disk_pool(), decode)
+                    .await
             };
             attempt_count += 1;
             if decoded.is_ok() || attempt_count == VERIFY_ATTEMPTS_MAX {

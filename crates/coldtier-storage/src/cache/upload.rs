@@ -1,23 +1,18 @@
 //! Writes immutable objects as checksummed pages.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use bytes::Bytes;
-use coldtier_runtime::BlockingClass;
-use futures::TryFutureExt;
-use futures::stream::{self, StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
+use coldtier_runtime::{BlockingClass, TaskClass};
+use futures::future::{Ready, ready};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 
-use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, Block, PageCodec, compute_encoded_length, split_at_multiples};
+use super::pipe::{Part, PipeReader};
 use super::{BlockCache, CachedObject, UploadSource};
-use crate::backend::{Operation, Response};
+use crate::backend::{BULK_BODY_LENGTH_MIN, Operation, PutCondition, Response};
 use crate::scheduler::Promotion;
 use crate::{BackendError, ETag, RequestContext, StorageError};
 
@@ -25,23 +20,35 @@ use crate::{BackendError, ETag, RequestContext, StorageError};
 const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
 const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
-/// A part in flight gives 48 MB/s. An upload of many parts takes the larger count.
-const CONCURRENT_PARTS_MIN: usize = 10;
-const CONCURRENT_PARTS_MAX: usize = 16;
-/// Bounds the threads and source buffers of an upload.
-const CONCURRENT_PREPARATIONS_MAX: usize = 2;
+/// A part in flight gives 48 MB/s.
+const CONCURRENT_PARTS_MAX: usize = 14;
 
 enum Source {
     Local(UploadSource),
     Stored(CachedObject),
 }
 
+/// How the blocks of a source enter the cache.
+#[derive(Clone, Copy)]
+enum CacheFill {
+    Skip,
+    /// The blocks are slices of one buffer, which they would keep alive.
+    Copy,
+    Move,
+}
+
 struct Upload<'a> {
     destination: CachedObject,
     token: FillToken,
-    source: Source,
+    cache_fill: CacheFill,
     context: &'a RequestContext,
-    preparation_permits: Semaphore,
+}
+
+type PartResult = Result<Vec<Block>, StorageError>;
+
+/// Returns the length of each part but the last, in an object of at most `length_max` bytes.
+pub(super) fn compute_part_length(length_max: u64) -> u64 {
+    length_max.div_ceil(PART_COUNT_MAX).max(PART_LENGTH_MIN).next_multiple_of(BLOCK_SIZE)
 }
 
 impl BlockCache {
@@ -52,13 +59,7 @@ impl BlockCache {
         source: UploadSource,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
-        let length = match &source {
-            UploadSource::Bytes(bytes) => bytes.len() as u64,
-            UploadSource::File(path) => {
-                path.metadata().map_err(|error| convert_file_error(key, path, &error))?.len()
-            }
-        };
-        self.write_object(key, length, Source::Local(source), context).await
+        self.write_object(key, Source::Local(source), context).await
     }
 
     /// Copies an uploaded object of `logical_length` bytes to a new key. The bytes pass through this
@@ -73,7 +74,7 @@ impl BlockCache {
         match self.tiers.storage.copy(source_key, destination_key, context).await {
             Err(StorageError::Unavailable { source: BackendError::Refused(_), .. }) => {
                 let source = Source::Stored(self.open(source_key, logical_length));
-                self.write_object(destination_key, logical_length, source, context).await
+                self.write_object(destination_key, source, context).await
             }
             result => result,
         }
@@ -82,28 +83,55 @@ impl BlockCache {
     async fn write_object(
         &self,
         key: &str,
-        length: u64,
         source: Source,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
-        let destination = self.open(key, length);
+        let destination = self.open(key, 0);
         let token = FillToken::new(&destination.object);
-        let preparation_permits = Semaphore::new(CONCURRENT_PREPARATIONS_MAX);
-        let upload = Upload { destination, token, source, context, preparation_permits };
-        let result = if length <= SINGLE_PUT_LENGTH_MAX {
-            upload.write_whole().await
-        } else {
-            upload.write_in_parts().await
+        let create_upload = |cache_fill| Upload { destination, token, cache_fill, context };
+        let result = match source {
+            Source::Local(UploadSource::Bytes(bytes)) => {
+                let whole = Block { start: 0, bytes };
+                let read_part = |range: Range<u64>| {
+                    ready(Ok(vec![Block { start: range.start, bytes: whole.slice(&range) }]))
+                };
+                create_upload(CacheFill::Copy).write_ranges(whole.get_range().end, read_part).await
+            }
+            Source::Local(UploadSource::Pipe(reader)) => {
+                create_upload(CacheFill::Move)
+                    .write_in_parts(receive_parts(key, reader).boxed())
+                    .await
+            }
+            Source::Stored(source) => {
+                let (source, length) = (&source, source.object.get_length());
+                let read_part = |range: Range<u64>| async move {
+                    if range.is_empty() {
+                        return Ok(Vec::new());
+                    }
+                    source.read_from_store(range, context, &Promotion::new()).await
+                };
+                create_upload(CacheFill::Skip).write_ranges(length, read_part).await
+            }
         };
         result.inspect_err(|_| self.remove(key))
     }
+}
+
+fn receive_parts(key: &str, reader: PipeReader) -> impl Stream<Item = Ready<PartResult>> {
+    stream::unfold(Some(reader), move |reader| async move {
+        let mut reader = reader?;
+        Some(match reader.0.recv().await {
+            Some(Part { blocks, is_last }) => (ready(Ok(blocks)), (!is_last).then_some(reader)),
+            None => (ready(Err(StorageError::IncompleteSource { key: key.to_owned() })), None),
+        })
+    })
 }
 
 impl CachedObject {
     /// Adds the object's whole `contents`, which another node has cached, to the memory cache.
     /// Contents of the wrong length are ignored.
     pub fn insert_contents(&self, contents: Bytes) {
-        if contents.len() as u64 == self.object.length {
+        if contents.len() as u64 == self.object.get_length() {
             let blocks = Block { start: 0, bytes: contents }.split_for_cache();
             let token = FillToken::new(&self.object);
             self.tiers.memory.insert_blocks(&token, &blocks);
@@ -117,20 +145,43 @@ impl Upload<'_> {
     }
 
     async fn execute(&self, operation: Operation) -> Result<Response, StorageError> {
-        self.destination.tiers.storage.execute(self.get_key(), operation, self.context).await
+        let (CachedObject { tiers, object }, context) =
+            (self.destination.clone(), self.context.clone());
+        let is_bulk = operation.is_bulk_upload();
+        let request = async move { tiers.storage.execute(&object.key, operation, &context).await };
+        if is_bulk {
+            let runtime = self.destination.tiers.storage.get_runtime();
+            return runtime.spawn_scoped(TaskClass::Bulk, request).await;
+        }
+        request.await
     }
 
-    async fn write_whole(&self) -> Result<(), StorageError> {
-        let body = self.prepare_part(0..self.destination.object.length).await?;
-        self.destination.tiers.storage.put(self.get_key(), body, self.context).await
+    /// Uploads `length` bytes, of which `read_part` returns any range.
+    async fn write_ranges<F: Future<Output = PartResult> + Send>(
+        &self,
+        length: u64,
+        read_part: impl Fn(Range<u64>) -> F + Send,
+    ) -> Result<(), StorageError> {
+        if length > SINGLE_PUT_LENGTH_MAX {
+            let ranges = split_at_multiples(0..length, compute_part_length(length));
+            return self.write_in_parts(stream::iter(ranges).map(read_part).boxed()).await;
+        }
+        let blocks = read_part(0..length);
+        let body = self.prepare_part(blocks.await?).await;
+        self.execute(Operation::Put { body, condition: PutCondition::Always }).await?;
+        self.destination.object.set_length(length);
+        Ok(())
     }
 
-    async fn write_in_parts(&self) -> Result<(), StorageError> {
+    async fn write_in_parts(
+        &self,
+        parts: BoxStream<'_, impl Future<Output = PartResult>>,
+    ) -> Result<(), StorageError> {
         let Response::UploadCreated(upload_id) = self.execute(Operation::CreateUpload).await?
         else {
             return Err(StorageError::from_unexpected_response(self.get_key()));
         };
-        let result = self.complete_upload(&upload_id).await;
+        let result = self.complete_upload(&upload_id, parts).await;
         if result.is_err()
             && let Err(error) = self.execute(Operation::AbortUpload { upload_id }).await
         {
@@ -139,18 +190,18 @@ impl Upload<'_> {
         result
     }
 
-    async fn complete_upload(&self, upload_id: &str) -> Result<(), StorageError> {
-        let length = self.destination.object.length;
-        let part_length = length.div_ceil(PART_COUNT_MAX).max(PART_LENGTH_MIN);
-        let ranges = split_at_multiples(0..length, part_length.next_multiple_of(BLOCK_SIZE));
-        let write_part = |(index, range)| {
-            self.write_part(upload_id, index, range).map_ok(move |etag| (index, etag))
-        };
-        let concurrency =
-            ((length / part_length / 4) as usize).clamp(CONCURRENT_PARTS_MIN, CONCURRENT_PARTS_MAX);
+    async fn complete_upload(
+        &self,
+        upload_id: &str,
+        parts: BoxStream<'_, impl Future<Output = PartResult>>,
+    ) -> Result<(), StorageError> {
+        let writes = parts.enumerate().map(|(index, part)| self.write_part(upload_id, index, part));
         // A slow part does not hold up later ones.
-        let parts = stream::iter(ranges.enumerate()).map(write_part).buffer_unordered(concurrency);
-        let parts = parts.try_collect::<BTreeMap<_, _>>().await?.into_values().collect();
+        let etags_by_end: BTreeMap<u64, ETag> =
+            writes.buffer_unordered(CONCURRENT_PARTS_MAX).try_collect().await?;
+        let length = etags_by_end.last_key_value().map_or(0, |(&end, _)| end);
+        self.destination.object.set_length(length);
+        let parts = etags_by_end.into_values().collect();
         match self
             .execute(Operation::CompleteUpload { upload_id: upload_id.to_owned(), parts })
             .await
@@ -168,85 +219,52 @@ impl Upload<'_> {
         }
     }
 
+    /// Returns the logical end offset and the ETag of the part.
     async fn write_part(
         &self,
         upload_id: &str,
         part_index: usize,
-        range: Range<u64>,
-    ) -> Result<ETag, StorageError> {
-        let body = self.prepare_part(range).await?;
+        part: impl Future<Output = PartResult>,
+    ) -> Result<(u64, ETag), StorageError> {
+        let blocks = part.await?;
+        let (end, body) = (get_end(&blocks), self.prepare_part(blocks).await);
         match self
             .execute(Operation::UploadPart { upload_id: upload_id.to_owned(), part_index, body })
             .await?
         {
-            Response::Stored(etag) => Ok(etag),
+            Response::Stored(etag) => Ok((end, etag)),
             _ => Err(StorageError::from_unexpected_response(self.get_key())),
         }
     }
 
-    /// Returns the pages of `range`, and adds its bytes to the cache.
-    async fn prepare_part(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
-        let is_local = matches!(self.source, Source::Local(_));
-        let _permit = if is_local { Some(self.preparation_permits.acquire().await) } else { None };
-        let (end, blocks) = (range.end, self.read_source(range).await?);
-        let (tiers, token) = (self.destination.tiers.clone(), self.token.clone());
+    /// Returns the pages of the consecutive `blocks`, and adds those to the cache.
+    async fn prepare_part(&self, blocks: Vec<Block>) -> Bytes {
+        let (tiers, end) = (&self.destination.tiers, get_end(&blocks));
         let limits = tiers.get_fill_limits();
-        let is_cached = is_local && end <= limits.total_bytes;
-        let is_shared = matches!(self.source, Source::Local(UploadSource::Bytes(_)));
+        let cache_fill = if end <= limits.total_bytes { self.cache_fill } else { CacheFill::Skip };
+        let is_bulk = end >= BULK_BODY_LENGTH_MIN as u64;
+        let pool = if is_bulk { BlockingClass::BulkDisk } else { BlockingClass::Disk };
         let encode = move || {
-            let pages = PageCodec::for_store(token.object.length).encode(&blocks);
-            match (is_cached, is_shared) {
-                (false, _) => (pages, Vec::new()),
-                (true, false) => (pages, blocks),
-                (true, true) => (pages, blocks.iter().flat_map(Block::split_for_cache).collect()),
+            let pages = PageCodec::for_store().encode(&blocks);
+            match cache_fill {
+                CacheFill::Skip => (pages, Vec::new()),
+                CacheFill::Copy => {
+                    (pages, blocks.iter().flat_map(Block::split_for_cache).collect())
+                }
+                CacheFill::Move => (pages, blocks),
             }
         };
-        let (pages, blocks) =
-            tiers.storage.get_runtime().run_blocking(BlockingClass::Disk, encode).await;
+        let (pages, blocks) = tiers.storage.get_runtime().run_blocking(pool, encode).await;
         if end <= limits.memory_bytes {
             tiers.memory.insert_blocks(&self.token, &blocks);
         }
         if let Some(disk) = &tiers.disk {
-            disk.queue_write(self.token.clone(), blocks);
+            disk.queue_write(self.token.clone(), blocks, pool);
         }
-        Ok(pages.into())
-    }
-
-    async fn read_source(&self, range: Range<u64>) -> Result<Vec<Block>, StorageError> {
-        match &self.source {
-            Source::Local(UploadSource::Bytes(bytes)) => {
-                let bytes = bytes.slice(range.start as usize..range.end as usize);
-                Ok(vec![Block { start: range.start, bytes }])
-            }
-            Source::Local(UploadSource::File(path)) => {
-                let runtime = self.destination.tiers.storage.get_runtime();
-                let owned_path = path.clone();
-                let read = runtime
-                    .run_blocking(BlockingClass::Disk, move || read_file(&owned_path, range));
-                read.await.map_err(|error| convert_file_error(self.get_key(), path, &error))
-            }
-            Source::Stored(_) if range.is_empty() => Ok(Vec::new()),
-            Source::Stored(source) => {
-                source.read_from_store(range, self.context, &Promotion::new()).await
-            }
-        }
+        pages.into()
     }
 }
 
-/// Reads `range` as blocks that the cache can keep.
-fn read_file(path: &Path, range: Range<u64>) -> io::Result<Vec<Block>> {
-    let file = File::open(path)?;
-    let read_block = |range: Range<u64>| {
-        let mut bytes = vec![0; get_length(&range) as usize];
-        file.read_exact_at(&mut bytes, range.start)
-            .map(|()| Block { start: range.start, bytes: bytes.into() })
-    };
-    split_at_multiples(range, BLOCK_SIZE).map(read_block).collect()
-}
-
-fn convert_file_error(key: &str, path: &Path, error: &io::Error) -> StorageError {
-    StorageError::SourceFile {
-        key: key.to_owned(),
-        message: format!("{}: {error}", path.display()),
-    }
+fn get_end(blocks: &[Block]) -> u64 {
+    blocks.last().map_or(0, |block| block.get_range().end)
 }

@@ -1,24 +1,27 @@
+use std::io::Write;
+
 use coldtier_storage::backend::Operation;
-use coldtier_storage::{BackendError, Priority, StorageError, UploadSource};
+use coldtier_storage::{BackendError, Priority, StorageError, UploadSource, create_upload_pipe};
+use tokio::task::spawn_blocking;
 
 use crate::model_store::{Behavior, ModelStore};
 use crate::support::{Client, KEY, MIB, generate_bytes, run_background_tasks};
 
 const LENGTH: u64 = 20 * MIB + 1;
 
-#[tokio::test(start_paused = true)]
-async fn file_upload_fills_both_tiers_despite_a_lost_completion() {
+#[tokio::test]
+async fn piped_upload_fills_both_tiers_despite_a_lost_completion() {
     let (store, directory) = (ModelStore::new(), tempfile::tempdir().unwrap());
     store.set_script(|request| match request.operation {
         Operation::CompleteUpload { .. } => Behavior::LoseResponse,
         _ => Behavior::NORMAL,
     });
     let (client, contents) = (Client::new(store.clone()), generate_bytes(0, LENGTH));
-    let path = directory.path().join("segment");
-    std::fs::write(&path, &contents).unwrap();
+    let ((mut writer, reader), source) = (create_upload_pipe(LENGTH), contents.clone());
+    spawn_blocking(move || writer.write_all(&source).and_then(|()| writer.finish()));
     let cache = client.create_cache(64 * MIB, Some((directory.path(), 64 * MIB)));
     let context = client.create_context(Priority::Compaction);
-    cache.upload(KEY, UploadSource::File(path), &context).await.unwrap();
+    cache.upload(KEY, UploadSource::Pipe(reader), &context).await.unwrap();
     run_background_tasks().await;
     assert!(cache.open(KEY, LENGTH).get_range(0..LENGTH).unwrap() == contents);
     assert_eq!(cache.get_metrics().disk_bytes, store.memory.get_object(KEY).unwrap().len() as u64);
@@ -44,4 +47,31 @@ async fn failed_upload_is_aborted_and_uncached() {
     ));
     assert_eq!(cache.open(KEY, LENGTH).get_range(0..1), None);
     assert!(store.memory.list_keys().is_empty());
+}
+
+#[tokio::test]
+async fn upload_is_aborted_if_its_writer_does_not_finish() {
+    let store = ModelStore::new();
+    let client = Client::new(store.clone());
+    let (cache, context) =
+        (client.create_cache(64 * MIB, None), client.create_context(Priority::Compaction));
+    let (mut writer, reader) = create_upload_pipe(LENGTH);
+    spawn_blocking(move || writer.write_all(&generate_bytes(0, LENGTH)));
+    let result = cache.upload(KEY, UploadSource::Pipe(reader), &context).await;
+    assert_eq!(result, Err(StorageError::IncompleteSource { key: KEY.into() }));
+    let last_operation = store.take_requests().pop().unwrap().operation;
+    assert!(matches!(last_operation, Operation::AbortUpload { .. }));
+    assert_eq!(cache.open(KEY, LENGTH).get_range(0..1), None);
+    assert!(store.memory.list_keys().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_of_another_length_is_corrupt() {
+    let client = Client::new(ModelStore::new());
+    let context = client.create_context(Priority::Query);
+    let source = UploadSource::Bytes(generate_bytes(0, LENGTH));
+    client.create_cache(MIB, None).upload(KEY, source, &context).await.unwrap();
+    let object = client.create_cache(MIB, None).open(KEY, LENGTH - 1);
+    let result = object.fetch_ranges(&[0..1, 1..2], &context).await;
+    assert_eq!(result, Err(StorageError::Corrupt { key: KEY.into(), offset: 0 }));
 }

@@ -14,10 +14,12 @@ mod scratch_file;
 mod spill;
 mod staging;
 mod term_table;
+mod threads;
 mod vectors;
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -27,9 +29,10 @@ use self::fields::write_field;
 use self::invert::FieldSource;
 use self::output::DataWriter;
 use self::rows::RowWriter;
-pub use self::scratch_file::ScratchFile;
+use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;
 use self::staging::StagedRows;
+use self::threads::run_on_private_pool;
 use self::vectors::{ClusteredColumn, VectorColumn};
 use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
@@ -37,12 +40,14 @@ use super::postings::END_ORDINAL;
 use super::reader::collect_attribute_ids;
 use super::root::{Root, VectorSection, needs_value_field};
 use super::row::{Row, RowEncoder};
+use super::row_block::RowLayout;
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
 };
 
 /// A smaller build stays on the calling thread.
 const PARALLEL_ROW_COUNT_MIN: u32 = 2048;
+const ROWS_PER_THREAD_MIN: u32 = 1024;
 
 /// The result of [`SegmentBuilder::finish`].
 #[derive(Clone, Debug)]
@@ -93,7 +98,7 @@ impl SegmentBuilder {
     /// Creates a builder in memory, with room for documents of about `byte_count` bytes.
     pub fn with_capacity(schema: Arc<Schema>, byte_count: usize) -> Self {
         let mut builder = Self::new(schema, None);
-        builder.rows.spill.reserve_bytes(byte_count);
+        builder.rows.reserve_bytes(byte_count);
         builder
     }
 
@@ -127,13 +132,13 @@ impl SegmentBuilder {
         Ok(())
     }
 
-    /// Adds the documents of `batch`, a builder with the same schema and no scratch directory. A
-    /// large build stages its batches on several threads this way.
-    pub fn add_batch(&mut self, batch: &Self) -> Result<()> {
+    /// Adds the documents of `batch`, a builder with the same schema, without copying them. A large
+    /// build stages its batches on several threads this way.
+    pub fn add_batch(&mut self, batch: Self) -> Result<()> {
         let Some(id_type) = batch.id_type else { return Ok(()) };
         self.check_ids(id_type, batch.rows.get_row_count())?;
         let (row_index, row_offset) =
-            (self.rows.get_row_count(), self.rows.append_rows(&batch.rows)?);
+            (self.rows.get_row_count(), self.rows.append_rows(batch.rows));
         for (column, other) in self.vector_columns.iter_mut().zip(&batch.vector_columns) {
             column.append_column(other, row_index, row_offset);
         }
@@ -145,12 +150,24 @@ impl SegmentBuilder {
 
     /// Returns a length that the data of the added documents seldom exceeds.
     pub fn estimate_data_length(&self) -> usize {
-        self.rows.get_size(0..self.rows.get_row_count()) as usize * 5 / 4
+        self.rows.get_total_size() as usize * 5 / 4
     }
 
     /// Writes the data to `output`.
     pub fn finish(self, output: &mut (dyn Write + Send)) -> Result<BuiltSegment> {
-        let mut output = DataWriter::new(output);
+        let row_count = self.rows.get_row_count();
+        let build = || {
+            let built = self.write_data(DataWriter::new(output))?;
+            self.rows.verify_and_close().map(|()| built)
+        };
+        if row_count < PARALLEL_ROW_COUNT_MIN || rayon::current_num_threads() == 1 {
+            return build();
+        }
+        let thread_count = (row_count / ROWS_PER_THREAD_MIN) as usize;
+        run_on_private_pool(thread_count.min(rayon::current_num_threads()), build)
+    }
+
+    fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
         let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
         let order = match &clustered {
@@ -158,13 +175,17 @@ impl SegmentBuilder {
             None => (0..self.rows.get_row_count()).collect(),
         };
         let ordinals = invert_permutation(&order);
-        let mut indexes = SpillBuffer::new(self.scratch_directory.clone());
-        let mut write_rows = || self.write_rows_and_fields(&mut output, &order);
+        let fields = self.list_fields();
+        let [mut runs, mut indexes] =
+            [(); 2].map(|()| SpillBuffer::new(self.scratch_directory.clone()));
+        let (layout, run_ranges) =
+            RowWriter::new(&self.rows, &order, &fields)?.write(&mut output, &mut runs)?;
+        let write_fields = || self.write_fields(&mut output, layout, runs, run_ranges);
         let write_indexes = || self.write_vector_indexes(&mut indexes, clustered, &ordinals);
-        // Each fills the cores during the serial phases of the other.
+        // The first is serial. A streaming upload sends the last rows meanwhile.
         let (root, sections) = match self.rows.get_row_count() {
-            ..PARALLEL_ROW_COUNT_MIN => (write_rows(), write_indexes()),
-            _ => rayon::join(write_rows, write_indexes),
+            ..PARALLEL_ROW_COUNT_MIN => (write_fields(), write_indexes()),
+            _ => rayon::join(write_fields, write_indexes),
         };
         let mut root = root?;
         for (attribute_id, mut section) in sections? {
@@ -172,7 +193,6 @@ impl SegmentBuilder {
             root.attributes.entry(attribute_id).or_default().vector = Some(section);
         }
         indexes.copy_to(&mut output)?;
-        self.rows.spill.verify_checksum()?;
         output.flush()?;
         root.data_length = output.get_offset();
         Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
@@ -224,11 +244,14 @@ impl SegmentBuilder {
         texts.chain([FieldSource::Id]).chain(values).collect()
     }
 
-    fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
-        let fields = self.list_fields();
-        let mut spill = SpillBuffer::new(self.scratch_directory.clone());
-        let (rows, runs_by_field) =
-            RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
+    /// Writes each field from its runs, which are at `runs_by_field` of `spill`.
+    fn write_fields(
+        &self,
+        output: &mut DataWriter,
+        rows: RowLayout,
+        spill: SpillBuffer,
+        runs_by_field: Vec<Vec<Range<u64>>>,
+    ) -> Result<Root> {
         let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
         let mut root = Root {
             data_length: 0,
@@ -237,7 +260,7 @@ impl SegmentBuilder {
             ids: EMPTY_FIELD.clone(),
             attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
-        for (source, runs) in fields.into_iter().zip(runs_by_field) {
+        for (source, runs) in self.list_fields().into_iter().zip(runs_by_field) {
             let field = write_field(output, source, &spill, &runs, self.rows.get_row_count())?;
             match source {
                 FieldSource::Id => root.ids = field,

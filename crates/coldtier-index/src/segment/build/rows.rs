@@ -4,12 +4,12 @@ use std::io::Write;
 use std::ops::Range;
 
 use fsst::Compressor;
-use rayon::prelude::*;
 
 use super::invert::{FieldSource, Inverter};
 use super::output::DataWriter;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
+use super::threads::run_pipeline;
 use crate::model::Result;
 use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, write_offset};
@@ -24,9 +24,10 @@ const ROWS_PER_BLOCK_MAX: u64 = 32;
 /// Above this row count, block offsets are in the data, to keep the root small.
 const ROWS_WITH_ROOT_OFFSETS_MAX: u32 = 250_000;
 
-/// A batch ends at the first block that reaches its size or row count. Small batches let a small
-/// build use several threads; large ones keep the runs of a large build few.
-const PREFERRED_BATCH_COUNT: u64 = 128;
+/// A batch ends at the first block that reaches its size or row count. The size is the square root
+/// of this times the size of all rows: small batches let more threads run within the memory, and
+/// large ones keep the runs few.
+const BATCH_SIZE_FACTOR: u64 = 8 << 10;
 const BATCH_SIZE_MIN: u64 = 1 << 20;
 const BATCH_SIZE_MAX: u64 = 8 << 20;
 const BATCH_ROW_COUNT: u32 = 32 << 10;
@@ -63,7 +64,7 @@ impl<'a> RowWriter<'a> {
     ) -> Result<Self> {
         let row_count = staged.get_row_count();
         let rows_per_block = (TARGET_BLOCK_SIZE * u64::from(row_count))
-            .div_ceil(staged.get_size(0..row_count).max(1))
+            .div_ceil(staged.get_total_size().max(1))
             .clamp(ROWS_PER_BLOCK_MIN, ROWS_PER_BLOCK_MAX) as u32;
         Ok(Self { staged, order, fields, compressor: staged.train_compressor()?, rows_per_block })
     }
@@ -77,28 +78,24 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(RowLayout, Vec<Vec<Range<u64>>>)> {
         let mut block_offsets = vec![0];
         let mut runs_by_field = vec![Vec::new(); self.fields.len()];
-        let total_size = self.staged.get_size(0..self.staged.get_row_count());
-        let batch_size = (total_size / PREFERRED_BATCH_COUNT).clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
+        let batch_size = (self.staged.get_total_size() * BATCH_SIZE_FACTOR).isqrt();
+        let batch_size = batch_size.clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
         let batches = self.split_into_batches(batch_size);
-        let group_length = match batches.len() {
+        let thread_count = match batches.len() {
             ..PARALLEL_BATCH_COUNT_MIN => 1,
-            _ => rayon::current_num_threads().min((PARALLEL_SIZE / batch_size) as usize),
-        };
-        for group in batches.chunks(group_length) {
-            let encoded: Vec<_> = match group {
-                [batch] => vec![self.encode_batch(batch)?],
-                _ => {
-                    group.par_iter().map(|batch| self.encode_batch(batch)).collect::<Result<_>>()?
-                }
-            };
-            for batch in encoded {
-                block_offsets.extend(batch.block_ends.iter().map(|end| output.get_offset() + end));
-                output.write_all(&batch.blocks)?;
-                for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
-                    runs.push(spill.append(&run)?);
-                }
+            count => {
+                count.min(rayon::current_num_threads()).min((PARALLEL_SIZE / batch_size) as usize)
             }
-        }
+        };
+        let write_batch = |batch: EncodedBatch| {
+            block_offsets.extend(batch.block_ends.iter().map(|end| output.get_offset() + end));
+            output.write_all(&batch.blocks)?;
+            for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
+                runs.push(spill.append(&run)?);
+            }
+            Ok(())
+        };
+        run_pipeline(&batches, thread_count, |batch| self.encode_batch(batch), write_batch)?;
         Ok((self.write_layout(output, &block_offsets)?, runs_by_field))
     }
 

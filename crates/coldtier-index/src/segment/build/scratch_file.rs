@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 /// A chunk is still in the processor's cache when it is hashed.
 const CHUNK_BYTES_MAX: usize = 256 << 10;
@@ -18,7 +18,7 @@ const TASK_CHUNK_COUNT_MIN: usize = 32;
 ///
 /// What a build reads from it becomes durable data under valid checksums, so the build must call
 /// [`Self::verify_checksum`] after its last read and before its result is committed.
-pub struct ScratchFile {
+pub(super) struct ScratchFile {
     file: File,
     /// The range and checksum of each write.
     chunks: Vec<(Range<u64>, u64)>,
@@ -26,7 +26,7 @@ pub struct ScratchFile {
 
 impl ScratchFile {
     /// Wraps the empty `file`, which is open for reading and writing.
-    pub fn new(file: File) -> Self {
+    pub(super) fn new(file: File) -> Self {
         Self { file, chunks: Vec::new() }
     }
 
@@ -39,11 +39,11 @@ impl ScratchFile {
     }
 
     /// Reads the whole file, and fails if it differs from what was written.
-    pub fn verify_checksum(&self) -> io::Result<()> {
+    pub(super) fn verify_checksum(&self) -> io::Result<()> {
         let verify_chunk = |buffer: &mut Vec<u8>, (range, checksum): &(Range<u64>, u64)| {
             let chunk = &mut buffer[..(range.end - range.start) as usize];
             self.read_at(range.start, chunk)?;
-            if xxh3_64(chunk) != *checksum {
+            if XxHash3_64::oneshot(chunk) != *checksum {
                 let message = format!("bytes {range:?} of a scratch file have a wrong checksum");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
@@ -60,7 +60,7 @@ impl Write for ScratchFile {
         let start = self.get_length();
         let length_max = CHUNK_BYTES_MAX - (start % CHUNK_BYTES_MAX as u64) as usize;
         let length = self.file.write(&bytes[..bytes.len().min(length_max)])?;
-        self.chunks.push((start..start + length as u64, xxh3_64(&bytes[..length])));
+        self.chunks.push((start..start + length as u64, XxHash3_64::oneshot(&bytes[..length])));
         Ok(length)
     }
 

@@ -41,12 +41,6 @@ impl SpillBuffer {
         Ok(start..self.get_length())
     }
 
-    /// Appends the records of `other`, which has no file.
-    pub(super) fn append_buffer(&mut self, other: &Self) -> io::Result<Range<u64>> {
-        assert!(other.file.is_none(), "the appended buffer has spilled");
-        self.append(&other.memory)
-    }
-
     pub(super) fn reserve_bytes(&mut self, byte_count: usize) {
         self.memory.reserve(byte_count);
     }
@@ -72,6 +66,10 @@ impl SpillBuffer {
     /// Fails if the disk has changed the file. Call it after the last read.
     pub(super) fn verify_checksum(&self) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), ScratchFile::verify_checksum)
+    }
+
+    pub(super) fn into_file(self) -> Option<ScratchFile> {
+        self.file
     }
 
     pub(super) fn get_length(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use fsst::Compressor;
+use rayon::prelude::*;
 
 use super::spill::SpillBuffer;
 use crate::model::{Document, Result, Value};
@@ -21,7 +22,8 @@ const SAMPLE_SIZE_MIN: usize = 8 << 10;
 
 /// Uncompressed rows, by the index at which they were added.
 pub(super) struct StagedRows {
-    pub(super) spill: SpillBuffer,
+    /// Each buffer with the offset of its first row. There is at least one.
+    buffers: Vec<(u64, SpillBuffer)>,
     /// The start of each row, and the end of the last.
     offsets: Vec<u64>,
     pub(super) uncompressed_size_max: u64,
@@ -30,7 +32,7 @@ pub(super) struct StagedRows {
 impl StagedRows {
     pub(super) fn new(scratch_directory: Option<PathBuf>) -> Self {
         Self {
-            spill: SpillBuffer::new(scratch_directory),
+            buffers: vec![(0, SpillBuffer::new(scratch_directory))],
             offsets: vec![0],
             uncompressed_size_max: 0,
         }
@@ -40,18 +42,45 @@ impl StagedRows {
         (self.offsets.len() - 1) as u32
     }
 
-    /// Appends an encoded row and returns its offset in the spill buffer.
-    pub(super) fn append(&mut self, row: &[u8]) -> Result<u64> {
-        let range = self.spill.append(row)?;
-        self.offsets.push(range.end);
-        Ok(range.start)
+    pub(super) fn reserve_bytes(&mut self, byte_count: usize) {
+        self.get_last_buffer().reserve_bytes(byte_count);
     }
 
-    /// Appends the rows of `other`, and returns the offset of the first in the spill buffer.
-    pub(super) fn append_rows(&mut self, other: &Self) -> Result<u64> {
-        let start = self.spill.append_buffer(&other.spill)?.start;
-        self.offsets.extend(other.offsets[1..].iter().map(|offset| start + offset));
+    /// Appends an encoded row and returns its offset.
+    pub(super) fn append(&mut self, row: &[u8]) -> Result<u64> {
+        let start = self.get_total_size();
+        self.get_last_buffer().append(row)?;
+        self.offsets.push(start + row.len() as u64);
         Ok(start)
+    }
+
+    /// Appends the rows of `other` without copying them, and returns the offset of the first.
+    pub(super) fn append_rows(&mut self, other: Self) -> u64 {
+        let start = self.get_total_size();
+        self.offsets.extend(other.offsets[1..].iter().map(|offset| start + offset));
+        self.buffers.extend(other.buffers.into_iter().map(|(offset, rows)| (start + offset, rows)));
+        start
+    }
+
+    fn get_last_buffer(&mut self) -> &mut SpillBuffer {
+        &mut self.buffers.last_mut().expect("there is at least one buffer").1
+    }
+
+    /// Fills `output` from `offset`. The bytes must lie within one row.
+    pub(super) fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        let (start, buffer) =
+            &self.buffers[self.buffers.partition_point(|(start, _)| *start <= offset) - 1];
+        Ok(buffer.read_at(offset - start, output)?)
+    }
+
+    /// Frees the rows, and fails if the disk has changed any of them.
+    pub(super) fn verify_and_close(self) -> Result<()> {
+        let files = self.buffers.into_iter().filter_map(|(_, buffer)| buffer.into_file());
+        Ok(Vec::from_iter(files).into_par_iter().try_for_each(|file| file.verify_checksum())?)
+    }
+
+    pub(super) fn get_total_size(&self) -> u64 {
+        self.get_size(0..self.get_row_count())
     }
 
     /// Returns the size in bytes of the rows at `indexes`.
@@ -60,20 +89,18 @@ impl StagedRows {
     }
 
     pub(super) fn get_mean_size(&self) -> usize {
-        (self.get_size(0..self.get_row_count()) / u64::from(self.get_row_count().max(1))) as usize
+        (self.get_total_size() / u64::from(self.get_row_count().max(1))) as usize
     }
 
     pub(super) fn read_document(&self, index: u32) -> Result<Document> {
         let mut bytes = vec![0; self.get_size(index..index + 1) as usize];
-        self.spill.read_at(self.offsets[index as usize], &mut bytes)?;
+        self.read_at(self.offsets[index as usize], &mut bytes)?;
         Row { bytes: bytes.into(), symbols: &SymbolTable::default() }.decode_document(|_| true)
     }
 
     /// Returns a compressor for the strings of the rows, or `None` if there are too few.
     pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
-        if self.get_size(0..self.get_row_count())
-            <= self.uncompressed_size_max.max(SAMPLE_SIZE_MIN as u64)
-        {
+        if self.get_total_size() <= self.uncompressed_size_max.max(SAMPLE_SIZE_MIN as u64) {
             return Ok(None);
         }
         let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);

@@ -15,7 +15,7 @@ pub(super) struct VectorColumn {
     vector_type: VectorType,
     /// The staged index of each row that has a vector.
     row_indexes: Vec<u32>,
-    /// The offset of each vector in the spill buffer.
+    /// The offset of each vector in the staged rows.
     offsets: Vec<u64>,
     classes: Vec<VectorClass>,
 }
@@ -68,14 +68,14 @@ impl VectorColumn {
     }
 
     pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
-        let source = StagedVectors { column: self, spill: &rows.spill };
+        let source = StagedVectors { column: self, rows };
         Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
     }
 }
 
 struct StagedVectors<'a> {
     column: &'a VectorColumn,
-    spill: &'a SpillBuffer,
+    rows: &'a StagedRows,
 }
 
 impl VectorSource for StagedVectors<'_> {
@@ -84,7 +84,7 @@ impl VectorSource for StagedVectors<'_> {
     }
 
     fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()> {
-        Ok(self.spill.read_at(self.column.offsets[index as usize], output)?)
+        self.rows.read_at(self.column.offsets[index as usize], output)
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coldtier_runtime::{BlockingClass, Instant, Runtime};
+use coldtier_runtime::{BlockingClass, Runtime};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -25,6 +25,7 @@ use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
 use super::{CacheMetrics, DiskCacheConfig};
+use crate::RequestContext;
 
 const BYTES_PER_SLOT: u64 = 32 << 10;
 /// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
@@ -49,6 +50,8 @@ pub(super) struct DiskCache {
     /// only take threads, and cores from the query that fetched their blocks.
     writer: Arc<Semaphore>,
     readers: Arc<Semaphore>,
+    /// A query never waits for the permit of a thread of low priority.
+    bulk_readers: Arc<Semaphore>,
     /// Held while records are moved.
     retention: Arc<Semaphore>,
     read_bytes: AtomicU64,
@@ -85,6 +88,7 @@ impl DiskCache {
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
             writer: Arc::new(Semaphore::new(1)),
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
+            bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             retention: Arc::new(Semaphore::new(1)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
@@ -118,33 +122,41 @@ impl DiskCache {
         self: &Arc<Self>,
         object_id: u128,
         ranges: &[Range<u64>],
-        deadline: Instant,
+        context: &RequestContext,
     ) -> Vec<Block> {
         let reads = self.plan_reads(object_id, ranges);
-        let deadline = deadline.min(self.runtime.now() + READ_TIMEOUT);
+        let deadline = context.deadline.min(self.runtime.now() + READ_TIMEOUT);
+        let pool = context.priority.select_disk_pool();
+        let readers = if pool == BlockingClass::Disk { &self.readers } else { &self.bulk_readers };
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
             let read_all = move || disk.read_batch(&reads);
-            self.runtime.run_until(deadline, self.run_job(&self.readers, read_all))
+            self.runtime.run_until(deadline, self.run_job(readers, pool, read_all))
         });
         join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
     }
 
     /// Stores consecutive `blocks` as one record.
-    pub(super) async fn write_blocks(self: Arc<Self>, token: FillToken, blocks: Vec<Block>) {
+    pub(super) async fn write_blocks(
+        self: Arc<Self>,
+        token: FillToken,
+        blocks: Vec<Block>,
+        pool: BlockingClass,
+    ) {
         let disk = self.clone();
         let write = move || {
             if let Err(error) = disk.write_record(&token, &blocks) {
                 disk.report_error("write", &error);
             }
         };
-        self.run_job(&self.writer, write).await;
+        self.run_job(&self.writer, pool, write).await;
     }
 
     /// Runs `job` with one of `permits`, which it keeps even if the caller stops waiting.
     async fn run_job<T: Send + 'static>(
         &self,
         permits: &Arc<Semaphore>,
+        pool: BlockingClass,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let permit = permits.clone().acquire_owned().await;
@@ -152,16 +164,21 @@ impl DiskCache {
             let _permit = permit;
             job()
         };
-        self.runtime.run_blocking(BlockingClass::Disk, run).await
+        self.runtime.run_blocking(pool, run).await
     }
 
     /// Stores consecutive `blocks` in the background, unless the disk is behind.
-    pub(super) fn queue_write(self: &Arc<Self>, token: FillToken, blocks: Vec<Block>) {
+    pub(super) fn queue_write(
+        self: &Arc<Self>,
+        token: FillToken,
+        blocks: Vec<Block>,
+        pool: BlockingClass,
+    ) {
         let length = blocks.iter().map(|block| block.bytes.len() as u32).sum();
         if let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length) {
             let disk = self.clone();
             self.runtime.spawn(async move {
-                disk.write_blocks(token, blocks).await;
+                disk.write_blocks(token, blocks, pool).await;
                 drop(backlog);
             });
         }
