@@ -5,15 +5,28 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-/// The cores of each node, as lists for `taskset`.
+/// How many cores the nodes of a local cluster get.
+#[derive(Clone, Copy, Debug)]
+pub enum NodeCores {
+    /// Each node has this many of its own.
+    PerNode(usize),
+    /// All nodes share this many.
+    Shared(usize),
+}
+
+/// The cores of each node, or of all nodes, as lists for `taskset`.
 pub(crate) struct CoreAssignment(Vec<String>);
 
 impl CoreAssignment {
     /// Divides the first cores of this process's affinity mask between the nodes. If any are left,
     /// it confines this process and its other children to those.
-    pub(crate) fn reserve_cores(node_count: usize, cores_per_node: usize) -> Result<Self> {
+    pub(crate) fn reserve_cores(node_count: usize, node_cores: NodeCores) -> Result<Self> {
+        let (list_count, list_length) = match node_cores {
+            NodeCores::PerNode(core_count) => (node_count, core_count),
+            NodeCores::Shared(core_count) => (1, core_count),
+        };
         let cores = list_allowed_cores()?;
-        let reserved_count = node_count * cores_per_node;
+        let reserved_count = list_count * list_length;
         ensure!(
             (1..=cores.len()).contains(&reserved_count),
             "the nodes need {reserved_count} cores, expected 1 to {}",
@@ -25,13 +38,13 @@ impl CoreAssignment {
             command.args(["--all-tasks", "--pid", "--cpu-list", &remaining.join(",")]);
             command.arg(std::process::id().to_string()).output().context("running taskset")?;
         }
-        Ok(Self(reserved.chunks(cores_per_node).map(|cores| cores.join(",")).collect()))
+        Ok(Self(reserved.chunks(list_length).map(|cores| cores.join(",")).collect()))
     }
 
     /// Returns a command that runs `executable` on the cores of a node.
     pub(crate) fn create_node_command(&self, node_index: usize, executable: &Path) -> Command {
         let mut command = Command::new("taskset");
-        command.args(["--cpu-list", &self.0[node_index]]).arg(executable);
+        command.args(["--cpu-list", &self.0[node_index % self.0.len()]]).arg(executable);
         command
     }
 }

@@ -30,6 +30,7 @@ mod target;
 pub mod traffic;
 mod workloads;
 
+pub use affinity::NodeCores;
 pub use cli::{BenchArgs, run};
 pub use local_cluster::{Disk, LocalCluster, LocalClusterConfig};
 

@@ -12,7 +12,7 @@ use coldtier_simstore::admin::AdminClient;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::affinity::CoreAssignment;
+use crate::affinity::{CoreAssignment, NodeCores};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,8 +33,8 @@ pub struct LocalClusterConfig {
     pub store_arguments: Vec<String>,
     /// Further arguments of `coldtier serve`, such as `--threads=2`.
     pub node_arguments: Vec<String>,
-    /// Confines each node to this many cores of this process's affinity mask, through `taskset`.
-    pub cores_per_node: Option<usize>,
+    /// Confines the nodes to cores of this process's affinity mask, through `taskset`.
+    pub node_cores: Option<NodeCores>,
     /// The `--store` list. A bucket without an endpoint of its own is in the simulated store.
     pub stores: Vec<String>,
     /// Environment variables of the nodes, such as the keys of another store.
@@ -50,7 +50,7 @@ impl LocalClusterConfig {
             data_directory: None,
             store_arguments: Vec::new(),
             node_arguments: Vec::new(),
-            cores_per_node: None,
+            node_cores: None,
             stores: vec!["s3://coldtier".to_owned()],
             node_environment: Vec::new(),
         }
@@ -94,8 +94,8 @@ impl LocalCluster {
         fs::create_dir_all(&data_directory)
             .with_context(|| format!("creating {}", data_directory.display()))?;
         let names = (0..config.node_count).map(|index| format!("node-{index}"));
-        let assign_cores = |count| CoreAssignment::reserve_cores(config.node_count, count);
-        let cores = config.cores_per_node.map(assign_cores).transpose()?;
+        let assign_cores = |cores| CoreAssignment::reserve_cores(config.node_count, cores);
+        let cores = config.node_cores.map(assign_cores).transpose()?;
         let mut cluster = Self {
             nodes: names.map(|name| Process::new(&data_directory, &name)).collect::<Result<_>>()?,
             store: Process::new(&data_directory, "store")?,

@@ -10,6 +10,7 @@ use coldtier_simstore::Profile;
 use futures::future::try_join_all;
 use serde::Serialize;
 
+use crate::affinity::NodeCores;
 use crate::client::Client;
 use crate::local_cluster::{Disk, LocalCluster, LocalClusterConfig};
 use crate::stores::{StoreUsage, Stores};
@@ -53,6 +54,10 @@ pub(crate) struct TargetArgs {
     #[arg(long, conflicts_with = "url")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub cores_per_node: Option<u16>,
+    /// Confines all local nodes together to this many cores; needs `taskset`.
+    #[arg(long, env = "COLDTIER_SHARED_CORES", conflicts_with_all = ["url", "cores_per_node"])]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub shared_cores: Option<u16>,
     /// Keeps the local cluster's store, caches and logs here instead of a temporary directory.
     #[arg(long, conflicts_with = "url")]
     pub data_dir: Option<PathBuf>,
@@ -93,7 +98,8 @@ impl Target {
                 store_arguments: arguments.store_arg.clone(),
                 stores: arguments.buckets.iter().map(|name| format!("s3://{name}")).collect(),
                 node_arguments: arguments.node_arg.clone(),
-                cores_per_node: arguments.cores_per_node.map(usize::from),
+                node_cores: (arguments.cores_per_node.map(usize::from).map(NodeCores::PerNode))
+                    .or(arguments.shared_cores.map(usize::from).map(NodeCores::Shared)),
                 ..LocalClusterConfig::new(executable, arguments.nodes.into())
             };
             let cluster = local_cluster.insert(LocalCluster::start(config).await?);
