@@ -22,12 +22,15 @@ impl Engine {
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
         let namespace = self.registry.open_namespace(name);
-        let context = self.create_query_context(name);
+        let mut context = self.create_query_context(name);
         namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {
             let loaded = self.load_head(&namespace, consistency, &context).await?;
+            // The queries that share the read of a head resume in any order.
+            context.follows_other_query =
+                loaded.round_trip_count > 0 && context.counters.get_request_count() == 0;
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);

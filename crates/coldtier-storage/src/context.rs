@@ -57,6 +57,8 @@ pub struct RequestContext {
     pub deadline: Instant,
     /// The unneeded bytes that a foreground round reads to save one request.
     pub request_cost: u64,
+    /// An earlier query of the same tenant is known to be loading its objects.
+    pub follows_other_query: bool,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
 }
@@ -65,7 +67,14 @@ impl RequestContext {
     /// Creates a context with new counters.
     pub fn new(priority: Priority, tenant: u64, deadline: Instant) -> Self {
         let request_cost = DEFAULT_REQUEST_COST;
-        Self { priority, tenant, deadline, request_cost, counters: Arc::default() }
+        Self {
+            priority,
+            tenant,
+            deadline,
+            request_cost,
+            follows_other_query: false,
+            counters: Arc::default(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldtier_runtime::Runtime;
 
 use crate::backend::{Operation, PutCondition, Response};
-use crate::scheduler::{Pressure, Promotion, Scheduler, WaitingQuery};
+use crate::scheduler::{Pressure, ReadStatus, Scheduler, WaitingQuery};
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
     StorageMetrics,
@@ -78,7 +78,7 @@ impl Storage {
         key: &str,
         context: &RequestContext,
     ) -> Result<bool, StorageError> {
-        match self.get_range(key, 0..1, context, &Promotion::new()).await {
+        match self.get_range(key, 0..1, context, &ReadStatus::default()).await {
             Err(StorageError::NotFound { .. }) => Ok(false),
             result => result.map(|_| true),
         }
@@ -96,7 +96,7 @@ impl Storage {
         let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
         match self
             .scheduler
-            .execute(key, Operation::Put { body, condition }, context, &Promotion::new())
+            .execute(key, Operation::Put { body, condition }, context, &ReadStatus::default())
             .await
         {
             Ok(Response::Stored(etag)) => SwapOutcome::Committed(etag),
@@ -137,8 +137,10 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<(), StorageError> {
         let operation = Operation::Copy { source_key: source_key.to_owned() };
-        let result =
-            self.scheduler.execute(destination_key, operation, context, &Promotion::new()).await;
+        let result = self
+            .scheduler
+            .execute(destination_key, operation, context, &ReadStatus::default())
+            .await;
         result.map(drop).map_err(|error| StorageError::from_backend(source_key, error))
     }
 
@@ -186,10 +188,10 @@ impl Storage {
         key: &str,
         range: Range<u64>,
         context: &RequestContext,
-        promotion: &Promotion,
+        status: &ReadStatus,
     ) -> Result<(Bytes, u64), StorageError> {
         let operation = Operation::Get { range: Some(range), if_none_match: None };
-        match self.scheduler.execute(key, operation, context, promotion).await {
+        match self.scheduler.execute(key, operation, context, status).await {
             Ok(Response::Object { bytes, object_length, .. }) => Ok((bytes, object_length)),
             Ok(_) => Err(StorageError::from_unexpected_response(key)),
             Err(error) => Err(StorageError::from_backend(key, error)),
@@ -202,7 +204,7 @@ impl Storage {
         operation: Operation,
         context: &RequestContext,
     ) -> Result<Response, StorageError> {
-        let result = self.scheduler.execute(key, operation, context, &Promotion::new()).await;
+        let result = self.scheduler.execute(key, operation, context, &ReadStatus::default()).await;
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 

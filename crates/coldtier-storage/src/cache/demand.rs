@@ -5,22 +5,20 @@
 //! measurements are in `journal/cache-loss.md`.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
 use super::extent_map::normalize_ranges;
 use super::pages::{PAGE_SIZE, split_at_multiples};
+use crate::RequestContext;
 use crate::scheduler::Pressure;
 
 /// A GET counts for this long, on average.
 const DECAY_SECONDS: f64 = 1.0;
 /// Below this count, the next miss starts a new period of demand.
 const IDLE_REQUEST_COUNT: f64 = 0.5;
-/// Forwarding can delay a query by this much more than another.
-const REORDERING_TIME: Duration = Duration::from_millis(10);
-/// A little more than the GETs of one cold query.
-const ALLOWED_REQUESTS_MIN: f64 = 16.0;
+/// While the active objects exceed the cache, no object costs less than the GETs of one cold query.
+const EVICTING_REQUESTS_MIN: f64 = 16.0;
 /// The GETs of two cold queries that read no unneeded bytes.
 const CONGESTED_REQUESTS_MIN: f64 = 60.0;
 /// A query waits longer for a chunk than for its ranges, so a chunk costs as much as this many GETs.
@@ -34,11 +32,10 @@ const THROTTLING_FACTOR: f64 = 0.125;
 /// Scales the allowed GETs while the active objects exceed the cache.
 const EVICTION_FACTOR: f64 = 4.0;
 
-/// 173 ms with the first byte, which is about the time of a query's own two rounds.
-const CHUNK_LENGTH: u64 = 8 << 20;
+/// 266 ms with the first byte, which is about the time of a cold query.
+const CHUNK_LENGTH: u64 = 16 << 20;
 /// Short reads follow a shrinking congestion window sooner.
 const CONGESTED_CHUNK_LENGTH: u64 = 4 << 20;
-const THROTTLED_CHUNK_LENGTH: u64 = 16 << 20;
 
 /// The cost of reading a whole object.
 #[derive(Clone, Copy)]
@@ -55,44 +52,45 @@ pub(super) struct Demand {
     /// The GETs that they took or, while the object was hot, would have taken.
     request_count: f64,
     updated_at: Option<Instant>,
-    /// The deadlines of the first two queries in this period of demand, in ascending order.
-    earliest_deadlines: Vec<Instant>,
+    /// The deadline of the first query in this period of demand.
+    first_deadline: Option<Instant>,
 }
 
 impl Demand {
-    pub(super) fn record_round(&mut self, request_count: usize, deadline: Instant, now: Instant) {
-        let earlier_count = self.count_requests(now);
-        let deadlines = &mut self.earliest_deadlines;
-        deadlines.retain(|&other| other != deadline && earlier_count >= IDLE_REQUEST_COUNT);
-        deadlines.push(deadline);
-        deadlines.sort_unstable();
-        deadlines.truncate(2);
-        self.request_count = earlier_count + request_count as f64;
-        self.updated_at = Some(now);
+    /// Starts a round of the query with `context`, and returns whether that is the earliest query
+    /// in this period of demand.
+    pub(super) fn register_query(&mut self, context: &RequestContext, now: Instant) -> bool {
+        if self.count_requests(now) < IDLE_REQUEST_COUNT {
+            self.first_deadline = None;
+        }
+        let is_first = !context.follows_other_query
+            && self.first_deadline.is_none_or(|first| context.deadline <= first);
+        if is_first {
+            self.first_deadline = Some(context.deadline);
+        }
+        is_first
     }
 
-    /// Returns whether a query with `deadline` arrived first, or second by so little that its
-    /// client may have sent it first.
-    pub(super) fn is_first_query(&self, deadline: Instant, now: Instant) -> bool {
-        let deadlines = &self.earliest_deadlines;
-        self.count_requests(now) < IDLE_REQUEST_COUNT
-            || (deadlines.first().is_none_or(|&first| deadline <= first + REORDERING_TIME)
-                && deadlines.get(1).is_none_or(|&second| deadline <= second))
+    pub(super) fn record_requests(&mut self, request_count: usize, now: Instant) {
+        self.request_count = self.count_requests(now) + request_count as f64;
+        self.updated_at = Some(now);
     }
 
     /// Returns whether the recent GETs are worth more than `cost`.
     pub(super) fn is_hot(&self, cost: LoadCost, pressure: Pressure, now: Instant) -> bool {
         let Pressure { bandwidth, .. } = pressure;
-        let chunk_count = cost.byte_count.div_ceil(select_chunk_length(pressure));
+        let grid = ChunkGrid::new(cost.byte_count, pressure);
+        let chunk_count = cost.byte_count.div_ceil(grid.chunk_length);
         let backlog_bytes = bandwidth.backlog_bytes.saturating_sub(cost.pending_bytes);
         let wait_requests =
             backlog_bytes as f64 / bandwidth.bytes_per_second * REQUESTS_PER_BACKLOG_SECOND;
         let load_requests = chunk_count as f64 * REQUESTS_PER_CHUNK;
-        let allowance = match bandwidth.is_congested {
+        let allowance = match bandwidth.is_scarce() {
             true => {
                 load_requests.max(CONGESTED_REQUESTS_MIN) + wait_requests.min(WAIT_REQUESTS_MAX)
             }
-            false => load_requests.max(ALLOWED_REQUESTS_MIN),
+            false if cost.evicts_active_data => load_requests.max(EVICTING_REQUESTS_MIN),
+            false => load_requests,
         };
         let factor = match (pressure.is_throttled, cost.evicts_active_data) {
             (true, _) => THROTTLING_FACTOR,
@@ -108,14 +106,6 @@ impl Demand {
     }
 }
 
-fn select_chunk_length(pressure: Pressure) -> u64 {
-    match (pressure.is_throttled, pressure.bandwidth.is_congested) {
-        (_, true) => CONGESTED_CHUNK_LENGTH,
-        (true, false) => THROTTLED_CHUNK_LENGTH,
-        (false, false) => CHUNK_LENGTH,
-    }
-}
-
 /// Divides an object into equal chunks, the units of prefetch and of the reads of a hot object.
 #[derive(Clone, Copy)]
 pub(super) struct ChunkGrid {
@@ -124,10 +114,13 @@ pub(super) struct ChunkGrid {
 }
 
 impl ChunkGrid {
+    /// The chunks under congestion subdivide the others, so that the two kinds align.
     pub(super) fn new(object_length: u64, pressure: Pressure) -> Self {
-        let max_length = select_chunk_length(pressure);
-        let chunk_length = object_length.div_ceil(object_length.div_ceil(max_length).max(1));
-        Self { chunk_length: chunk_length.max(1).next_multiple_of(PAGE_SIZE), object_length }
+        let length = object_length.div_ceil(object_length.div_ceil(CHUNK_LENGTH).max(1)).max(1);
+        let part_count = length.div_ceil(CONGESTED_CHUNK_LENGTH);
+        let part_length = length.div_ceil(part_count).next_multiple_of(PAGE_SIZE);
+        let factor = if pressure.bandwidth.is_scarce() { 1 } else { part_count };
+        Self { chunk_length: factor * part_length, object_length }
     }
 
     pub(super) fn get_chunk_length(self) -> u64 {

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 use std::slice;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldtier_runtime::Instant;
 use futures::future::{FutureExt, join_all, try_join_all};
+use parking_lot::Mutex;
 
 use super::CachedObject;
 use super::demand::{ChunkGrid, LoadCost};
@@ -15,7 +18,7 @@ use super::object::FillToken;
 use super::pages::{Block, align_range};
 use super::planner::CostModel;
 use super::shared_read::{Fill, PendingRead, PendingReads, ReadKind, SharedRead};
-use crate::scheduler::{Pressure, REQUEST_OVERHEAD_BYTES};
+use crate::scheduler::{Pressure, REQUEST_OVERHEAD_BYTES, ReadStage};
 use crate::{BackendError, Priority, RequestContext, StorageError};
 
 /// A foreground miss on an object up to this size reads all of it, in one GET.
@@ -26,16 +29,23 @@ const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
 /// Beyond this many pending reads of one object, ranges arrive no sooner than chunks.
 const PENDING_READS_MAX: usize = 256;
-/// Without congestion, a round waits this long for its chunks before it reads its own ranges too.
+/// Without congestion, a round waits this long for its chunks. It then reads its own ranges too,
+/// if one of them has received nothing meanwhile.
 const CHUNK_WAIT: Duration = Duration::from_millis(300);
+/// After this time the store is faster than a stalled disk.
+const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
+/// Beyond this many GETs, a round on a hot object reads longer ranges.
+const HOT_ROUND_READS_MAX: usize = 16;
 /// Saving bytes splits a round into at most this many GETs, since it waits for the slowest one.
 const SPLIT_READS_MAX: usize = 48;
+/// 80 ms at the rate of a connection when every node has lost its cache.
+const SPLIT_READ_LENGTH: u64 = 400_000;
 
 /// The GETs that one round waits for.
 struct RoundReads {
     kind: ReadKind,
-    own: Vec<SharedRead>,
-    joined: Vec<SharedRead>,
+    own: Vec<PendingRead>,
+    joined: Vec<PendingRead>,
 }
 
 impl RoundReads {
@@ -47,7 +57,10 @@ impl RoundReads {
     ) -> Result<(Vec<Block>, Option<StorageError>), StorageError> {
         context.counters.record_shared_reads(self.joined.len() as u64);
         let [own, joined] = [self.own, self.joined].map(|reads| {
-            reads.into_iter().map(|read| wait_for_blocks(read, ranges)).collect::<Vec<_>>()
+            reads
+                .into_iter()
+                .map(|pending| wait_for_blocks(pending.read, ranges))
+                .collect::<Vec<_>>()
         });
         let (own, joined) =
             futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
@@ -125,7 +138,8 @@ impl CachedObject {
         let token = FillToken::new(&self.object);
         let mut blocks = Vec::new();
         let missing = self.tiers.memory.collect_blocks(&self.object, &ranges, &mut blocks);
-        let missing = self.load_from_disk(missing, &token, context, &mut blocks).await;
+        let deadline = self.tiers.storage.get_runtime().now() + DISK_READ_TIMEOUT;
+        let missing = self.load_from_disk(missing, deadline, &token, context, &mut blocks).await;
         if missing.is_empty() {
             return Ok(blocks);
         }
@@ -138,21 +152,35 @@ impl CachedObject {
             blocks.extend(try_join_all(reads).await?.into_iter().flatten());
             return Ok(blocks);
         }
-        if self.load_from_store(&missing, &token, context, &mut blocks).await?.is_some() {
-            // A joined GET may have failed only because of its initiator's deadline or admission.
-            let missing = index_blocks(blocks.clone()).subtract_from(&missing, |_, _| {});
-            if let Some(error) =
-                self.load_from_store(&missing, &token, context, &mut blocks).await?
-            {
+        if let Err(error) = self.load_from_store(&missing, &token, context, &mut blocks).await {
+            // A disk that exceeded `DISK_READ_TIMEOUT` is now the only source.
+            let load = self.load_from_disk(missing, context.deadline, &token, context, &mut blocks);
+            if !load.await.is_empty() {
                 return Err(error);
             }
         }
         Ok(blocks)
     }
 
+    /// Adds `ranges` to `blocks`.
+    async fn load_from_store(
+        &self,
+        ranges: &[Range<u64>],
+        token: &FillToken,
+        context: &RequestContext,
+        blocks: &mut Vec<Block>,
+    ) -> Result<(), StorageError> {
+        if self.run_round(ranges, token, context, blocks).await?.is_none() {
+            return Ok(());
+        }
+        // A joined GET may have failed only because of its initiator's deadline or admission.
+        let missing = index_blocks(blocks.clone()).subtract_from(ranges, |_, _| {});
+        self.run_round(&missing, token, context, blocks).await?.map_or(Ok(()), Err)
+    }
+
     /// Adds `ranges` to `blocks`, except for the parts of joined GETs that failed. Returns the
     /// error of one of those.
-    async fn load_from_store(
+    async fn run_round(
         &self,
         ranges: &[Range<u64>],
         token: &FillToken,
@@ -163,8 +191,10 @@ impl CachedObject {
         let storage = &self.tiers.storage;
         let waiting = (round.kind == ReadKind::Chunk)
             .then(|| storage.register_waiting_query(&self.object.key));
+        let reads = round.own.iter().chain(&round.joined);
+        let stages: Vec<_> = reads.map(|pending| pending.status.stage.clone()).collect();
         let read_own_ranges = async {
-            self.wait_for_fallback().await;
+            self.wait_for_fallback(&stages).await;
             let round = self.start_round(ranges, ReadKind::Later, token, context, blocks);
             round.collect_blocks(ranges, context).await
         };
@@ -178,17 +208,20 @@ impl CachedObject {
     }
 
     /// Completes when a round that waits for chunks would get its own ranges sooner.
-    async fn wait_for_fallback(&self) {
+    async fn wait_for_fallback(&self, chunk_stages: &[Arc<Mutex<ReadStage>>]) {
         let (storage, key) = (&self.tiers.storage, &self.object.key);
-        let mut is_due = storage.get_pressure(key).bandwidth.is_congested;
+        let is_congested = || storage.get_pressure(key).bandwidth.is_congested;
+        let mut is_due = is_congested();
         let has_capacity = || {
             let Pressure { is_throttled, bandwidth, .. } = storage.get_pressure(key);
             let max_count = (PENDING_READS_MAX as f64 * bandwidth.rate_ratio.powi(2)) as usize;
             !is_throttled && self.object.pending_reads.lock().count_later_reads() < max_count
         };
         while !is_due || !has_capacity() {
+            let start = storage.get_runtime().now();
             storage.get_runtime().sleep(CHUNK_WAIT).await;
-            is_due = true;
+            is_due = is_congested()
+                || chunk_stages.iter().any(|stage| stage.lock().is_idle_since(start));
         }
     }
 
@@ -196,12 +229,14 @@ impl CachedObject {
     async fn load_from_disk(
         &self,
         ranges: Vec<Range<u64>>,
+        deadline: Instant,
         token: &FillToken,
         context: &RequestContext,
         blocks: &mut Vec<Block>,
     ) -> Vec<Range<u64>> {
         let Some(disk) = &self.tiers.disk else { return ranges };
-        let found = disk.read_blocks(self.object.id, &ranges, context).await;
+        let pool = context.priority.select_disk_pool();
+        let found = disk.read_blocks(self.object.id, &ranges, deadline, pool).await;
         context
             .counters
             .record_disk_bytes(found.iter().map(|block| block.bytes.len() as u64).sum());
@@ -233,8 +268,7 @@ impl CachedObject {
         let now = self.tiers.storage.get_runtime().now();
         let has_demand =
             context.priority == Priority::Query && self.object.get_length() > SMALL_OBJECT_LENGTH;
-        let is_later =
-            has_demand && !self.object.demand.lock().is_first_query(context.deadline, now);
+        let is_later = has_demand && !self.object.demand.lock().register_query(context, now);
         let (mut kind, priority) = match is_later {
             true => (ReadKind::Later, Priority::LaterQuery),
             false => (ReadKind::Urgent, context.priority),
@@ -243,10 +277,11 @@ impl CachedObject {
         let (missing, mut joined) = join_reads(&pending, kind, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let (mut reads, split_count) = plan_round(&missing, context, pressure);
+        let (mut reads, split_count) =
+            plan_round(&missing, context, pressure, pending.sum_promoted_bytes() > 0);
         self.tiers.storage.record_split_reads(split_count);
         if has_demand {
-            self.object.demand.lock().record_round(reads.len(), context.deadline, now);
+            self.object.demand.lock().record_requests(reads.len(), now);
         }
         if is_later && max_kind == ReadKind::Chunk && self.is_hot(pressure, &pending) {
             kind = ReadKind::Chunk;
@@ -266,9 +301,8 @@ impl CachedObject {
                 self.record_fill(&read.range);
             }
             pending.register_read(&read, kind);
-            read.read
+            read
         };
-        let joined = joined.into_iter().map(|pending| pending.read).collect();
         RoundReads { kind, own: reads.into_iter().map(start_read).collect(), joined }
     }
 
@@ -284,6 +318,7 @@ fn plan_round(
     ranges: &[Range<u64>],
     context: &RequestContext,
     pressure: Pressure,
+    is_hot: bool,
 ) -> (Vec<Range<u64>>, usize) {
     let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
     let factor = match context.priority {
@@ -294,11 +329,21 @@ fn plan_round(
     let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
     let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
     let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
-    let plan_reads =
-        |cost| CostModel::for_foreground(ranges, cost, is_request_limited).plan_reads(ranges);
-    let merged_reads = plan_reads(context.request_cost);
+    let create_model = |cost| CostModel::for_foreground(ranges, cost, is_request_limited);
+    let merged_reads = create_model(context.request_cost).plan_reads(ranges);
+    // All of a hot object is being read, and one query must not use up its partition's requests.
+    if is_hot && merged_reads.len() > HOT_ROUND_READS_MAX && !bandwidth.is_scarce() {
+        let model = CostModel::for_foreground(ranges, context.request_cost, true);
+        return (model.plan_reads(ranges), 0);
+    }
+    // A bottleneck gives each connection the same rate, so the longest GET ends the round.
+    let byte_count: u64 = ranges.iter().map(get_length).sum();
+    let max_length = match bandwidth.is_scarce() && context.priority != Priority::LaterQuery {
+        true => SPLIT_READ_LENGTH.max(2 * byte_count / SPLIT_READS_MAX as u64),
+        false => u64::MAX,
+    };
     while request_cost < context.request_cost {
-        let reads = plan_reads(request_cost);
+        let reads = create_model(request_cost).limit_length(max_length).plan_reads(ranges);
         if reads.len() <= SPLIT_READS_MAX {
             let split_count = reads.len().saturating_sub(merged_reads.len());
             return (reads, split_count);

@@ -21,6 +21,8 @@ use super::pages::{BLOCK_SIZE, Block, align_range};
 const BLOCK_OVERHEAD: u64 = 320;
 /// The bookkeeping of an object that has blocks: its key, state and first map node.
 const OBJECT_OVERHEAD: u64 = 1536;
+/// A contiguous copy exceeds its range by up to this fraction at each end.
+const EXTENSION_DIVISOR: u64 = 4;
 
 /// A lookup of many ranges remembers this many blocks. A probe's clusters share a few dozen, and
 /// each search of the map costs several mispredicted branches.
@@ -172,6 +174,11 @@ impl MemoryCache {
         if !uncovered.is_empty() {
             return None;
         }
+        // Including the rest of a block frees it. The bound keeps copies from growing by repetition.
+        let margin = get_length(&span) / EXTENSION_DIVISOR;
+        let extend = |edge: u64, to: u64| if edge.abs_diff(to) <= margin { to } else { edge };
+        let (start, end) = (blocks.first()?.start, blocks.last()?.get_range().end);
+        let span = extend(span.start, start)..extend(span.end, end);
         let joined = Block { start: span.start, bytes: concatenate_blocks(&blocks, &span) };
         if get_length(&span) <= self.capacity / 4 {
             self.insert_blocks(&token, slice::from_ref(&joined));

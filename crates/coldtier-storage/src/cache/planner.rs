@@ -54,6 +54,11 @@ impl CostModel {
         }
     }
 
+    /// Returns this model with GETs of at most `max_length` bytes.
+    pub(super) fn limit_length(self, max_length: u64) -> Self {
+        Self { max_length: self.max_length.min(max_length).next_multiple_of(PAGE_SIZE), ..self }
+    }
+
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         // `best[n]` is the least cost of the first `n` ranges, and the first range of its last extent.

@@ -1,16 +1,16 @@
 //! Fills the cache in the background, in large reads.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coldtier_runtime::BlockingClass;
-use coldtier_runtime::TaskClass;
-use futures::future::RemoteHandle;
+use coldtier_runtime::{BlockingClass, TaskClass};
+use futures::future::{FutureExt, RemoteHandle};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::CachedObject;
 use super::demand::ChunkGrid;
@@ -27,6 +27,9 @@ const ACTIVE_OBJECTS_MAX: usize = 1024;
 const RUNNING_OBJECTS_MAX: usize = 4;
 /// Bounds the reads that are in flight or wait for the disk, and so their memory.
 const CONCURRENT_READS_MAX: usize = 16;
+/// A longer read counts as several.
+const BYTES_PER_READ_PERMIT: u64 = 8_500_000;
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Includes the wait for a congested bucket.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -142,19 +145,27 @@ impl CachedObject {
         {
             return Ok(false);
         }
-        stream::iter(chunks)
-            .map(|(chunk, fill)| self.load_chunk(chunk, fill, token))
+        let dispatch_next = |mut chunks| async move {
+            Some((self.dispatch_chunk(&mut chunks, token).await?, chunks))
+        };
+        stream::unfold(VecDeque::from(chunks), dispatch_next)
+            .map(|(pending, permit)| self.store_chunk(pending, permit, token))
             .buffer_unordered(CONCURRENT_READS_MAX)
             .try_collect::<()>()
+            .boxed()
             .await?;
         Ok(true)
+    }
+
+    fn select_chunk_length(&self) -> u64 {
+        let pressure = self.tiers.storage.get_pressure(&self.object.key);
+        ChunkGrid::new(self.object.get_length(), pressure).get_chunk_length()
     }
 
     /// Splits the part of `ranges` that fits the cache into chunks.
     fn list_chunks(&self, ranges: &[Range<u64>]) -> Vec<(Range<u64>, Fill)> {
         let limits = self.tiers.get_fill_limits();
-        let pressure = self.tiers.storage.get_pressure(&self.object.key);
-        let chunk_length = ChunkGrid::new(self.object.get_length(), pressure).get_chunk_length();
+        let chunk_length = self.select_chunk_length();
         let mut preceding_bytes = 0;
         let mut chunks = Vec::new();
         for range in ranges {
@@ -173,16 +184,43 @@ impl CachedObject {
         chunks
     }
 
-    /// Reads what is still missing of `chunk`, and writes it to disk.
-    async fn load_chunk(
+    /// Removes the next missing range from `chunks`, and waits until its read is sent. No other
+    /// read is queued meanwhile, so that each has the length that suits the current bandwidth.
+    async fn dispatch_chunk(
         &self,
-        chunk: Range<u64>,
-        fill: Fill,
+        chunks: &mut VecDeque<(Range<u64>, Fill)>,
+        token: &FillToken,
+    ) -> Option<(PendingRead, SemaphorePermit<'_>)> {
+        loop {
+            let (chunk, fill) = chunks.pop_front()?;
+            let part = split_at_multiples(chunk.clone(), self.select_chunk_length()).next()?;
+            if part.end < chunk.end {
+                chunks.push_front((part.end..chunk.end, fill));
+            }
+            let permit_count = get_length(&part).div_ceil(BYTES_PER_READ_PERMIT) as u32;
+            let permit = self.tiers.prefetcher.reads.acquire_many(permit_count).await.ok()?;
+            let Some(pending) = self.start_chunk_read(part.clone(), fill, token) else { continue };
+            let wait_until_too_long = async {
+                while get_length(&part) <= self.select_chunk_length() {
+                    self.tiers.storage.get_runtime().sleep(CONGESTION_POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = pending.status.dispatch.wait() => return Some((pending, permit)),
+                () = wait_until_too_long => chunks.push_front((part, fill)),
+            }
+        }
+    }
+
+    /// Waits for `pending`, and writes it to disk.
+    async fn store_chunk(
+        &self,
+        pending: PendingRead,
+        _permit: SemaphorePermit<'_>,
         token: &FillToken,
     ) -> Result<(), StorageError> {
         let prefetcher = &self.tiers.prefetcher;
-        let _permit = prefetcher.reads.acquire().await;
-        let Some(pending) = self.start_chunk_read(chunk, fill, token) else { return Ok(()) };
         // While `pending` exists, queries can take the blocks from it.
         let blocks = pending.read.clone().await?;
         prefetcher.loaded_bytes.fetch_add(get_length(&pending.range), Ordering::Relaxed);

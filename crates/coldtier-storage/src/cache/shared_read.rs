@@ -11,7 +11,7 @@ use super::CachedObject;
 use super::extent_map::{ExtentMap, get_length, overlaps_any};
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
-use crate::scheduler::Promotion;
+use crate::scheduler::ReadStatus;
 use crate::{BackendError, RequestContext, StorageError};
 
 /// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
@@ -47,21 +47,21 @@ pub(super) enum Fill {
 pub(super) struct PendingRead {
     pub(super) range: Range<u64>,
     pub(super) read: SharedRead,
-    promotion: Arc<Promotion>,
+    pub(super) status: Arc<ReadStatus>,
 }
 
 impl PendingRead {
     /// Tells the scheduler that a query waits for this chunk.
     pub(super) fn promote_read(&self) {
         // An error means that another waiter has done so.
-        let _ = self.promotion.set(());
+        let _ = self.status.promotion.set(());
     }
 }
 
 struct Entry {
     range: Range<u64>,
     read: WeakShared<ReadHandle>,
-    promotion: Arc<Promotion>,
+    status: Arc<ReadStatus>,
     kind: ReadKind,
 }
 
@@ -71,9 +71,9 @@ pub(super) struct PendingReads(Vec<Entry>);
 
 impl PendingReads {
     pub(super) fn register_read(&mut self, pending: &PendingRead, kind: ReadKind) {
-        let (range, promotion) = (pending.range.clone(), pending.promotion.clone());
+        let (range, status) = (pending.range.clone(), pending.status.clone());
         let read = pending.read.downgrade();
-        self.0.extend(read.map(|read| Entry { range, read, promotion, kind }));
+        self.0.extend(read.map(|read| Entry { range, read, status, kind }));
     }
 
     /// Returns the reads that overlap the sorted and disjoint `ranges`, that have not failed, and
@@ -90,8 +90,8 @@ impl PendingReads {
                 && let Some(read) = entry.read.upgrade()
                 && read.peek().is_none_or(Result::is_ok)
             {
-                let (range, promotion) = (entry.range.clone(), entry.promotion.clone());
-                reads.insert(range.clone(), PendingRead { range, read, promotion });
+                let (range, status) = (entry.range.clone(), entry.status.clone());
+                reads.insert(range.clone(), PendingRead { range, read, status });
             }
         }
         reads
@@ -103,13 +103,13 @@ impl PendingReads {
 
     pub(super) fn sum_promoted_bytes(&self) -> u64 {
         let is_promoted =
-            |entry: &&Entry| entry.kind == ReadKind::Chunk && entry.promotion.initialized();
+            |entry: &&Entry| entry.kind == ReadKind::Chunk && entry.status.promotion.initialized();
         self.0.iter().filter(is_promoted).map(|entry| get_length(&entry.range)).sum()
     }
 
     pub(super) fn remove_finished(&mut self) {
-        // A running task and each `PendingRead` hold the promotion.
-        self.0.retain(|entry| Arc::strong_count(&entry.promotion) > 1);
+        // A running task and each `PendingRead` hold the status.
+        self.0.retain(|entry| Arc::strong_count(&entry.status) > 1);
         if self.0.is_empty() {
             self.0.shrink_to_fit();
         }
@@ -125,11 +125,11 @@ impl CachedObject {
         token: &FillToken,
         context: &RequestContext,
     ) -> PendingRead {
-        let promotion = Arc::new(Promotion::new());
+        let status = Arc::new(ReadStatus::default());
         let (handle, token, context) = (self.clone(), token.clone(), context.clone());
-        let (read_range, read_promotion) = (range.clone(), promotion.clone());
+        let (read_range, read_status) = (range.clone(), status.clone());
         let read = async move {
-            let blocks = handle.read_from_store(read_range, &context, &read_promotion).await?;
+            let blocks = handle.read_from_store(read_range, &context, &read_status).await?;
             if fill != Fill::Nothing {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
@@ -139,7 +139,7 @@ impl CachedObject {
             Ok(blocks)
         };
         let read = self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared();
-        PendingRead { range, read, promotion }
+        PendingRead { range, read, status }
     }
 
     /// Reads and verifies the page-aligned `range` with one GET, bypassing the cache.
@@ -147,7 +147,7 @@ impl CachedObject {
         &self,
         range: Range<u64>,
         context: &RequestContext,
-        promotion: &Promotion,
+        status: &ReadStatus,
     ) -> Result<Vec<Block>, StorageError> {
         let (storage, key) = (&self.tiers.storage, &self.object.key);
         let stored_length = compute_encoded_length(self.object.get_length());
@@ -156,7 +156,7 @@ impl CachedObject {
         let mut attempt_count = 0;
         loop {
             let (encoded, object_length) =
-                match storage.get_range(key, stored_range.clone(), context, promotion).await {
+                match storage.get_range(key, stored_range.clone(), context, status).await {
                     // The object is truncated, which the decoder reports.
                     Err(StorageError::Unavailable {
                         source: BackendError::RangeNotSatisfiable,

@@ -13,7 +13,7 @@ use super::pages::{BLOCK_SIZE, Block, PageCodec, compute_encoded_length, split_a
 use super::pipe::{Part, PipeReader};
 use super::{BlockCache, CachedObject, UploadSource};
 use crate::backend::{BULK_BODY_LENGTH_MIN, Operation, PutCondition, Response};
-use crate::scheduler::Promotion;
+use crate::scheduler::ReadStatus;
 use crate::{BackendError, ETag, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
@@ -108,7 +108,7 @@ impl BlockCache {
                     if range.is_empty() {
                         return Ok(Vec::new());
                     }
-                    source.read_from_store(range, context, &Promotion::new()).await
+                    source.read_from_store(range, context, &ReadStatus::default()).await
                 };
                 create_upload(CacheFill::Skip).write_ranges(length, read_part).await
             }
@@ -211,7 +211,7 @@ impl Upload<'_> {
                 let (storage, end) =
                     (&self.destination.tiers.storage, compute_encoded_length(length));
                 storage
-                    .get_range(self.get_key(), end - 1..end, self.context, &Promotion::new())
+                    .get_range(self.get_key(), end - 1..end, self.context, &ReadStatus::default())
                     .await
                     .map(drop)
             }

@@ -36,6 +36,11 @@ impl Partition {
             is_read,
         }
     }
+
+    /// Returns all partitions of the same bucket and kind of request.
+    pub(super) fn list_siblings(self) -> impl Iterator<Item = Self> {
+        (0..PARTITION_GROUP_COUNT).map(move |group| Self { group, ..self })
+    }
 }
 
 pub(super) struct Admission {

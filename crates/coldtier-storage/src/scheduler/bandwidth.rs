@@ -5,8 +5,9 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
-use super::congestion::{Capacity, Measurement, READ_WEIGHT_MAX, RateMeter, Window};
+use super::congestion::{Capacity, Measurement, READ_WEIGHT_MAX, RateMeter, Sample, Window};
 use super::gate::{Claim, Class, Gate, Limits, Permit};
+use super::scheduling_delay::SchedulingDelay;
 
 /// The work of a request, as the bytes that the store could send instead.
 pub(crate) const REQUEST_OVERHEAD_BYTES: u64 = 16 << 10;
@@ -16,6 +17,10 @@ const WINDOW_DURATION: Duration = Duration::from_millis(170);
 const LINK_WINDOW_MIN: u64 = 2 * READ_WEIGHT_MAX;
 /// A link of this capacity does not slow the seven long reads of a cold query's round.
 const AMPLE_BYTES_PER_SECOND: f64 = 630e6;
+/// The request cost factor of a link with half of that capacity.
+const SCARCE_COST_FACTOR: f64 = 0.25;
+/// The task of a connection and the task that reads its body each wait for a CPU.
+const WAKE_UPS_PER_SAMPLE: u32 = 2;
 
 /// What the congestion windows say about the reads of one bucket.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +39,13 @@ pub(crate) struct BandwidthEstimate {
     pub(crate) backlog_bytes: u64,
 }
 
+impl BandwidthEstimate {
+    /// Returns whether there is congestion, or a few long reads would cause it.
+    pub(crate) fn is_scarce(&self) -> bool {
+        self.is_congested || self.request_cost_factor < SCARCE_COST_FACTOR
+    }
+}
+
 /// A bucket or the link.
 struct Bottleneck {
     gate: Gate,
@@ -43,14 +55,9 @@ struct Bottleneck {
 }
 
 impl Bottleneck {
-    fn record_part(
-        &self,
-        byte_count: u64,
-        duration: Duration,
-        now: Instant,
-    ) -> Option<Measurement> {
+    fn record_sample(&self, sample: Sample, now: Instant) -> Option<Measurement> {
         let mut meter = self.meter.lock();
-        meter.record_part(byte_count, duration, self.gate.sum_in_flight_bytes(), now);
+        meter.record_sample(sample, self.gate.sum_in_flight_bytes(), now);
         meter.get_measurement()
     }
 
@@ -67,6 +74,7 @@ pub(super) struct BandwidthLimiter {
     buckets: Vec<Bottleneck>,
     link: Bottleneck,
     capacity: Mutex<Capacity>,
+    scheduling_delay: SchedulingDelay,
 }
 
 /// Counts a query as waiting for promoted reads until it is dropped.
@@ -106,6 +114,7 @@ impl BandwidthLimiter {
             buckets,
             link: create_bottleneck(LINK_WINDOW_MIN),
             capacity: Mutex::default(),
+            scheduling_delay: SchedulingDelay::default(),
             runtime,
         }
     }
@@ -140,8 +149,10 @@ impl BandwidthLimiter {
     /// Records that one connection received `byte_count` bytes of a body in `duration`.
     pub(super) fn record_part(&self, bucket_index: usize, byte_count: u64, duration: Duration) {
         let (bucket, now) = (&self.buckets[bucket_index], self.runtime.now());
-        let [Some(bucket_measurement), Some(link_measurement)] = [bucket, &self.link]
-            .map(|bottleneck| bottleneck.record_part(byte_count, duration, now))
+        let local_delay = self.scheduling_delay.measure_delay(&self.runtime) * WAKE_UPS_PER_SAMPLE;
+        let sample = Sample { byte_count, duration, local_delay };
+        let [Some(bucket_measurement), Some(link_measurement)] =
+            [bucket, &self.link].map(|bottleneck| bottleneck.record_sample(sample, now))
         else {
             return;
         };

@@ -37,6 +37,8 @@ const MEASURED_SECONDS_MIN: f64 = 0.02;
 /// nominal rate for [`SATURATED_SECONDS_MIN`].
 const SATURATED_RATE_SHARE: f64 = 0.7;
 const SATURATED_SECONDS_MIN: f64 = 1.0;
+/// The network counts as the bottleneck once this many more bytes were slow than fast.
+const SLOW_BYTES_MIN: u64 = 4 << 20;
 
 /// The mean transfer rate of one connection, and the mean weight of the reads in flight.
 #[derive(Clone, Copy)]
@@ -45,6 +47,18 @@ pub(super) struct Measurement {
     pub(super) in_flight_weight: f64,
     /// The rate of all connections together.
     pub(super) total_bytes_per_second: f64,
+    /// Transfers are persistently slow, and not because this node is short of CPU. Less prefetch
+    /// helps in either case, but only this one is worth additional requests.
+    pub(super) is_network_limited: bool,
+}
+
+/// A part of one response body.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub(super) byte_count: u64,
+    pub(super) duration: Duration,
+    /// The part of `duration` that this node may have spent waiting for a CPU.
+    pub(super) local_delay: Duration,
 }
 
 /// Exponentially decaying sums over the parts of response bodies.
@@ -54,19 +68,23 @@ pub(super) struct RateMeter {
     seconds: f64,
     /// Rates are weighted by bytes and not by time, so a connection that stalls hardly counts.
     weighted_rate: f64,
+    /// The weight in flight, weighted by bytes and rate. A window is the product of the two means,
+    /// which must not combine an earlier high weight with a later high rate.
     weighted_bytes: f64,
+    /// A cumulative sum (Page, 1954). A bottleneck slows every sample, whereas the bytes that a
+    /// pause delays arrive at once.
+    slow_bytes: u64,
     updated_at: Option<Instant>,
 }
 
 impl RateMeter {
-    /// Records that one connection received `byte_count` bytes in `duration`.
-    pub(super) fn record_part(
-        &mut self,
-        byte_count: u64,
-        duration: Duration,
-        in_flight_weight: u64,
-        now: Instant,
-    ) {
+    pub(super) fn record_sample(&mut self, sample: Sample, in_flight_weight: u64, now: Instant) {
+        let Sample { byte_count, duration, local_delay } = sample;
+        let network_rate = byte_count as f64 / duration.saturating_sub(local_delay).as_secs_f64();
+        self.slow_bytes = match network_rate < CONNECTION_BYTES_PER_SECOND * SATURATED_RATE_SHARE {
+            true => (self.slow_bytes + byte_count).min(2 * SLOW_BYTES_MIN),
+            false => self.slow_bytes.saturating_sub(byte_count),
+        };
         let age = self.updated_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let decay = (-age.as_secs_f64() / RATE_DECAY_SECONDS).exp();
         self.bytes = self.bytes * decay + byte_count as f64;
@@ -74,15 +92,16 @@ impl RateMeter {
         let rate = (byte_count as f64 / duration.as_secs_f64()).min(CONNECTION_BYTES_PER_SECOND);
         self.weighted_rate = self.weighted_rate * decay + byte_count as f64 * rate;
         self.weighted_bytes =
-            self.weighted_bytes * decay + byte_count as f64 * in_flight_weight as f64;
+            self.weighted_bytes * decay + byte_count as f64 * rate * in_flight_weight as f64;
     }
 
     pub(super) fn get_measurement(&self) -> Option<Measurement> {
         let seconds = self.seconds.max(self.bytes / CONNECTION_BYTES_PER_SECOND);
         (seconds >= MEASURED_SECONDS_MIN).then(|| Measurement {
             bytes_per_second: self.weighted_rate / self.bytes,
-            in_flight_weight: self.weighted_bytes / self.bytes,
+            in_flight_weight: self.weighted_bytes / self.weighted_rate,
             total_bytes_per_second: self.bytes / RATE_DECAY_SECONDS,
+            is_network_limited: self.slow_bytes >= SLOW_BYTES_MIN,
         })
     }
 }
@@ -140,7 +159,8 @@ impl Window {
     }
 
     pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
-        let Measurement { bytes_per_second, in_flight_weight, .. } = measurement;
+        let Measurement { bytes_per_second, in_flight_weight, is_network_limited, .. } =
+            measurement;
         let previous_bytes = self.get_bytes(now) as f64;
         let previous_ratio = self.get_rate_ratio(now);
         let previous = self.last_rate.replace((now, bytes_per_second));
@@ -148,7 +168,8 @@ impl Window {
         let decay = (-age.as_secs_f64() / BASE_RATE_DECAY_SECONDS).exp();
         self.base_rate = bytes_per_second.max(self.base_rate * decay);
         let ratio = bytes_per_second / self.get_target_rate();
-        self.rate_ratio = ratio.min(previous_ratio);
+        self.rate_ratio =
+            if is_network_limited { ratio.min(previous_ratio) } else { previous_ratio };
         // This weight would bring the rate to its target, if every node scaled its own alike.
         self.bytes = (in_flight_weight * ratio).max(WINDOW_BYTES_MIN);
         if ratio >= 1.0 {
@@ -156,7 +177,7 @@ impl Window {
             let increase = (ratio - 1.0) * age.as_secs_f64() * WINDOW_INCREASE_PER_SECOND;
             let probe_bytes = (previous_bytes + increase).min(self.bytes + READ_WEIGHT_MAX as f64);
             self.bytes = self.bytes.max(previous_bytes).max(probe_bytes);
-        } else {
+        } else if is_network_limited {
             self.congested_at = Some(now);
         }
     }
@@ -178,7 +199,8 @@ pub(super) struct Capacity {
 impl Capacity {
     pub(super) fn apply_measurement(&mut self, measurement: Measurement, now: Instant) {
         let age = self.updated_at.replace(now).map_or(Duration::ZERO, |time| now - time);
-        if measurement.in_flight_weight >= READ_WEIGHT_MAX as f64
+        if measurement.is_network_limited
+            && measurement.in_flight_weight >= READ_WEIGHT_MAX as f64
             && measurement.bytes_per_second < CONNECTION_BYTES_PER_SECOND * SATURATED_RATE_SHARE
         {
             let seconds = age.as_secs_f64().min(RATE_DECAY_SECONDS);

@@ -9,6 +9,8 @@ mod gate;
 mod health;
 mod outage;
 mod policy;
+mod read_status;
+mod scheduling_delay;
 mod transfer;
 
 use std::pin::pin;
@@ -18,7 +20,6 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 
 use self::admission::{Admission, Partition, Permits};
 use self::bandwidth::BandwidthEstimate;
@@ -26,6 +27,7 @@ pub(crate) use self::bandwidth::{REQUEST_OVERHEAD_BYTES, WaitingQuery};
 use self::gate::{Claim, Class, Permit};
 use self::health::Health;
 use self::outage::OutageDetector;
+pub(crate) use self::read_status::{ReadStage, ReadStatus};
 use self::transfer::Transfer;
 use crate::backend::{Operation, Request, Response};
 use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
@@ -70,9 +72,6 @@ pub(crate) struct Pressure {
     pub(crate) bandwidth: BandwidthEstimate,
 }
 
-/// Is set when a query starts to wait for a large read, which then precedes prefetch and is hedged.
-pub(crate) type Promotion = SetOnce<()>;
-
 pub(crate) struct Scheduler {
     backend: Arc<dyn Backend>,
     runtime: Runtime,
@@ -87,7 +86,7 @@ struct Call<'a> {
     key: &'a str,
     operation: Operation,
     context: &'a RequestContext,
-    promotion: &'a Promotion,
+    status: &'a ReadStatus,
     partition: Partition,
     expected_bytes: u64,
 }
@@ -96,14 +95,14 @@ impl Call<'_> {
     /// Completes when a client waits for the request.
     async fn wait_for_client(&self) {
         if self.context.priority.is_background() {
-            self.promotion.wait().await;
+            self.status.promotion.wait().await;
         }
     }
 
     fn create_claim(&self) -> Claim {
         let RequestContext { priority, tenant, deadline, ref counters, .. } = *self.context;
         let class = match priority {
-            _ if self.promotion.initialized() => Class::Promoted,
+            _ if self.status.promotion.initialized() => Class::Promoted,
             Priority::Lease | Priority::Query => Class::Query,
             Priority::Commit => Class::Commit,
             Priority::LaterQuery => Class::LaterQuery,
@@ -135,21 +134,24 @@ impl Scheduler {
         key: &str,
         operation: Operation,
         context: &RequestContext,
-        promotion: &Promotion,
+        status: &ReadStatus,
     ) -> Outcome {
         let partition = self.select_partition(key, policy::is_read(&operation));
         let expected_bytes = policy::estimate_bytes(&operation);
-        let call = Call { key, operation, context, promotion, partition, expected_bytes };
+        let call = Call { key, operation, context, status, partition, expected_bytes };
         let wait_for_outage = async {
             call.wait_for_client().await;
             self.outage_detector.wait_for_outage(key).await
         };
         let is_data_read = policy::is_read(&call.operation) && context.priority != Priority::Lease;
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             outcome = self.send_with_retries(&call) => outcome,
             error = wait_for_outage, if is_data_read => Err(error),
-        }
+        };
+        status.dispatch.set(()).ok();
+        *status.stage.lock() = ReadStage::Finished;
+        outcome
     }
 
     async fn send_with_retries(self: &Arc<Self>, call: &Call<'_>) -> Outcome {
@@ -157,6 +159,7 @@ impl Scheduler {
         let mut failure_count = 0;
         loop {
             let permits = self.wait_for_admission(call, kept_permit).await?;
+            call.status.dispatch.set(()).ok();
             let error = match self.send_hedged(call, failure_count).await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
@@ -217,7 +220,7 @@ impl Scheduler {
                 tokio::select! {
                     biased;
                     permits = self.wait_in_background(call) => return permits,
-                    _ = call.promotion.wait() => {}
+                    _ = call.status.promotion.wait() => {}
                 }
             }
             self.admission.acquire(call.partition, call.create_claim(), kept_permit).await
@@ -309,7 +312,7 @@ impl Scheduler {
     }
 
     fn start_transfer(self: &Arc<Self>, call: &Call) -> Arc<Transfer> {
-        Transfer::new(self.clone(), call.partition.bucket_index, call.expected_bytes)
+        Transfer::new(self.clone(), call)
     }
 
     async fn send_attempt(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use super::Scheduler;
+use super::{Call, ReadStage, Scheduler};
 use crate::backend::ProgressObserver;
 
 /// A shorter body arrives together with its headers, so it says nothing about the transfer rate.
@@ -29,16 +29,19 @@ pub(super) struct Transfer {
     expected_bytes: u64,
     pub(super) started_at: Instant,
     progress: Mutex<Option<Progress>>,
+    stage: Arc<Mutex<ReadStage>>,
 }
 
 impl Transfer {
-    pub(super) fn new(
-        scheduler: Arc<Scheduler>,
-        bucket_index: usize,
-        expected_bytes: u64,
-    ) -> Arc<Self> {
-        let (started_at, progress) = (scheduler.runtime.now(), Mutex::default());
-        Arc::new(Self { scheduler, bucket_index, expected_bytes, started_at, progress })
+    pub(super) fn new(scheduler: Arc<Scheduler>, call: &Call) -> Arc<Self> {
+        Arc::new(Self {
+            started_at: scheduler.runtime.now(),
+            scheduler,
+            bucket_index: call.partition.bucket_index,
+            expected_bytes: call.expected_bytes,
+            progress: Mutex::default(),
+            stage: call.status.stage.clone(),
+        })
     }
 
     /// Completes at `deadline`, or when nothing has arrived for `idle_timeout`.
@@ -60,6 +63,7 @@ impl ProgressObserver for Transfer {
     fn record_progress(&self, byte_count: u64) {
         let now = self.scheduler.runtime.now();
         self.scheduler.outage_detector.record_answer(self.bucket_index);
+        *self.stage.lock() = ReadStage::Receiving(now);
         let mut progress = self.progress.lock();
         let (sample_start, sample_bytes) = (now + START_UP_TIME, 0);
         let progress =

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
 use coldtier_storage::{BackendError, CachedObject, Priority};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY};
@@ -32,7 +32,7 @@ async fn send_queries(fixture: &Fixture, object: &CachedObject, query_count: u64
 async fn queries_of_a_hot_object_share_large_reads() {
     let fixture = Fixture::new(LENGTH).await;
     let durations = send_queries(&fixture, &fixture.open_uncached(), 100).await;
-    assert_eq!(fixture.store.take_requests().len(), 2 * 8 + 8);
+    assert_eq!(fixture.store.take_requests().len(), 8 + 4);
     assert!(durations[0] < LATENCY * 11 / 10);
     assert!(durations.iter().all(|duration| *duration < 4 * LATENCY));
 }
@@ -53,6 +53,18 @@ async fn first_query_never_waits_for_a_large_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn query_that_follows_another_does_not_count_as_first() {
+    let fixture = Fixture::new(LENGTH).await;
+    let (object, first) = (fixture.open_uncached(), fixture.client.create_context(Priority::Query));
+    let mut second = fixture.client.create_context(Priority::Query);
+    second.follows_other_query = true;
+    let reads = [(list_rows(1), second), (list_rows(0), first)];
+    let fetches = reads.iter().map(|(ranges, context)| object.fetch_ranges(ranges, context));
+    try_join_all(fetches).await.unwrap();
+    assert_eq!(reads.map(|(_, context)| context.counters.get_request_count()), [4, 8]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_of_a_hot_object_promote_its_prefetch() {
     let fixture = Fixture::new(LENGTH).await;
     fixture.store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
@@ -67,7 +79,7 @@ async fn queries_of_a_hot_object_promote_its_prefetch() {
     object.prefetch(&[0..LENGTH]);
     let durations = send_queries(&fixture, &object, 100).await;
     assert!(durations.iter().all(|duration| *duration < 6 * LATENCY), "{durations:?}");
-    assert_eq!(fixture.store.take_requests().len(), 2 * 8 + 4);
+    assert_eq!(fixture.store.take_requests().len(), 8 + 4);
 }
 
 #[tokio::test(start_paused = true)]

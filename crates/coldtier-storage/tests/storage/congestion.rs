@@ -99,3 +99,30 @@ async fn stalled_read_is_hedged_during_congestion() {
     fixture.store.set_behaviors([Behavior::HANG]);
     assert!(time_first_query(&fixture, &[0..100]).await < 4 * LATENCY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_read_is_not_congestion() {
+    let fixture = Fixture::new(16 * MIB).await;
+    fixture.store.limit_bandwidth(20);
+    time_first_query(&fixture, &[0..MIB]).await;
+    assert!(!fixture.client.storage.is_congested(KEY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_transfers_are_congestion_only_if_the_node_runs_on_time() {
+    for is_node_delayed in [false, true] {
+        let fixture = Fixture::new(16 * MIB).await;
+        fixture.store.limit_bandwidth(200);
+        // Advancing the clock in steps makes every task late, as a shortage of CPU does.
+        let delay_tasks = async {
+            loop {
+                tokio::time::advance(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            _ = time_first_query(&fixture, &[0..16 * MIB]) => {}
+            () = delay_tasks, if is_node_delayed => {}
+        }
+        assert_eq!(fixture.client.storage.is_congested(KEY), !is_node_delayed);
+    }
+}

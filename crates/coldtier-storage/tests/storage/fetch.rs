@@ -90,8 +90,7 @@ async fn repeated_hit_across_blocks_does_not_copy() {
     fixture.check_fetch(&object, &[0..1]).await;
     let [first, second] = [(); 2].map(|()| object.get_range(1000..900_000).unwrap());
     assert_eq!(first.as_ptr(), second.as_ptr());
-    // Only the two blocks at the ends of the range remain beside the copy.
-    assert!(cache.get_metrics().memory_bytes < MIB + MIB / 2);
+    assert!(cache.get_metrics().memory_bytes < MIB + 10_000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,7 +16,7 @@ async fn loads_100_mb_within_a_second_and_only_once() {
     object.prefetch(&ranges);
     wait_for_prefetch(&object).await;
     assert!(start.elapsed() < Duration::from_millis(500));
-    assert_eq!(fixture.store.take_requests().len(), 13);
+    assert_eq!(fixture.store.take_requests().len(), 7);
     assert_eq!(fixture.count_requests(&object, &ranges).await, 0);
     object.prefetch(&ranges);
     assert!(!object.is_prefetching());

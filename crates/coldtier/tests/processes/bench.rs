@@ -25,7 +25,14 @@ async fn cold_workload_counts_one_read_for_a_small_edited_namespace() {
     assert_eq!(report["check"]["oracle_count"], 52);
     let results = &report["results"]["all"];
     assert_eq!(results["cold"]["reported_cost"]["max_round_trips"], 1);
-    // A delay of 60 ms provokes a hedge, and the budget for hedges covers under half of these reads.
+    // Each class has one query. No read is hedged before 1.75 times the store's latency of 80 ms.
+    for (name, class) in report["results"]["classes"].as_object().unwrap() {
+        assert_eq!(class["cold"]["count"], 1);
+        let latency_ms = class["cold"]["p50_ms"].as_f64().unwrap();
+        let read_count = &class["store_log"]["query"]["mean_requests"];
+        let is_hedged = read_count == 2.0 && latency_ms > 140.0;
+        assert!(read_count == 1.0 || is_hedged, "{name} took {read_count} reads, {latency_ms} ms");
+    }
     let mean_requests = results["store_log"]["query"]["mean_requests"].as_f64().unwrap();
     assert!((1.0..1.5).contains(&mean_requests), "mean_requests is {mean_requests}");
     assert_eq!(results["cold"]["cache_hit_count"], 0);

@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use coldtier_bench::client::decode_rows;
 use coldtier_bench::{Disk, LocalCluster};
 use coldtier_simstore::{Fault, FaultKind};
 
@@ -56,16 +55,8 @@ async fn disk_cache_survives_sigkill_and_its_damage_costs_only_requests() {
     store.set_faults(&Vec::from_iter(faults)).await.unwrap();
     cluster.restart_node(0, Disk::Kept).await.unwrap();
     let recovered_bytes = read_metric(&cluster, "disk_cache_bytes").await;
-    let (client, scan) = (create_client(&cluster), namespace.build_scan());
-    wait_until("the disk supplies a whole scan", async || {
-        let response = match client.send_query(0, &namespace.name, &scan).await {
-            Err(error) if error.to_string().contains("status 403") => return false,
-            result => result.unwrap(),
-        };
-        namespace.oracle.verify_response(&scan, &decode_rows(&response.body).unwrap()).unwrap();
-        true
-    })
-    .await;
+    let scan = namespace.build_scan();
+    namespace.verify_query(&scan).await;
     store.set_faults(&[]).await.unwrap();
     let vector_bytes = 4000 * 768 * 2;
     assert!(recovered_bytes > vector_bytes, "recovered {recovered_bytes} bytes");

@@ -10,8 +10,6 @@ use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count
 use crate::support::{read_node_metric, reserve_cluster_cores, start_cluster, wait_until};
 
 const RECALL_QUERY_COUNT: u64 = 30;
-const HEDGE_METRIC: &str = "storage_hedges_total";
-const SPLIT_METRIC: &str = "storage_split_reads_total";
 
 struct Budget {
     row_count: usize,
@@ -94,9 +92,9 @@ fn is_query_read(entry: &&LogEntry) -> bool {
     entry.priority.as_deref() == Some("query")
 }
 
-async fn sum_metric(cluster: &LocalCluster, name: &str) -> u64 {
+async fn count_hedges(cluster: &LocalCluster) -> u64 {
     let indexes = 0..cluster.get_node_urls().len();
-    let counts = indexes.map(|index| read_node_metric(cluster, index, name));
+    let counts = indexes.map(|index| read_node_metric(cluster, index, "storage_hedges_total"));
     futures::future::join_all(counts).await.into_iter().sum()
 }
 
@@ -160,8 +158,7 @@ impl Namespace {
         search: Search,
     ) -> f64 {
         let query = self.build_query(search, 0);
-        let previous_hedge_count = sum_metric(cluster, HEDGE_METRIC).await;
-        let previous_split_count = sum_metric(cluster, SPLIT_METRIC).await;
+        let previous_hedge_count = count_hedges(cluster).await;
         let log_query = self.start_log_query(store).await;
         let response = client.send_query(node_index, &self.name, &query).await.unwrap();
         let log = store.get_log(&log_query).await.unwrap().entries;
@@ -170,16 +167,14 @@ impl Namespace {
         let context = format!("{search:?} query on {}: {requests:#?}", self.name);
         // A duplicate or abandoned read looks like a hedge, so the node must have counted each one.
         let omitted_count = log.iter().filter(is_query_read).count() - requests.len();
-        let hedge_count = sum_metric(cluster, HEDGE_METRIC).await - previous_hedge_count;
+        let hedge_count = count_hedges(cluster).await - previous_hedge_count;
         assert!(omitted_count as u64 <= hedge_count, "{hedge_count} hedges in {log:#?}");
         let round_trip_count = count_round_trips(&requests);
         assert!((1..=self.budget.round_trip_count).contains(&round_trip_count), "{context}");
         let Budget { request_count, hybrid_request_count, megabytes, .. } = *self.budget;
         let request_limit =
             if search == Search::Hybrid { hybrid_request_count } else { request_count };
-        // On a busy machine transfers are slow, and a node then trades requests for bytes.
-        let split_count = sum_metric(cluster, SPLIT_METRIC).await - previous_split_count;
-        assert!(requests.len() <= request_limit + split_count as usize, "{context}");
+        assert!(requests.len() <= request_limit, "{context}");
         let byte_count: u64 = requests.iter().map(|request| request.response_bytes).sum();
         assert!(byte_count as f64 <= megabytes * 1e6, "{context}");
         assert_eq!(response.performance.storage_round_trips, round_trip_count as u64, "{context}");

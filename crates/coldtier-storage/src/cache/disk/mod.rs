@@ -13,9 +13,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
-use coldtier_runtime::{BlockingClass, Runtime};
+use coldtier_runtime::{BlockingClass, Instant, Runtime};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -25,7 +24,6 @@ use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
 use super::{CacheMetrics, DiskCacheConfig};
-use crate::RequestContext;
 
 const BYTES_PER_SLOT: u64 = 32 << 10;
 /// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
@@ -36,8 +34,6 @@ const WRITE_BACKLOG_MAX: usize = 192 << 20;
 const READS_PER_JOB: usize = 64;
 /// Up to 512 reads reach the device at once. More threads would only keep more allocator pages.
 const CONCURRENT_READ_JOBS_MAX: usize = 8;
-/// After this time the store is faster than a stalled disk.
-const READ_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(super) struct DiskCache {
     runtime: Runtime,
@@ -122,11 +118,10 @@ impl DiskCache {
         self: &Arc<Self>,
         object_id: u128,
         ranges: &[Range<u64>],
-        context: &RequestContext,
+        deadline: Instant,
+        pool: BlockingClass,
     ) -> Vec<Block> {
         let reads = self.plan_reads(object_id, ranges);
-        let deadline = context.deadline.min(self.runtime.now() + READ_TIMEOUT);
-        let pool = context.priority.select_disk_pool();
         let readers = if pool == BlockingClass::Disk { &self.readers } else { &self.bulk_readers };
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
