@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_index::model::bind::bind_write;
-use coldtier_index::model::{Schema, WriteRequest};
+use coldtier_index::model::{IndexError, Schema, WriteRequest};
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{Priority, RequestContext};
@@ -24,7 +24,7 @@ use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
 use crate::segment_writer::{NewSegment, SegmentOutput, select_build_pool};
-use crate::{Engine, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
@@ -180,6 +180,21 @@ impl PreparedWrite {
         }
     }
 
+    /// The build of an index starts after its commit, so no retry helps the write that enables it.
+    fn convert_index_error(&self, error: EngineError) -> EngineError {
+        match (&error, &self.base_schema) {
+            (EngineError::Index(IndexError::IndexNotReady { attribute }), Some(base))
+                if base.attributes.get(attribute) != self.schema.attributes.get(attribute) =>
+            {
+                EngineError::InvalidRequest(format!(
+                    "a filter needs the index of attribute {attribute:?} that the same write \
+                     changes; send the schema change first"
+                ))
+            }
+            _ => error,
+        }
+    }
+
     async fn resolve(
         &self,
         scope: &CommitScope<'_>,
@@ -199,7 +214,8 @@ impl PreparedWrite {
         );
         let resolution = executor
             .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
-            .await?;
+            .await
+            .map_err(|error| self.convert_index_error(error))?;
         engine.prefetch_after_miss(namespace, segments, &executor);
         Ok(resolution)
     }

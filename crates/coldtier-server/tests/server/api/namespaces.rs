@@ -184,7 +184,10 @@ async fn a_query_gets_409_until_its_new_index_is_built() {
     let create_row = |id: u64| json!({"id": id, "vector": [id, 0], "path": format!("src/{id}")});
     node.write(json!({"upsert_rows": Vec::from_iter((5..40_000).map(create_row))})).await;
     node.delay_storage();
-    node.write(json!({"schema": {"path": {"full_text_search": {"tokenizer": "code"}}}})).await;
+    let schema = json!({"path": {"full_text_search": {"tokenizer": "code"}}});
+    let write = json!({"schema": schema, "delete_by_filter": ["path", "ContainsAnyToken", "docs"]});
+    node.post(NAMESPACE_PATH, write).await.assert_error(400, "send the schema change first");
+    node.write(json!({"schema": schema})).await;
     let query = json!({"rank_by": ["path", "BM25", "docs"], "top_k": 10});
     let reply = node.post("/v2/namespaces/documents/query", query.clone()).await;
     reply.assert_error(409, "path");
