@@ -157,8 +157,8 @@ impl ServeArgs {
         if let Some(name) = &self.node_name {
             config.cluster.name = name.clone();
         }
-        let scratch_directory = self.cache_dir.join("scratch");
-        // A killed process leaves its scratch files behind.
+        let scratch_directory = self.cache_dir.join("coldtier-scratch");
+        // A killed process leaves its scratch files behind. `--cache-dir` may hold other directories.
         std::fs::remove_dir_all(&scratch_directory).ok();
         if let Err(error) = std::fs::create_dir_all(&scratch_directory) {
             tracing::warn!(path = %scratch_directory.display(), %error, "cannot create the scratch directory");

@@ -1,5 +1,6 @@
 //! Builds the backend from the command line and the `AWS_*` environment variables.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -121,9 +122,16 @@ impl StoreArgs {
             max_idle_connections: (IDLE_CONNECTIONS_MAX / self.stores.len().max(1))
                 .max(IDLE_CONNECTIONS_PER_BUCKET_MIN),
         };
+        let mut locations = HashSet::new();
         let parse = |store: &String| {
-            parse_store(store, defaults.clone())
-                .map_err(|reason| SetupError::InvalidStore { store: store.clone(), reason })
+            let reject = |reason| SetupError::InvalidStore { store: store.clone(), reason };
+            let config = parse_store(store, defaults.clone()).map_err(reject)?;
+            let S3Config { endpoint, bucket, prefix, .. } = config.clone();
+            // Its first occurrence would record a bucket count that no valid list has.
+            match locations.insert((endpoint, bucket, prefix)) {
+                true => Ok(config),
+                false => Err(reject("it occurs twice".to_owned())),
+            }
         };
         self.stores.iter().map(parse).collect()
     }
@@ -164,7 +172,10 @@ mod tests {
     ];
 
     fn parse(store: &str, variables: &[(&str, &str)]) -> Result<S3Config, SetupError> {
-        let args = StoreArgs { stores: vec![store.to_owned()], instance_credentials: false };
+        let args = StoreArgs {
+            stores: store.split(',').map(str::to_owned).collect(),
+            instance_credentials: false,
+        };
         let get_variable = |name: &str| {
             variables.iter().find(|(key, _)| *key == name).map(|(_, value)| value.to_string())
         };
@@ -183,6 +194,8 @@ mod tests {
     fn rejects_missing_keys_and_invalid_urls() {
         assert_eq!(parse("s3://data", &VARIABLES[1..]).err(), Some(SetupError::MissingCredentials));
         assert!(parse("s3://data", &VARIABLES[..3]).is_err());
+        assert!(parse("s3://data/a,s3://data/b", &VARIABLES).is_ok());
+        assert!(parse("s3://data/a,s3://data/a/", &VARIABLES).is_err());
         for store in ["data", "gs://data", "s3:///a", "s3://data?x=1", "s3://data?endpoint=x"] {
             assert!(matches!(parse(store, &VARIABLES), Err(SetupError::InvalidStore { .. })));
         }

@@ -86,6 +86,10 @@ impl ApiClient {
     }
 
     fn build_request(&self, method: Method, path: &[&str]) -> Result<RequestBuilder> {
+        // The URL would lose such a segment, and so name another route.
+        if let Some(name) = path.iter().find(|segment| matches!(**segment, "." | "..")) {
+            anyhow::bail!("the namespace {name:?} cannot be part of a URL");
+        }
         let mut url = self.connection.url.clone();
         url.path_segments_mut()
             .map_err(|()| anyhow!("--url has no host"))?
