@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coldtier_index::model::{BoundWrite, Document, Id, Patch, Result, WriteRequest};
+use coldtier_index::model::bind::check_patched_document;
+use coldtier_index::model::{BoundWrite, Document, Id, Patch, Result, Value, WriteRequest};
 use coldtier_index::plan::Reader;
 use coldtier_index::query::Condition;
 use coldtier_index::segment::Snapshot;
@@ -18,6 +19,8 @@ use crate::WriteOutcome;
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
 const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
+/// Each row gets a copy of the patch. Together they are no larger than the largest write body.
+const PATCH_BY_FILTER_BYTES_MAX: usize = 256 << 20;
 
 /// The operations of a write.
 pub(super) struct RowOperations {
@@ -93,7 +96,7 @@ pub(super) async fn resolve_write(
     outcome.row_counts.deleted = count_rows(&deleted_rows);
     patched_rows.iter_mut().zip(&deleted_rows).for_each(|(patched, deleted)| *patched -= deleted);
     let (row_count_max, allow_partial) =
-        (PATCH_BY_FILTER_ROW_COUNT_MAX, operations.allow_partial_patch);
+        (compute_patch_row_limit(bound), operations.allow_partial_patch);
     outcome.row_counts.has_remaining |=
         limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
     for address in &mut addresses {
@@ -121,7 +124,19 @@ pub(super) async fn resolve_write(
         list_addresses(&patched_rows).for_each(|address| resolver.patch_row(address, patch));
     }
     resolver.apply_operations_by_id(addresses)?;
-    Ok(resolver.finish())
+    let resolution = resolver.finish();
+    resolution.patched_documents.iter().try_for_each(check_patched_document)?;
+    Ok(resolution)
+}
+
+fn compute_patch_row_limit(write: &BoundWrite) -> u64 {
+    let values = write.patch_by_filter.iter().flat_map(|(_, patch)| patch);
+    let sizes = values.map(|(_, value)| match value {
+        Value::Array(elements) => value.get_logical_size() + size_of_val(&elements[..]),
+        _ => value.get_logical_size() + size_of_val(value),
+    });
+    let row_count = PATCH_BY_FILTER_BYTES_MAX.div_ceil(sizes.sum::<usize>().max(1));
+    PATCH_BY_FILTER_ROW_COUNT_MAX.min(row_count as u64)
 }
 
 /// Applies operations to the documents that were read for them.

@@ -25,7 +25,7 @@ use std::fmt::Display;
 
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
-pub use write::bind_write;
+pub use write::{bind_write, check_patched_document};
 
 use super::limits::NAME_BYTES_MAX;
 use super::{Filter, IndexError, Result, Schema, quote_text};

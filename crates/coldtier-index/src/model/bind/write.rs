@@ -29,6 +29,17 @@ pub fn bind_write(
     Ok((schema, write))
 }
 
+/// Checks the result of a patch, which may be larger than the patch and the earlier document.
+pub fn check_patched_document(document: &Document) -> Result<()> {
+    check_document_size(&document.attributes)
+        .map_err(|error| add_context(error, format_args!("patch of id {}", document.id)))
+}
+
+fn check_document_size(values: &Patch) -> Result<()> {
+    let size = values.iter().map(|(_, value)| value.get_logical_size()).sum();
+    check_limit("the document's size in bytes", size, DOCUMENT_BYTES_MAX)
+}
+
 fn check_unique_ids(write: &BoundWrite) -> Result<()> {
     let upsert_ids = write.upserts.iter().map(|document| &document.id);
     let mut ids = upsert_ids.chain(write.patches.iter().map(|(id, _)| id)).chain(&write.deletes);
@@ -117,8 +128,7 @@ impl WriteBinder<'_> {
             })?;
             bound.insert(index, (attribute.id, value));
         }
-        let size = bound.iter().map(|(_, value)| value.get_logical_size()).sum();
-        check_limit("the document's size in bytes", size, DOCUMENT_BYTES_MAX)?;
+        check_document_size(&bound)?;
         Ok(bound)
     }
 

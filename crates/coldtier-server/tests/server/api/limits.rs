@@ -56,3 +56,21 @@ async fn query_vectors_accept_only_json_numbers() {
         node.send_request("POST", QUERY_PATH, &[], body).await.assert_error(400, "invalid JSON");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn patches_are_bounded_by_the_size_of_their_results() {
+    let (node, value) = (TestNode::start().await, "x".repeat(8 << 20));
+    let names = Vec::from_iter((0..9).map(|index| format!("a{index}")));
+    let config = json!({"type": "string", "filterable": false});
+    let schema = serde_json::Value::from_iter(names.iter().map(|name| (name, config.clone())));
+    node.write(json!({"schema": schema, "upsert_columns": {"id": Vec::from_iter(0..40)}})).await;
+    let patch = json!({"filters": ["And", []], "patch": {"a0": value}});
+    let reply = node.post(NAMESPACE_PATH, json!({"patch_by_filter": patch})).await;
+    reply.assert_error(400, "matches 40 rows, above the limit of 32");
+
+    let mut row = serde_json::Value::from_iter(names[1..].iter().map(|name| (name, &*value)));
+    row["id"] = json!(0);
+    node.write(json!({"upsert_rows": [row]})).await;
+    let reply = node.post(NAMESPACE_PATH, json!({"patch_rows": [{"id": 0, "a0": "x"}]})).await;
+    reply.assert_error(400, "patch of id 0: the document's size in bytes is 67108865");
+}
