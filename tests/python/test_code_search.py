@@ -74,6 +74,8 @@ def test_path_starts_at_the_working_directory(tmp_path: Path) -> None:
     root = tmp_path.resolve()
     for path, expected in [("a/", "src/a"), (".", "src"), ("../*.py", "*.py"), ("..", None)]:
         assert checkout.resolve_path(root, root / "src", path) == expected
+    (root / "[id]").mkdir()
+    assert checkout.resolve_path(root, root, "[id]") == r"\[id\]"
     with pytest.raises(checkout.CheckoutError, match="outside the checkout"):
         checkout.resolve_path(root, root, "..")
 

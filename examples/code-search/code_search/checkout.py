@@ -68,11 +68,15 @@ def find_checkout_root(directory: Path) -> Path:
 
 
 def resolve_path(root: Path, directory: Path, path: str) -> str | None:
-    """Converts `path`, which starts at `directory`, to start at `root`. `root` itself is `None`."""
+    """Converts `path`, which starts at `directory`, to a glob from `root`; `None` for `root`."""
     resolved_path = (directory / path).resolve()
     if not resolved_path.is_relative_to(root):
         raise CheckoutError(f"path {resolved_path} is outside the checkout {root}")
-    return None if resolved_path == root else resolved_path.relative_to(root).as_posix()
+    if resolved_path == root:
+        return None
+    pattern = resolved_path.relative_to(root).as_posix()
+    # An existing name such as `app/[id]` is literal.
+    return re.sub(r"[][*?{}\\]", r"\\\g<0>", pattern) if resolved_path.exists() else pattern
 
 
 def read_source_files(root: Path) -> Iterator[SourceFile]:
