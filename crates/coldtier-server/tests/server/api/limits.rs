@@ -1,4 +1,4 @@
-//! Each limit of a query admits its stated value and refuses the next one.
+//! Each limit admits its stated value and refuses a larger one.
 
 use serde_json::{Value, json};
 
@@ -62,13 +62,13 @@ async fn patches_are_bounded_by_the_size_of_their_results() {
     let (node, value) = (TestNode::start().await, "x".repeat(8 << 20));
     let names = Vec::from_iter((0..9).map(|index| format!("a{index}")));
     let config = json!({"type": "string", "filterable": false});
-    let schema = serde_json::Value::from_iter(names.iter().map(|name| (name, config.clone())));
+    let schema = Value::from_iter(names.iter().map(|name| (name, config.clone())));
     node.write(json!({"schema": schema, "upsert_columns": {"id": Vec::from_iter(0..40)}})).await;
     let patch = json!({"filters": ["And", []], "patch": {"a0": value}});
     let reply = node.post(NAMESPACE_PATH, json!({"patch_by_filter": patch})).await;
     reply.assert_error(400, "matches 40 rows, above the limit of 32");
 
-    let mut row = serde_json::Value::from_iter(names[1..].iter().map(|name| (name, &*value)));
+    let mut row = Value::from_iter(names[1..].iter().map(|name| (name, &*value)));
     row["id"] = json!(0);
     node.write(json!({"upsert_rows": [row]})).await;
     let reply = node.post(NAMESPACE_PATH, json!({"patch_rows": [{"id": 0, "a0": "x"}]})).await;
