@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::weighted_sum::{BlockScorer, ClauseCursor, WeightedSum};
+use super::weighted_sum::{BlockScorer, ClauseCursor, ScoreBounds, WeightedSum};
 use crate::model::Result;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
@@ -138,7 +138,7 @@ impl<'a> Window<'a> {
         while index < cursors.len()
             && self.remaining_weights[index] >= self.threshold * SCAN_END_FRACTION
         {
-            self.scan_clause(&mut cursors[index], ordinals.clone())?;
+            self.scan_clause(&mut cursors[index], index, ordinals.clone())?;
             index += 1;
         }
         let mut candidates = self.take_candidates(ordinals.start, index);
@@ -150,15 +150,26 @@ impl<'a> Window<'a> {
         Ok(candidates)
     }
 
-    fn scan_clause(&mut self, cursor: &mut ClauseCursor<'_>, ordinals: Range<u32>) -> Result<()> {
-        let (start, threshold) = (ordinals.start, self.threshold);
-        cursor.scan_rows(ordinals, &mut self.block_scorer, |ordinals, scores| {
-            add_scores(&mut self.scores, start, (ordinals, scores), threshold, |ordinal| {
+    fn scan_clause(
+        &mut self,
+        cursor: &mut ClauseCursor<'_>,
+        index: usize,
+        ordinals: Range<u32>,
+    ) -> Result<()> {
+        let start = ordinals.start;
+        let bounds =
+            ScoreBounds { min_score: self.get_min_partial_score(index), threshold: self.threshold };
+        cursor.scan_rows(
+            ordinals,
+            &mut self.block_scorer,
+            &mut self.scores,
+            bounds,
+            |ordinal| {
                 if self.matches.contains(ordinal) {
                     self.leaders.push((ordinal - start) as usize);
                 }
-            });
-        })?;
+            },
+        )?;
         self.selection_buffer.clear();
         self.selection_buffer.extend(self.leaders.iter().map(|&offset| self.scores[offset]));
         self.raise_threshold();
@@ -208,29 +219,13 @@ impl<'a> Window<'a> {
         self.selection_buffer.extend(scores.filter(|&score| score > self.threshold));
         self.raise_threshold();
         let min_score = self.get_min_partial_score(index);
-        candidates.retain(|&(_, score)| score >= min_score);
-    }
-}
-
-/// Adds `scores` to the `partial_scores` of `ordinals`, and calls `visit_leader` with each ordinal
-/// whose score thereby exceeds `threshold`. `partial_scores` begins at ordinal `start`.
-#[inline(never)]
-fn add_scores(
-    partial_scores: &mut [f64],
-    start: u32,
-    (ordinals, scores): (&[u32], &[f64]),
-    threshold: f64,
-    mut visit_leader: impl FnMut(u32),
-) {
-    for (&ordinal, score) in ordinals.iter().zip(scores) {
-        let partial_score = &mut partial_scores[(ordinal - start) as usize];
-        let previous = *partial_score;
-        *partial_score += score;
-        if *partial_score > threshold {
-            std::hint::cold_path();
-            if previous <= threshold {
-                visit_leader(ordinal);
-            }
+        // `retain` would branch on an unpredictable condition.
+        let mut retained_count = 0;
+        for index in 0..candidates.len() {
+            let candidate = candidates[index];
+            candidates[retained_count] = candidate;
+            retained_count += usize::from(candidate.1 >= min_score);
         }
+        candidates.truncate(retained_count);
     }
 }

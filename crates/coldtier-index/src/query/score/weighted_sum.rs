@@ -63,8 +63,7 @@ impl LengthNorms {
 pub(super) struct BlockScorer<'a> {
     /// The rows to score, if so few match that removing the others first is faster.
     filter: Option<&'a RowSet>,
-    ordinals: [u32; BLOCK_LENGTH],
-    frequencies: [u32; BLOCK_LENGTH],
+    selected: [[u32; BLOCK_LENGTH]; 2],
     length_elements: [u32; BLOCK_LENGTH],
     scores: [f64; BLOCK_LENGTH],
 }
@@ -73,29 +72,27 @@ impl<'a> BlockScorer<'a> {
     pub(super) fn new(matches: Option<&'a RowSet>) -> Self {
         Self {
             filter: matches.filter(|rows| rows.count_rows() < rows.get_capacity() as usize / 2),
-            ordinals: [0; _],
-            frequencies: [0; _],
+            selected: [[0; _]; _],
             length_elements: [0; _],
             scores: [0.0; _],
         }
     }
 
-    /// Returns the ordinals and the scores of at least the matching postings.
+    /// Returns the ordinals and the scores of at least the matching postings that `is_competitive`,
+    /// if given, accepts.
     fn score_postings<'b>(
         &'b mut self,
-        (mut ordinals, mut frequencies): (&'b [u32], &'b [u32]),
+        mut postings: (&'b [u32], &'b [u32]),
         weight: f64,
         norms: &LengthNorms,
+        is_competitive: Option<impl Fn(u32) -> bool>,
     ) -> (&'b [u32], &'b [f64]) {
-        if let Some(filter) = self.filter {
-            let mut count = 0;
-            for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-                self.ordinals[count % BLOCK_LENGTH] = ordinal;
-                self.frequencies[count % BLOCK_LENGTH] = frequency;
-                count += usize::from(filter.contains(ordinal));
-            }
-            (ordinals, frequencies) = (&self.ordinals[..count], &self.frequencies[..count]);
+        if let Some(is_competitive) = is_competitive {
+            postings = select_postings(postings, &mut self.selected, is_competitive);
+        } else if let Some(filter) = self.filter {
+            postings = select_postings(postings, &mut self.selected, |row| filter.contains(row));
         }
+        let (ordinals, frequencies) = postings;
         norms.lengths.gather_elements(ordinals, &mut self.length_elements);
         let scores = &mut self.scores[..ordinals.len()];
         let inputs = frequencies.iter().zip(&self.length_elements);
@@ -110,6 +107,22 @@ impl<'a> BlockScorer<'a> {
         );
         (ordinals, scores)
     }
+}
+
+/// Copies to `buffers` the ordinals and the frequencies of the postings that `is_selected` accepts.
+#[inline(always)]
+fn select_postings<'a>(
+    (ordinals, frequencies): (&[u32], &[u32]),
+    buffers: &'a mut [[u32; BLOCK_LENGTH]; 2],
+    is_selected: impl Fn(u32) -> bool,
+) -> (&'a [u32], &'a [u32]) {
+    let mut count = 0;
+    for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
+        buffers[0][count % BLOCK_LENGTH] = ordinal;
+        buffers[1][count % BLOCK_LENGTH] = frequency;
+        count += usize::from(is_selected(ordinal));
+    }
+    (&buffers[0][..count], &buffers[1][..count])
 }
 
 impl WeightedSum {
@@ -166,11 +179,8 @@ impl WeightedSum {
     fn score_range(&self, segment_index: usize, ordinals: Range<u32>) -> Result<Vec<f64>> {
         let (mut totals, mut scorer) = (vec![0.0; ordinals.len()], BlockScorer::new(None));
         for mut cursor in self.open_cursors(segment_index) {
-            cursor.scan_rows(ordinals.clone(), &mut scorer, |rows, scores| {
-                for (&row, score) in rows.iter().zip(scores) {
-                    totals[(row - ordinals.start) as usize] += score;
-                }
-            })?;
+            let bounds = ScoreBounds { min_score: 0.0, threshold: f64::INFINITY };
+            cursor.scan_rows(ordinals.clone(), &mut scorer, &mut totals, bounds, |_| ())?;
         }
         Ok(totals)
     }
@@ -187,6 +197,15 @@ impl Clause {
     }
 }
 
+/// The partial scores that decide what a scan does with a row.
+#[derive(Clone, Copy)]
+pub(super) struct ScoreBounds {
+    /// A row below this score cannot be in the result, so the scan may skip it.
+    pub(super) min_score: f64,
+    /// The scan reports the rows that it lifts above this score.
+    pub(super) threshold: f64,
+}
+
 /// A forward cursor over the rows of a clause in one segment.
 pub(super) struct ClauseCursor<'a> {
     pub(super) weight: f64,
@@ -195,15 +214,17 @@ pub(super) struct ClauseCursor<'a> {
 }
 
 impl ClauseCursor<'_> {
-    /// Calls `visit` with the ordinals and the scores of at least the matching rows in `ordinals`,
-    /// at most [`BLOCK_LENGTH`] at a time.
+    /// Adds the clause to the `partial_scores` of at least the matching rows of `ordinals` that have
+    /// `min_score`, and calls `visit_leader` with each ordinal that thereby exceeds `threshold`.
     pub(super) fn scan_rows(
         &mut self,
         ordinals: Range<u32>,
         scorer: &mut BlockScorer<'_>,
-        mut visit: impl FnMut(&[u32], &[f64]),
+        partial_scores: &mut [f64],
+        ScoreBounds { min_score, threshold }: ScoreBounds,
+        mut visit_leader: impl FnMut(u32),
     ) -> Result<()> {
-        let weight = self.weight;
+        let (weight, start) = (self.weight, ordinals.start);
         let (postings, norms) = match self.source {
             Source::Term(postings, norms) => (postings, norms),
             Source::Rows(rows) => {
@@ -212,7 +233,14 @@ impl ClauseCursor<'_> {
                 while selected.peek().is_some() {
                     block.clear();
                     block.extend(selected.by_ref().take(BLOCK_LENGTH));
-                    visit(&block, &[weight; BLOCK_LENGTH][..block.len()]);
+                    let scores = &[weight; BLOCK_LENGTH][..block.len()];
+                    add_scores(
+                        partial_scores,
+                        start,
+                        (&block, scores),
+                        threshold,
+                        &mut visit_leader,
+                    );
                 }
                 return Ok(());
             }
@@ -225,8 +253,11 @@ impl ClauseCursor<'_> {
                     _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
                 };
                 let postings = (&block[..length], frequencies);
-                let (rows, scores) = scorer.score_postings(postings, weight, norms);
-                visit(rows, scores);
+                let is_competitive =
+                    |ordinal: u32| partial_scores[(ordinal - start) as usize] >= min_score;
+                let is_competitive = (min_score > 0.0).then_some(is_competitive);
+                let scored = scorer.score_postings(postings, weight, norms, is_competitive);
+                add_scores(partial_scores, start, scored, threshold, &mut visit_leader);
                 cursor.advance_by(length)?;
             }
             Ok(())
@@ -255,5 +286,28 @@ impl ClauseCursor<'_> {
             }
             Ok(())
         })
+    }
+}
+
+/// Adds `scores` to the `partial_scores` of `ordinals`, and calls `visit_leader` with each ordinal
+/// whose score thereby exceeds `threshold`. `partial_scores` begins at ordinal `start`.
+#[inline(never)]
+fn add_scores(
+    partial_scores: &mut [f64],
+    start: u32,
+    (ordinals, scores): (&[u32], &[f64]),
+    threshold: f64,
+    mut visit_leader: impl FnMut(u32),
+) {
+    for (&ordinal, score) in ordinals.iter().zip(scores) {
+        let partial_score = &mut partial_scores[(ordinal - start) as usize];
+        let previous = *partial_score;
+        *partial_score += score;
+        if *partial_score > threshold {
+            std::hint::cold_path();
+            if previous <= threshold {
+                visit_leader(ordinal);
+            }
+        }
     }
 }
