@@ -10,6 +10,7 @@ use coldtier_index::model::Schema;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{LiveSegment, Segment};
+use postcard::ser_flavors::Size;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,7 +56,9 @@ impl Head {
             read_only: contents.read_only,
         });
         let record = HeadRecord { log: Cow::Borrowed(&self.log), contents };
-        let header = [MAGIC, &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut header = [MAGIC, &FORMAT_VERSION.to_le_bytes()].concat();
+        let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
+        header.reserve_exact(record_size + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()

@@ -49,15 +49,14 @@ impl SymbolTable {
         let mut output = vec![0; length + SYMBOL_LENGTH_MAX];
         let (mut codes, mut position) = (codes.iter(), 0);
         while let Some(&code) = codes.next() {
-            let symbol = match self.0.get(usize::from(code)) {
-                Some(symbol) => *symbol,
-                None if code == ESCAPE_CODE => {
-                    Symbol { bytes: [*codes.next()?; SYMBOL_LENGTH_MAX], length: 1 }
-                }
-                None => return None,
-            };
-            output.get_mut(position..position + SYMBOL_LENGTH_MAX)?.copy_from_slice(&symbol.bytes);
-            position += usize::from(symbol.length);
+            let destination = output.get_mut(position..position + SYMBOL_LENGTH_MAX)?;
+            if let Some(symbol) = self.0.get(usize::from(code)) {
+                destination.copy_from_slice(&symbol.bytes);
+                position += usize::from(symbol.length);
+            } else {
+                destination[0] = *codes.next().filter(|_| code == ESCAPE_CODE)?;
+                position += 1;
+            }
         }
         output.truncate(length);
         (position == length).then_some(output)

@@ -1,5 +1,6 @@
 //! The responses to queries and writes, serialized straight from the model's types.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use base64::Engine as _;
@@ -10,9 +11,14 @@ use coldtier_index::model::{
 };
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
+use serde_json::value::RawValue;
 
 use super::vector::encode_base64_vector;
 use super::write::WriteSummary;
+
+/// The lengths of the strings that are escaped with SIMD. That takes a buffer of six times the
+/// length, which a short string does not repay and a long one cannot afford.
+const SIMD_ESCAPE_LENGTHS: Range<usize> = 128..64 << 10;
 
 /// The form of vectors in a response. Base64 holds little-endian elements of the column's type.
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -45,7 +51,7 @@ impl Serialize for WireValue<'_> {
             Value::Int(value) => value.serialize(serializer),
             Value::Uint(value) => value.serialize(serializer),
             Value::Float(value) => value.serialize(serializer),
-            Value::String(value) => value.serialize(serializer),
+            Value::String(value) => serialize_string(value, serializer),
             Value::Uuid(value) => format_uuid(*value).serialize(serializer),
             Value::Datetime(value) => format_datetime(*value).serialize(serializer),
             Value::Bytes(value) => BASE64_STANDARD.encode(value).serialize(serializer),
@@ -57,6 +63,14 @@ impl Serialize for WireValue<'_> {
             },
         }
     }
+}
+
+fn serialize_string<S: Serializer>(text: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    if !SIMD_ESCAPE_LENGTHS.contains(&text.len()) {
+        return serializer.serialize_str(text);
+    }
+    // SAFETY: `escape` returns one JSON string, with its quotes.
+    unsafe { RawValue::from_string_unchecked(json_escape_simd::escape(text)) }.serialize(serializer)
 }
 
 fn encode_stored_vector(vector: &Vector) -> String {
@@ -266,4 +280,20 @@ pub(in crate::api) fn encode_write_response(
         billing: serde_json::json!({"billable_logical_bytes_written": summary.logical_bytes}),
         performance: serde_json::json!({"server_total_ms": total_time.as_millis() as u64}),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn escapes_strings_like_serde_json(text in r#"[\x00-\x7f"\\é😀]{0,400}"#) {
+            let value = Value::String(text.clone());
+            let encoded = serde_json::to_string(&WireValue(&value, VectorEncoding::Float))?;
+            prop_assert_eq!(encoded, serde_json::to_string(&text)?);
+        }
+    }
 }
