@@ -4,6 +4,7 @@
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
 mod account;
+mod connection_budget;
 mod instant;
 mod moving_rate;
 mod system;
@@ -19,6 +20,7 @@ use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
 pub use account::CpuAccount;
+pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;
 pub use moving_rate::MovingRate;
 pub use system::SystemPlatform;

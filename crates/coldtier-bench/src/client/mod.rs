@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use coldtier_runtime::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -33,6 +34,9 @@ pub enum RequestError {
     /// No complete response arrived.
     #[error("no response")]
     Transport(#[from] reqwest::Error),
+    /// The request was not sent, because the node has too many unanswered ones.
+    #[error("not sent: the node holds its whole share of the client's file descriptors")]
+    ConnectionLimit,
     /// The response had an error status.
     #[error("status {status}: {message}")]
     Status {
@@ -52,12 +56,13 @@ impl RequestError {
         match self {
             Self::Transport(error) => !error.is_connect(),
             Self::Status { status, .. } => *status >= 500,
+            Self::ConnectionLimit => false,
             Self::Json(_) => true,
         }
     }
 
     fn is_retryable(&self) -> bool {
-        matches!(self, Self::Transport(_) | Self::Status { status: 408 | 409 | 429 | 500.., .. })
+        matches!(self, Self::Transport(_) | Self::ConnectionLimit | Self::Status { status: 408 | 409 | 429 | 500.., .. })
     }
 }
 
@@ -65,6 +70,7 @@ impl RequestError {
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    connections: Arc<ConnectionBudget>,
     node_urls: Arc<[String]>,
     /// By node: whether it failed its last health check.
     is_excluded: Arc<[AtomicBool]>,
@@ -77,8 +83,13 @@ pub struct Client {
 impl Client {
     /// Creates a client of the nodes at `node_urls`, of which there must be at least one.
     pub fn new(node_urls: &[String], api_key: Option<&str>) -> Result<Self, RequestError> {
+        // Requests in flight get half of the descriptors, and idle connections a quarter.
+        let descriptor_limit = get_descriptor_limit();
+        let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
+        let idle_count_per_node = (descriptor_limit / 4).div_ceil(node_urls.len());
         Ok(Self {
-            http: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
+            http: builder.pool_max_idle_per_host(idle_count_per_node).build()?,
+            connections: Arc::new(ConnectionBudget::new(descriptor_limit / 2)),
             node_urls: node_urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             is_excluded: node_urls.iter().map(|_| AtomicBool::new(false)).collect(),
             unready_nodes: Arc::default(),
@@ -177,6 +188,7 @@ impl Client {
         idempotency_key: Option<&str>,
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
+        let _permit = self.reserve_connection(node_index)?;
         let mut request = self.build_request(node_index, Method::POST, route, body);
         if let Some(key) = idempotency_key {
             request = request.header("Idempotency-Key", key);
@@ -192,7 +204,9 @@ impl Client {
         body: Bytes,
         timeout: Duration,
     ) -> Result<(), RequestError> {
-        let request = self.build_request(self.choose_node(), Method::POST, route, body);
+        let node_index = self.choose_node();
+        let _permit = self.reserve_connection(node_index)?;
+        let request = self.build_request(node_index, Method::POST, route, body);
         let mut response = request.timeout(timeout).send().await?;
         while response.status().is_success() && response.chunk().await?.is_some() {}
         read_response(response).await.map(drop)
@@ -296,7 +310,13 @@ impl Client {
         route: &str,
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
+        let _permit = self.reserve_connection(node_index)?;
         read_response(self.build_request(node_index, method, route, body).send().await?).await
+    }
+
+    fn reserve_connection(&self, node_index: usize) -> Result<ConnectionPermit<'_>, RequestError> {
+        let permit = self.connections.reserve_connection(&self.node_urls[node_index]);
+        permit.ok_or(RequestError::ConnectionLimit)
     }
 
     fn build_request(

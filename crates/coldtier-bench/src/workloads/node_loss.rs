@@ -1,5 +1,6 @@
 //! The `node-loss` workload: the mix and a recorded history while nodes and the store fail.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 
+use super::time_series::UsageSeries;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::cli::parse_positive;
 use crate::promises::check::check_record;
@@ -40,14 +42,14 @@ pub(super) async fn measure_node_loss(
 ) -> Result<Measurement> {
     run.prepare_corpus(&arguments.common).await?;
     let recorder = Recorder::start(Arc::clone(&run.driver)).await?;
-    let mut outcome = run_traffic_with_faults(run, &recorder, arguments).await;
-    if outcome.is_ok() {
-        outcome = recorder.read_back().await;
-    }
+    let outcome = match run_traffic_with_faults(run, &recorder, arguments).await {
+        Ok(window) => recorder.read_back().await.map(|()| window),
+        error => error,
+    };
     // The record is also the evidence of a cluster that did not recover.
     let entries = recorder.take_entries();
     write_record(&arguments.record, &entries)?;
-    outcome?;
+    let window = outcome?;
 
     run.check_answers().await;
     let failovers = measure_failovers(&entries, &run.history.queries);
@@ -64,15 +66,18 @@ pub(super) async fn measure_node_loss(
     run.headline_details = failovers.iter().map(ToString::to_string).collect();
     let value = failovers.iter().map(|failover| failover.queries.max_ms).fold(f64::NAN, f64::max);
     let headline = Headline { name: "slowest query through live nodes", value, unit: "ms" };
-    Ok(Measurement { results: json!({"failovers": failovers, "record": report}), headline })
+    let time_series = UsageSeries::create_empty(window).build_intervals(run, &[], Duration::ZERO);
+    let results = json!({"failovers": failovers, "record": report, "time_series": time_series});
+    Ok(Measurement { results, headline })
 }
 
 /// A local cluster gets a single kill, a single pause and then random faults for `--duration`.
+/// Returns the period of the traffic.
 async fn run_traffic_with_faults(
     run: &mut Run,
     recorder: &Arc<Recorder>,
     arguments: &NodeLossArgs,
-) -> Result<()> {
+) -> Result<Range<Duration>> {
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
     let start = traffic.wait_for_start().await?;
     let (TrafficArgs { warmup, duration, .. }, target) = (&arguments.traffic, &mut run.target);
@@ -98,5 +103,5 @@ async fn run_traffic_with_faults(
         recorder.run_traffic(arguments.record_rate, seed, end),
         faults,
     );
-    outcome
+    outcome.map(|()| start..end)
 }

@@ -31,6 +31,11 @@ pub(super) struct UsageSeries {
 }
 
 impl UsageSeries {
+    /// Returns a series without readings, for a run in which the store itself fails.
+    pub(super) fn create_empty(window: Range<Duration>) -> Self {
+        Self { usages: vec![None; (window.end - window.start).as_secs() as usize], window }
+    }
+
     /// Reads the store's counters every second until the end of `window`.
     pub(super) async fn record_usage(run: &Run, window: Range<Duration>) -> Self {
         let read_usage = async || {
