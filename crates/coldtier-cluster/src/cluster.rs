@@ -83,6 +83,7 @@ impl Cluster {
             state: RwLock::new(State::new(identity, map, runtime.now())),
             state_changed: Notify::new(),
             forwarded_writes: ForwardedWrites::default(),
+            successors: Mutex::default(),
             inbox: Mutex::default(),
             inbox_changed: Notify::new(),
             runtime,
@@ -140,6 +141,17 @@ impl Cluster {
     /// Completes when this node has seen a map newer than `epoch`.
     pub async fn wait_for_newer_map(&self, epoch: u64) {
         self.context.wait_until(|state, _| state.map.epoch > epoch).await;
+    }
+
+    /// Just after a pause or the start, waits briefly for a read of the map, since the known version
+    /// may name any owner.
+    pub async fn wait_for_map_after_pause(&self) {
+        let is_starting = self.get_lease_age() < POLL_INTERVAL;
+        if is_starting || self.admit_write() == Err(AdmissionError::RecentlyPaused) {
+            let Context { runtime, .. } = &*self.context;
+            let confirmed = self.context.wait_until(|state, now| state.leases.is_valid(now));
+            let _ = runtime.run_until(runtime.now() + POLL_INTERVAL, confirmed).await;
+        }
     }
 
     /// Reads the map if this node has not seen `epoch`. Returns whether it has by `deadline`.

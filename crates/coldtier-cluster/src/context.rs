@@ -14,6 +14,7 @@ use crate::forwarded_writes::ForwardedWrites;
 use crate::map::{Incarnation, MapDecodeError, RoutingMap};
 use crate::peer::Peers;
 use crate::state::State;
+use crate::successor::SuccessorCache;
 use crate::tasks::coordinator::Inbox;
 use crate::timing::LEASE_DURATION;
 
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub(crate) state: RwLock<State>,
     /// Signaled after each change of `state`, which includes each lease renewal.
     pub(crate) state_changed: Notify,
+    pub(crate) successors: Mutex<SuccessorCache>,
     pub(crate) inbox: Mutex<Inbox>,
     pub(crate) inbox_changed: Notify,
 }

@@ -17,6 +17,7 @@ mod lease;
 mod map;
 mod peer;
 mod state;
+mod successor;
 mod tasks;
 mod timing;
 mod transport;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
-use coldtier_storage::keys::get_head_key;
 
 use crate::query_cost::is_expensive;
 use crate::read_budget::ReadBudget;
@@ -67,11 +66,6 @@ impl Engine {
             }
             storage_round_trips += 1;
         }
-    }
-
-    /// Returns whether this node's reads from the bucket of `name` are limited by bandwidth.
-    pub fn is_storage_congested(&self, name: &NamespaceName) -> bool {
-        self.storage.is_congested(&get_head_key(name.as_str()))
     }
 
     /// Reads the head and starts prefetching the segments.

@@ -7,6 +7,7 @@ mod node;
 mod reload;
 mod routing;
 mod serve;
+mod socket;
 mod tls;
 mod transport;
 

@@ -4,6 +4,9 @@
 //! carry membership messages, so that request load cannot delay a heartbeat, and passes the others
 //! to the request threads. With TLS it reads only the client's hello, so the handshakes of clients
 //! run on the request threads too.
+//!
+//! The connections are bounded. Above three quarters of the limit, a new client connection serves
+//! one request, so idle ones cannot fill it. The last eighth is reserved for membership messages.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpStream as StdTcpStream;
@@ -33,6 +36,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tower::ServiceExt;
 
 use crate::ClientConnection;
+use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::CONTROL_PROTOCOL;
 
 /// Closes a connection without a request. It exceeds the idle timeouts of common clients and load
@@ -42,7 +46,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
 /// The longest wait for each half of a TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The delay after a failed accept, which usually means that descriptors have run out.
+/// The longest wait for the first bytes of a connection while connections are scarce.
+const FIRST_BYTES_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The delay after a failed accept, or at the limit on connections.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The time for the last accepted connections to deliver their first request.
@@ -54,10 +61,20 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 
+/// What a new connection gets if it is a client's. It depends on the number of open ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ServiceLevel {
+    KeepAlive,
+    SingleRequest,
+    Refusal,
+}
+
 /// A connection on its way from the control thread to the request threads.
 struct ClientStream {
     socket: StdTcpStream,
     handshake: Option<PendingHandshake>,
+    counter: ConnectionCounter,
+    level: ServiceLevel,
 }
 
 /// A TLS handshake of which only the client's hello has been read.
@@ -76,7 +93,7 @@ impl PendingHandshake {
         self.hello.client_hello().alpn().into_iter().flatten().eq([CONTROL_PROTOCOL])
     }
 
-    async fn finish_handshake(self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    async fn finish_handshake(self, stream: Socket) -> io::Result<TlsStream<Socket>> {
         let handshake = StartHandshake::from_parts(self.hello, stream).into_stream(self.config);
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -92,16 +109,17 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
-    /// Starts to accept connections on the nonblocking `socket`.
+    /// Starts to accept up to `connection_limit` connections on the nonblocking `socket`.
     pub(crate) fn start(
         socket: std::net::TcpListener,
         runtime: &Runtime,
         router: Router,
         control_router: Router,
         tls: Option<Arc<ServerConfig>>,
+        connection_limit: usize,
     ) -> Self {
         let (sender, client_streams) = mpsc::unbounded_channel();
-        let accept = accept_connections(socket, control_router, tls, sender);
+        let accept = accept_connections(socket, control_router, tls, sender, connection_limit);
         Self {
             accept_task: runtime.spawn_scoped(TaskClass::Control, accept),
             client_streams,
@@ -156,13 +174,29 @@ async fn accept_connections(
     control_router: Router,
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
+    connection_limit: usize,
 ) -> io::Result<()> {
-    let socket = TcpListener::from_std(socket)?;
+    let (socket, counter) = (TcpListener::from_std(socket)?, ConnectionCounter::default());
     loop {
+        while counter.count_connections() >= connection_limit {
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
         match socket.accept().await {
             Ok((stream, _)) => {
                 let (router, client_streams) = (control_router.clone(), client_streams.clone());
-                tokio::spawn(dispatch_connection(stream, router, tls.clone(), client_streams));
+                let level = match counter.count_connections() * 8 / connection_limit {
+                    ..6 => ServiceLevel::KeepAlive,
+                    6 => ServiceLevel::SingleRequest,
+                    _ => ServiceLevel::Refusal,
+                };
+                tokio::spawn(dispatch_connection(
+                    stream,
+                    counter.clone(),
+                    level,
+                    router,
+                    tls.clone(),
+                    client_streams,
+                ));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -176,23 +210,34 @@ async fn accept_connections(
 /// too, so a request line that arrives in pieces is only slower.
 async fn dispatch_connection(
     mut stream: TcpStream,
+    counter: ConnectionCounter,
+    level: ServiceLevel,
     control_router: Router,
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let (is_control, handshake) = match tls {
-        Some(config) => {
-            let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
-            (handshake.offers_control_protocol(), Some(handshake))
-        }
-        None => (starts_with_control_request(&stream).await?, None),
+    let classify = async {
+        io::Result::Ok(match tls {
+            Some(config) => {
+                let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
+                (handshake.offers_control_protocol(), Some(handshake))
+            }
+            None => (starts_with_control_request(&stream).await?, None),
+        })
     };
+    let duration =
+        if level == ServiceLevel::KeepAlive { IDLE_TIMEOUT } else { FIRST_BYTES_TIMEOUT };
+    let (is_control, handshake) = timeout(duration, classify).await??;
     if !is_control {
-        let stream = ClientStream { socket: stream.into_std()?, handshake };
+        if level == ServiceLevel::Refusal {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        let stream = ClientStream { socket: stream.into_std()?, handshake, counter, level };
         return client_streams.send(stream).map_err(|_| ErrorKind::ConnectionAborted.into());
     }
     drop(client_streams);
+    let stream = Socket::new(stream, counter);
     let (server, service) = (create_server(), TowerToHyperService::new(control_router));
     let result = match handshake {
         Some(handshake) => {
@@ -207,23 +252,20 @@ async fn dispatch_connection(
 async fn starts_with_control_request(stream: &TcpStream) -> io::Result<bool> {
     const METHOD: &[u8] = b"POST ";
     let mut prefix = [0; METHOD.len() + CONTROL_PATH.len()];
-    timeout(IDLE_TIMEOUT, stream.peek(&mut prefix)).await??;
+    stream.peek(&mut prefix).await?;
     Ok(prefix.strip_prefix(METHOD) == Some(CONTROL_PATH.as_bytes()))
 }
 
 async fn serve_client(
-    ClientStream { socket, handshake }: ClientStream,
+    ClientStream { socket, handshake, counter, level }: ClientStream,
     router: Router,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
-    let stream = TcpStream::from_std(socket.try_clone()?)?;
-    // Requests hold only weak references, so the socket closes when this function returns.
-    let socket = Arc::new(socket);
-    let (weak_socket, is_tls) = (Arc::downgrade(&socket), handshake.is_some());
-    let connection = ClientConnection::new(move || {
-        weak_socket.upgrade().is_some_and(|socket| is_open(&socket, is_tls))
-    });
+    let stream = Socket::new(TcpStream::from_std(socket)?, counter);
+    let connection = stream.observe_connection(handshake.is_some());
+    let is_closing =
+        if level == ServiceLevel::KeepAlive { is_closing } else { Arc::new(true.into()) };
     match handshake {
         Some(handshake) => {
             let stream = handshake.finish_handshake(stream).await?;
@@ -264,15 +306,6 @@ fn create_server() -> http1::Builder {
     builder
 }
 
-/// Asks the kernel whether the peer has closed the nonblocking `socket`. An unread TLS record
-/// may be the closure alert, so it counts as a close.
-fn is_open(socket: &StdTcpStream, is_tls: bool) -> bool {
-    match socket.peek(&mut [0]) {
-        Ok(byte_count) => byte_count > 0 && !is_tls,
-        Err(error) => matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
@@ -284,12 +317,14 @@ mod tests {
 
     use super::*;
 
+    const CONNECTION_LIMIT: usize = 8;
+
     fn start_listener(runtime: &Runtime, router: Router) -> (Listener, SocketAddr) {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let address = socket.local_addr().unwrap();
         let control_router = Router::new().route(CONTROL_PATH, post(async || "healthy"));
-        (Listener::start(socket, runtime, router, control_router, None), address)
+        (Listener::start(socket, runtime, router, control_router, None, CONNECTION_LIMIT), address)
     }
 
     fn send_request(address: SocketAddr, path: &str) -> StdTcpStream {
@@ -307,6 +342,36 @@ mod tests {
         let mut response = String::new();
         send_request(address, CONTROL_PATH).read_to_string(&mut response).unwrap();
         assert!(response.ends_with("healthy"), "{response}");
+    }
+
+    #[tokio::test]
+    async fn clients_cannot_take_the_connections_of_membership_messages() {
+        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+        let router = Router::new()
+            .route("/pending", post(std::future::pending::<()>))
+            .fallback(async || "answered");
+        let (mut listener, address) = start_listener(&runtime, router);
+        let read_response = |mut stream: StdTcpStream| {
+            let mut response = String::new();
+            stream.read_to_string(&mut response).map_or(String::new(), |_| response)
+        };
+        let clients = tokio::task::spawn_blocking(move || {
+            let mut streams =
+                Vec::from_iter((1..CONNECTION_LIMIT).map(|_| send_request(address, "/pending")));
+            assert_eq!(read_response(send_request(address, "/query")), "");
+            assert!(read_response(send_request(address, CONTROL_PATH)).ends_with("healthy"));
+
+            // The last connection for clients is not kept alive.
+            streams.pop();
+            let response = (0..3000).find_map(|_| {
+                std::thread::sleep(Duration::from_millis(10));
+                let mut stream = StdTcpStream::connect(address).unwrap();
+                stream.write_all(b"POST /query HTTP/1.1\r\n\r\n").unwrap();
+                Some(read_response(stream)).filter(|response| response.ends_with("answered"))
+            });
+            assert!(response.unwrap().contains("connection: close"));
+        });
+        listener.serve_until(async { clients.await.unwrap() }).await.unwrap();
     }
 
     #[tokio::test]

@@ -112,6 +112,8 @@ impl Node {
             runtime: runtime.clone(),
             fairness: Fairness::new(runtime.clone(), config.fairness),
             replicas,
+            backlog: Default::default(),
+            pending_reads: Default::default(),
             handover_timeout: config.handover_timeout,
             cluster,
             engine,
@@ -221,7 +223,7 @@ impl NodeMonitor for Monitor {
             create_counter("forwarded_requests", "Requests sent to an owner", forward_count),
             create_counter(
                 "read_fallbacks",
-                "Reads answered here because the owner failed",
+                "Reads redirected because the owner failed",
                 read_fallback_count,
             ),
             create_counter(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use coldtier_runtime::{Runtime, SystemPlatform};
+use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
 use http::uri::Authority;
 use tokio::net::{TcpSocket, lookup_host};
@@ -18,6 +18,7 @@ use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
 use crate::memory_governor::start_governor;
 use crate::routing::build_control_router;
+use crate::socket::ConnectionLimits;
 use crate::transport::HttpTransport;
 use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
 
@@ -115,8 +116,10 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     let backend = args.store.connect(&runtime).await?;
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 
+    let limits = ConnectionLimits::new(get_descriptor_limit());
     // Until here, connections are refused, which tells peers at once that the node is down.
-    let transport = Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client)));
+    let transport =
+        Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client), limits.outbound_count));
     let node = Node::start(config, runtime.clone(), backend, transport);
     let engine = Arc::downgrade(node.get_engine());
     start_governor(engine, args.memory_cache_size.as_u64(), purge_freed_memory)
@@ -129,6 +132,7 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
         node.get_router(),
         control_router,
         tls.as_ref().map(|tls| tls.server.clone()),
+        limits.inbound_count,
     );
     println!("listening on {}://{address}", if tls.is_some() { "https" } else { "http" });
     listener.serve_until(stop_signal).await.map_err(convert_error)?;

@@ -1,26 +1,36 @@
 //! Requests to peers over pooled HTTP/1.1 connections.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
+use coldtier_runtime::ConnectionBudget;
 use http::uri::{PathAndQuery, Scheme};
-use http::{Request, Response, Uri};
+use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, ServiceExt};
 
 use crate::api::BODY_BYTES_MAX;
 use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
+use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::{CONTROL_PROTOCOL, create_client_config};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// TCP probes a silent connection at this interval, which distinguishes a broken one from a slow
+/// request.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 /// Shorter than the listener's idle timeout, so that a request never races with a close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,7 +38,8 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the descriptors and buffers that a burst leaves behind, on both nodes.
 const POOL_IDLE_CONNECTIONS_PER_PEER: usize = 32;
 
-type PeerClient = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
+type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
 
 /// The production [`PeerTransport`].
 pub(crate) struct HttpTransport {
@@ -37,31 +48,48 @@ pub(crate) struct HttpTransport {
     /// pool, so request load cannot delay heartbeats.
     control_client: PeerClient,
     forwarding_client: PeerClient,
+    /// Bounds the requests in flight of `forwarding_client`.
+    budget: ConnectionBudget,
+    /// The connections of `forwarding_client`. From `pool_size` on, they close after one request.
+    counter: Arc<ConnectionCounter>,
+    pool_size: usize,
 }
 
 impl HttpTransport {
-    /// Sends plain HTTP if `tls` is `None`.
-    pub(crate) fn new(tls: Option<&ClientConfig>) -> Self {
+    /// Sends plain HTTP if `tls` is `None`. Half of `connection_count` may be idle.
+    pub(crate) fn new(tls: Option<&ClientConfig>, connection_count: usize) -> Self {
         let scheme = if tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
         let forwarding_tls =
             tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
         let mut control_tls = forwarding_tls.clone();
         control_tls.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
+        let counter = Arc::<ConnectionCounter>::default();
         Self {
             scheme,
-            control_client: create_client(control_tls),
-            forwarding_client: create_client(forwarding_tls),
+            control_client: create_client(control_tls, Arc::default()),
+            forwarding_client: create_client(forwarding_tls, counter.clone()),
+            budget: ConnectionBudget::new(connection_count / 2),
+            counter,
+            pool_size: connection_count / 2,
         }
     }
 }
 
 /// The client uses `tls` only for `https` URIs, and retries only requests of which it has written
 /// no byte.
-fn create_client(tls: ClientConfig) -> PeerClient {
+fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClient {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
+    #[cfg(target_os = "linux")]
+    connector.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1)));
+    let connector = Connector::new(connector.map_err(BoxError::from).map_response(move |stream| {
+        TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
+    }));
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
@@ -79,8 +107,17 @@ impl PeerTransport for HttpTransport {
     ) -> Result<Response<Bytes>, TransportError> {
         let path =
             request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
-        let client =
-            if path == CONTROL_PATH { &self.control_client } else { &self.forwarding_client };
+        let (client, _permit) = if path == CONTROL_PATH {
+            (&self.control_client, None)
+        } else {
+            let permit = self.budget.reserve_connection(address).ok_or_else(|| {
+                TransportError::NotSent(format!("{address} holds its whole share of connections"))
+            })?;
+            if self.counter.count_connections() >= self.pool_size {
+                request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            (&self.forwarding_client, Some(permit))
+        };
         *request.uri_mut() = (Uri::builder().scheme(self.scheme.clone()).authority(address))
             .path_and_query(path)
             .build()

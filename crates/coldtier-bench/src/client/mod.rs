@@ -62,7 +62,12 @@ impl RequestError {
     }
 
     fn is_retryable(&self) -> bool {
-        matches!(self, Self::Transport(_) | Self::ConnectionLimit | Self::Status { status: 408 | 409 | 429 | 500.., .. })
+        matches!(
+            self,
+            Self::Transport(_)
+                | Self::ConnectionLimit
+                | Self::Status { status: 408 | 409 | 429 | 500.., .. }
+        )
     }
 }
 

@@ -9,8 +9,9 @@ use super::record::{Entry, FaultEntry, FaultKind, Micros, SECOND};
 use crate::history::QueryRecord;
 use crate::summary::Latency;
 
-/// Queries count for this long after the node has returned, while its namespaces move back.
-const RETURN_WINDOW: Micros = 5 * SECOND;
+/// Queries count for this long after the node has returned, while its backlog drains and its
+/// namespaces move back.
+const RETURN_WINDOW: Micros = 9 * SECOND;
 
 /// A namespace shows when writes resume if it gets a write this soon after the fault.
 const WRITE_PROBE_WINDOW: Micros = 2 * SECOND;

@@ -13,6 +13,9 @@ use crate::api::{ApiError, ErrorKind};
 /// A read is refused if its namespace's reads have been waiting this long for a core.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(500);
 
+/// From this wait for a core on, another server of a hot namespace is worth the extra hop.
+const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+
 /// A younger queue is a burst, as when the reads that waited for one storage request resume
 /// together. It drains by itself, so nothing is refused.
 const BURST_DURATION_MAX: Duration = Duration::from_secs(5);
@@ -77,6 +80,12 @@ impl Fairness {
         let table = self.read_accounts.lock();
         let account = table.accounts.get(name);
         account.map_or(0.0, |account| account.get_load(self.runtime.now()))
+    }
+
+    /// Returns whether a new read of namespace `name` would wait long for a core.
+    pub(super) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
+        let (table, now) = (self.read_accounts.lock(), self.runtime.now());
+        table.accounts.get(name).is_some_and(|account| account.get_queue_delay(now) > BACKLOG_DELAY)
     }
 
     /// Returns whether the reads of all namespaces leave too few cores for another replica.

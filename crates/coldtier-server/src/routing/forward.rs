@@ -19,12 +19,15 @@ pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtie
 const REFUSAL_HEADER: HeaderName = HeaderName::from_static("x-coldtier-refusal");
 
 /// What a forwarder tells the owner.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ForwardHeader {
     /// The slot's tenure in the forwarder's map.
     pub(super) tenure_epoch: u64,
     /// The request is a read that was forwarded before, so the receiver answers it.
     pub(super) is_relayed: bool,
+    /// The request is a read for which the owner under `tenure_epoch` has failed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_fallback: bool,
     pub(super) write: Option<ForwardedWrite>,
 }
 

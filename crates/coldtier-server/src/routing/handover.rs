@@ -28,6 +28,9 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// A read that is sent at the very instant of an activation does not count as following it.
 const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
 
+/// A shorter pass of a preload is not repeated, since little was written meanwhile.
+const FINAL_PASS_DURATION: Duration = Duration::from_secs(1);
+
 /// At 80 ms a read, this loads 1,600 heads a second.
 const NAMESPACE_CONCURRENCY: usize = 128;
 
@@ -160,15 +163,29 @@ impl Routing {
         if started_at >= deadline {
             return;
         }
-        let preload =
-            stream::iter(names).for_each_concurrent(NAMESPACE_CONCURRENCY, |name| async move {
-                if let Err(error) = self.engine.preload_namespace(&name).await {
-                    tracing::debug!(%name, %error, "cannot preload a namespace");
-                }
-            });
-        let is_complete = self.runtime.run_until(deadline, preload.boxed()).await.is_ok();
+        let is_complete =
+            self.runtime.run_until(deadline, self.run_preload_passes(names).boxed()).await.is_ok();
         let duration = self.runtime.now() - started_at;
         tracing::info!(namespace_count, is_complete, ?duration, "preloaded namespaces");
+    }
+
+    /// Each pass loads what was written during the previous one, for as long as the passes halve.
+    async fn run_preload_passes(&self, names: Vec<NamespaceName>) {
+        let preload = |name| async move {
+            if let Err(error) = self.engine.preload_namespace(&name).await {
+                tracing::debug!(%name, %error, "cannot preload a namespace");
+            }
+        };
+        let mut previous_duration = Duration::MAX;
+        loop {
+            let started_at = self.runtime.now();
+            stream::iter(names.clone()).for_each_concurrent(NAMESPACE_CONCURRENCY, preload).await;
+            let duration = self.runtime.now() - started_at;
+            if duration < FINAL_PASS_DURATION || duration > previous_duration / 2 {
+                return;
+            }
+            previous_duration = duration;
+        }
     }
 
     /// A lease covers only heads that were read after its activation. Reading them at once saves

@@ -3,6 +3,7 @@
 //! A request passes [`inspect_arrival`] before its body is read, then the API's request layer,
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
+mod backlog;
 mod fairness;
 mod forward;
 mod guard;
@@ -10,6 +11,7 @@ mod handover;
 mod inheritance;
 mod ownership;
 mod peer;
+mod pending_reads;
 mod read;
 mod replicas;
 mod write;
@@ -32,6 +34,7 @@ use http::request::Parts;
 use tower::ServiceExt;
 
 use crate::api::{self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route};
+use backlog::Backlog;
 pub(crate) use fairness::Fairness;
 pub use fairness::FairnessConfig;
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
@@ -39,6 +42,7 @@ use guard::Admission;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
 use peer::{PEER_PATH, handle_peer_message};
+use pending_reads::PendingReads;
 pub(crate) use replicas::Replicas;
 
 /// The largest message is a list of namespaces to hand over.
@@ -61,6 +65,8 @@ pub(crate) struct Routing {
     pub(crate) engine: Arc<Engine>,
     pub(crate) fairness: Fairness,
     pub(crate) replicas: Arc<Replicas>,
+    pub(crate) backlog: Backlog,
+    pub(crate) pending_reads: PendingReads,
     pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,

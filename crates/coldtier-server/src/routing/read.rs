@@ -1,34 +1,55 @@
-//! Routes reads. Every node answers a read correctly, so the owner is only the fastest choice.
+//! Routes reads. Every node answers a read correctly, so the choice affects only its speed.
+//!
+//! A read goes to the listed servers of a hot namespace, then to the owner, and then to the slot's
+//! successor. It leaves a node that has failed, but never one that is only slow. See
+//! `journal/failover.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
+use coldtier_cluster::{AdmissionError, Incarnation, LEASE_DURATION, Member, RoutingMap};
+use coldtier_engine::EngineError;
 use coldtier_engine::OwnershipError::NotOwner;
-use coldtier_engine::{EngineError, NamespaceName};
+use futures::FutureExt;
 use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
+use super::guard::Admission;
 use super::replicas::{CheckOutcome, SERVERS_HEADER};
-use super::{NamespaceRequest, Routing};
+use super::{ClientConnection, NamespaceRequest, Routing};
 use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
 
 /// The interval at which the owner of an unanswered read is probed. With the probe's timeout of
 /// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The limit for an owner that answers probes but not the read, as when one connection is broken.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// A read fails if a live peer has not answered it in this time, which exceeds the peer's own
+/// timeouts.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(55);
 
-/// A peer's query gets a 429 after this time if its bucket is congested. At [`FORWARD_TIMEOUT`],
-/// every entry node would repeat it as a first query, which no congestion window limits. See
-/// `journal/congestion-control.md`.
-const CONGESTED_READ_TIMEOUT: Duration = Duration::from_secs(9);
+/// The connections on which a read is sent to a live peer before that counts as failed.
+const CONNECTION_ATTEMPT_COUNT: usize = 2;
+
+/// The listed servers that a read tries before the owner.
+const SERVER_ATTEMPT_COUNT: usize = 2;
+
+/// A server with fewer unanswered reads from this node is assumed to have no queue.
+const SHORT_QUEUE_LENGTH: usize = 4;
 
 /// The longest wait for the map that shows a forwarded read's tenure.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The progress of one read through its candidates.
+struct Attempts {
+    header: ForwardHeader,
+    /// This node and the peers that were tried. A second wait for a paused node would leave no time
+    /// for a cold query.
+    excluded_nodes: Vec<Incarnation>,
+    /// The latest 429. It is the answer unless a node with a warm cache gives another.
+    overload_response: Option<Response>,
+}
 
 impl Routing {
     /// Answers a client's read, or a peer's if there is a `header`. A peer's read is forwarded once
@@ -38,28 +59,30 @@ impl Routing {
         request: NamespaceRequest,
         header: Option<ForwardHeader>,
     ) -> Response {
-        let Some(ForwardHeader { tenure_epoch, .. }) = header else {
-            let mut response = self.dispatch_read(request, None).await;
-            response.headers_mut().remove(SERVERS_HEADER);
-            return response;
+        let was_paused = matches!(
+            request.parts.extensions.get(),
+            Some(Admission(Err(AdmissionError::RecentlyPaused)))
+        );
+        let _permit = match header {
+            None => self.backlog.admit_read(was_paused, self.runtime.now()).await,
+            Some(_) => None,
         };
-        self.cluster.request_epoch(tenure_epoch);
-        let (name, is_query) = (request.name.clone(), request.is_query());
-        let is_refused = async {
-            self.runtime.sleep(CONGESTED_READ_TIMEOUT).await;
-            self.engine.is_storage_congested(&name)
-        };
-        tokio::select! {
-            biased;
-            response = self.dispatch_read(request, header) => response,
-            true = is_refused, if is_query => {
-                let message = format!(
-                    "a query to namespace '{name}' took over {CONGESTED_READ_TIMEOUT:?} while \
-                     storage was congested"
-                );
-                ApiError::new(ErrorKind::Overloaded, message).into_response()
+        if was_paused || !self.cluster.is_ready() {
+            self.cluster.wait_for_map_after_pause().await;
+            let connection = request.parts.extensions.get::<ClientConnection>();
+            if connection.is_some_and(|connection| !connection.is_open()) {
+                let message = "the client has closed its connection";
+                return ApiError::new(ErrorKind::Overloaded, message).into_response();
             }
         }
+        if let Some(header) = header {
+            self.cluster.request_epoch(header.tenure_epoch);
+        }
+        let mut response = self.dispatch_read(request, header).await;
+        if header.is_none() {
+            response.headers_mut().remove(SERVERS_HEADER);
+        }
+        response
     }
 
     async fn dispatch_read(
@@ -68,22 +91,29 @@ impl Routing {
         header: Option<ForwardHeader>,
     ) -> Response {
         let (map, is_query) = (self.cluster.get_map(), request.is_query());
-        let tenure_epoch = map.get_slot(request.key_slot).epoch;
-        let next_header = ForwardHeader { tenure_epoch, is_relayed: header.is_some(), write: None };
-        let mut failed_server = None;
-        if is_query
-            && header.is_none()
-            && self.exceeds_load_share(&request.name)
-            && let Some(server) = self.choose_server(&map, &request.name)
+        let (tenure_epoch, incarnation) =
+            (map.get_slot(request.key_slot).epoch, self.cluster.get_incarnation());
+        let mut attempts = Attempts {
+            header: ForwardHeader {
+                tenure_epoch,
+                is_relayed: header.is_some(),
+                ..Default::default()
+            },
+            excluded_nodes: vec![incarnation],
+            overload_response: None,
+        };
+        // The receiver of a relayed read must answer it, even if it is a replica that is behind.
+        let may_choose = is_query && header.is_none();
+        while may_choose
+            && let Some(server) = self.find_less_loaded_server(&map, &request, &attempts)
         {
-            match self.forward_read(&request, &[server], next_header).await {
-                Some(response) => return response,
-                None => failed_server = Some(server.incarnation),
+            if let Some(response) = self.forward_read(&request, server, &mut attempts).await {
+                return response;
             }
         }
 
-        let is_remote = |owner: &&Member| owner.incarnation != self.cluster.get_incarnation();
-        let Some(owner) = map.find_owner(request.key_slot).filter(is_remote) else {
+        let owner = map.find_owner(request.key_slot);
+        let Some(owner) = owner.filter(|owner| owner.incarnation != incarnation) else {
             return self.serve_final_read(request, header).await;
         };
         if let Some(check) = is_query.then(|| self.join_head_check(&request.name)).flatten() {
@@ -95,40 +125,87 @@ impl Routing {
                 Err(_) => return self.serve_read(request, header, None).await,
             }
         }
-        if let Some(relayed) = header.filter(|header| header.is_relayed) {
-            if relayed.tenure_epoch < tenure_epoch {
+        if let Some(ForwardHeader { is_relayed, is_fallback, tenure_epoch: sender_epoch, .. }) =
+            header
+        {
+            let is_sender_behind = sender_epoch < tenure_epoch;
+            if is_sender_behind && is_relayed {
                 // The sender is probably the new owner, and is about to learn that.
                 return create_refusal(map.get_epoch(), EngineError::from(NotOwner).into());
             }
-            return self.serve_final_read(request, header).await;
+            if !is_sender_behind && (is_relayed || is_fallback) {
+                return self.serve_final_read(request, header).await;
+            }
         }
 
-        // The receiver of a relayed read must answer it, and only the owner is certain to be loaded.
-        let may_choose = is_query && header.is_none();
-        let server = may_choose.then(|| self.choose_server(&map, &request.name)).flatten();
-        let mut peers = Vec::from_iter(server.into_iter().chain([owner]));
-        peers.dedup_by_key(|peer| peer.incarnation);
-        // A second wait for a paused node would leave no time for a cold query.
-        peers.retain(|peer| Some(peer.incarnation) != failed_server);
-        if let Some(response) = self.forward_read(&request, &peers, next_header).await {
+        while may_choose && let Some(server) = self.choose_server(&map, &request, &attempts) {
+            if let Some(response) = self.forward_read(&request, server, &mut attempts).await {
+                return response;
+            }
+        }
+        let response = self.forward_read(&request, owner, &mut attempts).await;
+        if let Some(response) = response.or(attempts.overload_response.take()) {
             return response;
         }
-        self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
-        self.serve_final_read(request, header).await
+        match self.forward_to_successor(&map, &request, attempts).boxed().await {
+            Some(response) => response,
+            None => self.serve_final_read(request, header).await,
+        }
     }
 
-    /// Returns whether this node could answer for hot namespace `name`, but others should.
-    fn exceeds_load_share(&self, name: &NamespaceName) -> bool {
-        self.replicas.directory.get_list(name, self.runtime.now()).is_some_and(|list| {
-            !list.has_capacity(self.cluster.get_incarnation(), self.fairness.get_read_load(name))
-                && (self.is_owner(name) || self.is_follower(name))
+    /// Sends a read whose owner in `map` has failed to the one node that all others choose too.
+    /// Returns `None` if this node should answer.
+    async fn forward_to_successor(
+        &self,
+        map: &RoutingMap,
+        request: &NamespaceRequest,
+        mut attempts: Attempts,
+    ) -> Option<Response> {
+        self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
+        let successor = self.cluster.find_successor(map, request.key_slot).await?;
+        attempts.header.is_fallback = true;
+        self.forward_read(request, &successor, &mut attempts).await.or(attempts.overload_response)
+    }
+
+    /// Returns another server if this node could answer `request`, but has more than its share of a
+    /// hot namespace, or has a queue that the other lacks.
+    fn find_less_loaded_server<'a>(
+        &self,
+        map: &'a RoutingMap,
+        request: &NamespaceRequest,
+        attempts: &Attempts,
+    ) -> Option<&'a Member> {
+        let NamespaceRequest { name, key_slot, .. } = request;
+        let list = self.replicas.directory.get_list(name, self.runtime.now())?;
+        let has_capacity =
+            list.has_capacity(self.cluster.get_incarnation(), self.fairness.get_read_load(name));
+        if has_capacity && !self.fairness.has_read_backlog(name)
+            || !(self.is_owner(name) || self.is_follower(name))
+        {
+            return None;
+        }
+        self.choose_server(map, request, attempts).filter(|server| {
+            !has_capacity || self.pending_reads.count_reads(*key_slot, server) < SHORT_QUEUE_LENGTH
         })
     }
 
-    /// Returns a random other server, if namespace `name` is hot.
-    fn choose_server<'a>(&self, map: &'a RoutingMap, name: &NamespaceName) -> Option<&'a Member> {
-        let list = self.replicas.directory.get_list(name, self.runtime.now())?;
-        list.choose_server(map, self.cluster.get_incarnation(), self.runtime.generate_u64())
+    /// Returns the untried server with the fewest unanswered reads, if the namespace is hot.
+    fn choose_server<'a>(
+        &self,
+        map: &'a RoutingMap,
+        request: &NamespaceRequest,
+        attempts: &Attempts,
+    ) -> Option<&'a Member> {
+        if attempts.excluded_nodes.len() > SERVER_ATTEMPT_COUNT {
+            return None;
+        }
+        let list = self.replicas.directory.get_list(&request.name, self.runtime.now())?;
+        list.iter_members(map)
+            .filter(|member| !attempts.excluded_nodes.contains(&member.incarnation))
+            .min_by_key(|member| {
+                let pending_count = self.pending_reads.count_reads(request.key_slot, member);
+                (pending_count, self.runtime.generate_u64())
+            })
     }
 
     /// Answers on this node, once it has seen the tenure that `header` names.
@@ -167,17 +244,34 @@ impl Routing {
         response
     }
 
-    /// Returns the answer of the first of `peers` that gives one.
+    /// Returns the answer of `peer`, or `None` if another node should be tried.
     async fn forward_read(
         &self,
         request: &NamespaceRequest,
-        peers: &[&Member],
-        header: ForwardHeader,
+        peer: &Member,
+        attempts: &mut Attempts,
     ) -> Option<Response> {
+        if attempts.excluded_nodes.contains(&peer.incarnation) {
+            return None;
+        }
+        attempts.excluded_nodes.push(peer.incarnation);
         let deadline = self.runtime.now() + FORWARD_TIMEOUT;
-        for peer in peers {
-            let attempt = self.attempt_read(request, peer, header);
-            if let Ok(Some(response)) = self.runtime.run_until(deadline, attempt).await {
+        let response = tokio::select! {
+            biased;
+            response = self.send_read(request, peer, attempts.header) => response?,
+            result = self.runtime.run_until(deadline, self.wait_until_unavailable(peer)) => {
+                let error = ApiError::from(EngineError::DeadlineExceeded);
+                return result.is_err().then(|| error.into_response());
+            }
+        };
+        match response.status() {
+            StatusCode::TOO_MANY_REQUESTS => attempts.overload_response = Some(response),
+            // If storage is unreachable from here too, another attempt would only delay the error.
+            // A node that reaches storage renews its lease long before half of it has passed.
+            StatusCode::SERVICE_UNAVAILABLE
+                if self.cluster.get_lease_age() < LEASE_DURATION / 2
+                    && !attempts.header.is_fallback => {}
+            _ => {
                 let directory = &self.replicas.directory;
                 directory.read_header(&request.name, response.headers(), self.runtime.now());
                 return Some(response);
@@ -186,24 +280,28 @@ impl Routing {
         None
     }
 
-    /// Returns `None` if another node should answer instead of `peer`.
-    async fn attempt_read(
+    /// Returns `None` if `peer` refuses the read or cannot be reached.
+    async fn send_read(
         &self,
         request: &NamespaceRequest,
         peer: &Member,
         header: ForwardHeader,
     ) -> Option<Response> {
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.forward_request(request, peer, header) => outcome,
-            () = self.wait_until_unavailable(peer) => return None,
-        };
-        let ForwardOutcome::Answered(response) = outcome else { return None };
-        // If storage is unreachable from here too, a second attempt would only delay the error. A
-        // node that reaches storage renews its lease long before half of it has passed.
-        let is_retryable = response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && self.cluster.get_lease_age() < LEASE_DURATION / 2;
-        (!is_retryable).then_some(response)
+        let _pending_read = self.pending_reads.add_read(request.key_slot, peer);
+        for _ in 0..CONNECTION_ATTEMPT_COUNT {
+            match self.forward_request(request, peer, header).await {
+                ForwardOutcome::Answered(response) => return Some(response),
+                ForwardOutcome::Refused { map_epoch: map_epoch @ 1.. } => {
+                    self.cluster.refresh_map(map_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
+                    break;
+                }
+                ForwardOutcome::Refused { .. } | ForwardOutcome::Unknown(_) => {}
+            }
+            if !self.cluster.is_available(peer).await {
+                break;
+            }
+        }
+        None
     }
 
     pub(super) async fn wait_until_unavailable(&self, peer: &Member) {

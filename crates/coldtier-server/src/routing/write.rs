@@ -85,7 +85,7 @@ impl Routing {
             timeout: options.deadline - self.runtime.now(),
         };
         let header =
-            ForwardHeader { tenure_epoch: slot.epoch, is_relayed: false, write: Some(write) };
+            ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
         let guard = options.guard.clone();
         let registration =
             self.cluster.register_write(options.commit_id, move || guard.check_write().is_ok());

@@ -32,17 +32,13 @@ impl ServerList {
         self.servers.contains(&node) && load <= self.load_max
     }
 
-    /// Returns the server that `random_bits` select among the serving members other than `excluded`.
-    pub(in crate::routing) fn choose_server<'a>(
+    /// Returns the servers that are members of `map` and are not draining.
+    pub(in crate::routing) fn iter_members<'a>(
         &self,
         map: &'a RoutingMap,
-        excluded: Incarnation,
-        random_bits: u64,
-    ) -> Option<&'a Member> {
-        let mut members = (self.servers.iter())
-            .filter_map(|&server| map.find_member(server))
-            .filter(|member| member.incarnation != excluded && !member.is_draining);
-        members.nth((random_bits as usize).checked_rem(members.clone().count())?)
+    ) -> impl Iterator<Item = &'a Member> {
+        let members = self.servers.iter().filter_map(|&server| map.find_member(server));
+        members.filter(|member| !member.is_draining)
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_cluster::Incarnation;
+use coldtier_cluster::{AdmissionError, Incarnation};
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
 use coldtier_index::plan::SegmentName;
 use futures::FutureExt;
@@ -182,8 +182,14 @@ impl Routing {
         let send_check = || self.send_message::<HeadCheckReply>(owner, &message, deadline);
         let reply = tokio::select! {
             biased;
-            reply = send_check() => reply?,
-            Some(reply) = self.runtime.sleep(CHECK_HEDGE_DELAY).then(|()| send_check()) => reply,
+            reply = send_check() => reply,
+            Some(reply) = self.runtime.sleep(CHECK_HEDGE_DELAY).then(|()| send_check()) => Some(reply),
+        };
+        let Some(reply) = reply else {
+            // If this node was paused, the owner has not failed but has gone on committing.
+            let was_paused = self.cluster.admit_write() == Err(AdmissionError::RecentlyPaused);
+            state.is_loaded &= !was_paused;
+            return was_paused.then_some(CheckOutcome::Behind);
         };
 
         let received_names = reply.update.list_object_names();

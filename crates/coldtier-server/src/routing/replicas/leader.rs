@@ -88,7 +88,10 @@ impl Routing {
         let (routing, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
             routing.run_leader(&name).await;
-            routing.replicas.directory.set_list(&name, None, routing.runtime.now());
+            // The next owner may be cold, so a previous one keeps using the replicas.
+            if routing.is_owner(&name) {
+                routing.replicas.directory.set_list(&name, None, routing.runtime.now());
+            }
             routing.replicas.sets.lock().remove(&name);
         });
     }
@@ -110,9 +113,10 @@ impl Routing {
                 std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
             process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
             let decision = self.replicas.update_set(name, |set| {
+                set.is_owner_loaded = is_loaded;
                 let is_needed = set.update_load(load, process_load.get_rate(now), now);
                 let list = set.list_servers(self.cluster.get_incarnation());
-                is_needed.then(|| (list, set.should_grow(is_loaded, now)))
+                is_needed.then(|| (list, set.should_grow(now)))
             });
             let Some((list, should_grow)) = decision.flatten() else { return };
             self.replicas.directory.set_list(name, list, now);

@@ -51,6 +51,8 @@ pub(super) struct ReplicaSet {
     owner_load: f64,
     /// The owner's other busy cores, as for writes, compaction and other namespaces.
     other_load: f64,
+    /// All objects of the owner's head are cached.
+    pub(super) is_owner_loaded: bool,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (Report, Instant)>,
     may_grow_at: Instant,
@@ -65,6 +67,7 @@ impl ReplicaSet {
             config,
             other_load: 0.0,
             owner_load: 0.0,
+            is_owner_loaded: false,
             reports: BTreeMap::new(),
             may_grow_at: now + GROWTH_DELAY,
             may_shrink_at: now + SHRINK_DELAY,
@@ -112,13 +115,13 @@ impl ReplicaSet {
         self.reports.entry(replica).or_insert((Report::default(), now + REPORT_LIFETIME));
     }
 
-    pub(super) fn should_grow(&self, is_owner_loaded: bool, now: Instant) -> bool {
+    pub(super) fn should_grow(&self, now: Instant) -> bool {
         let loading_count =
-            self.reports.len() - self.iter_loaded().count() + usize::from(!is_owner_loaded);
+            self.reports.len() - self.iter_loaded().count() + usize::from(!self.is_owner_loaded);
         now >= self.may_grow_at
             && self.count_required(1.0) > self.reports.len()
             && loading_count < LOADING_COUNT_MAX
-            && (is_owner_loaded || self.owner_load > OVERLOAD_RATIO * self.config.target_load)
+            && (self.is_owner_loaded || self.owner_load > OVERLOAD_RATIO * self.config.target_load)
     }
 
     /// Returns whether every replica that takes queries has cached the staged object `name`.
@@ -126,12 +129,14 @@ impl ReplicaSet {
         self.iter_loaded().all(|(_, report)| report.loaded_names.contains(&name))
     }
 
-    /// Lists the loaded replicas, and the owner if they do not suffice and would be busier than it.
-    /// Otherwise the owner keeps its cores for writes, compaction and head checks.
+    /// Lists the loaded replicas, and a loaded owner if they do not suffice and would be busier than
+    /// it. Otherwise the owner keeps its cores for writes, compaction and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
-        if servers.len() < self.count_required(1.0).max(1)
-            && self.other_load * servers.len() as f64 <= self.sum_loads()
+        if servers.is_empty()
+            || self.is_owner_loaded
+                && servers.len() < self.count_required(1.0)
+                && self.other_load * servers.len() as f64 <= self.sum_loads()
         {
             servers.push(owner);
         }

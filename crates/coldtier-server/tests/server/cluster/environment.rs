@@ -122,6 +122,8 @@ pub(crate) struct Environment {
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
+    /// The addresses that answer every forwarded query with a 429.
+    pub(crate) overloaded_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Environment {
@@ -166,6 +168,12 @@ impl PeerTransport for Endpoint {
         let link = (self.address.clone(), address.to_owned());
         if self.environment.broken_links.lock().contains(&link) {
             return pending().await;
+        }
+        if request.uri().path().ends_with("/query")
+            && self.environment.overloaded_addresses.lock().contains(address)
+        {
+            let response = Response::builder().status(429).body(r#"{"code":"overloaded"}"#.into());
+            return Ok(response.unwrap());
         }
         let delay = *self.environment.forwarding_delay.lock();
         if !delay.is_zero() && request.uri().path() != CONTROL_PATH {

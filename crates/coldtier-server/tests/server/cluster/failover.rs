@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::environment::ProcessState;
 use crate::cluster::harness::{Client, TestCluster};
@@ -135,4 +136,56 @@ async fn partitioned_owner_never_answers_from_a_stale_head() {
     cluster.wait_until_converged().await;
     assert_eq!(cluster.find_namespace(0), namespace);
     assert_eq!(old_owner.read_value().await, Ok(3));
+}
+
+/// Returns those of `indexes` whose nodes have executed a query.
+fn list_executing_nodes(cluster: &TestCluster, indexes: std::ops::Range<usize>) -> Vec<usize> {
+    let list_namespaces = |index| cluster.get_node(index).get_engine().list_active_namespaces();
+    indexes.filter(|&index| !list_namespaces(index).is_empty()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_next_owner_executes_the_queries_of_a_failed_one() {
+    const NODE_COUNT: usize = 12;
+    for state in [ProcessState::Killed, ProcessState::Paused] {
+        let cluster = TestCluster::start(NODE_COUNT).await;
+        let namespace = cluster.find_namespace(0);
+        let clients =
+            Vec::from_iter((1..NODE_COUNT).map(|index| cluster.create_client(index, &namespace)));
+        clients[0].write_value(1).await.unwrap();
+        cluster.set_state(0, state);
+        assert_eq!(
+            join_all(clients.iter().map(Client::read_value)).await,
+            vec![Ok(1); NODE_COUNT - 1]
+        );
+        let executing_nodes = list_executing_nodes(&cluster, 1..NODE_COUNT);
+        assert_eq!(executing_nodes.len(), 1, "{state:?}");
+
+        cluster.wait_until_converged().await;
+        let owner = cluster.read_map().get_slot(compute_slot(&namespace)).owner;
+        assert_eq!(owner, Some(cluster.get_cluster(executing_nodes[0]).get_incarnation()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_node_skips_abandoned_queries_and_paces_the_others() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(0, &cluster.find_namespace(1));
+    client.write_value(1).await.unwrap();
+    let earlier_count = cluster.get_counter(0, "forwarded_requests").await;
+    let count_forwards =
+        async || cluster.get_counter(0, "forwarded_requests").await - earlier_count;
+    let send_queries = || join_all((0..200).map(|_| client.read_value()));
+    cluster.set_state(0, ProcessState::Paused);
+    timeout(Duration::from_secs(5), send_queries()).await.unwrap_err();
+
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(1);
+    let resume = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.set_state(0, ProcessState::Running);
+        sleep(Duration::from_millis(900)).await;
+        assert_eq!(count_forwards().await, 64);
+    };
+    assert_eq!(tokio::join!(send_queries(), resume).0, vec![Ok(1); 200]);
+    assert_eq!(count_forwards().await, 200);
 }

@@ -191,7 +191,7 @@ async fn pause_of_the_node_is_not_an_outage() {
 
 #[tokio::test(start_paused = true)]
 async fn entry_node_does_not_repeat_a_query_that_waits_for_a_congested_bucket() {
-    for (transfer_seconds, expected) in [(8, Ok(1)), (15, Err("overloaded".into()))] {
+    for transfer_seconds in [8, 15] {
         let mut cluster = TestCluster::start(NODE_COUNT).await;
         let namespace = cluster.find_namespace(0);
         let client = cluster.create_client(1, &namespace);
@@ -201,7 +201,7 @@ async fn entry_node_does_not_repeat_a_query_that_waits_for_a_congested_bucket() 
 
         let fault = StorageFault::Congest(Duration::from_secs(transfer_seconds));
         cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
-        assert_eq!(client.read_value().await, expected);
+        assert_eq!(client.read_value().await, Ok(1));
         assert_eq!(cluster.get_counter(1, "read_fallbacks").await, 0);
         cluster.set_storage_fault(0..NODE_COUNT, None);
         assert_eq!(client.read_value().await, Ok(1));

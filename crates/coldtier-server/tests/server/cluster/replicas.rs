@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::{ProcessState, StorageFault};
-use crate::cluster::harness::{Client, TestCluster};
+use crate::cluster::harness::{Client, TestCluster, format_address};
 
 const NODE_COUNT: usize = 4;
 
@@ -165,4 +165,47 @@ async fn loading_replicas_wait_only_once_for_a_paused_owner() {
     let values = join_all(clients[1..].iter().map(Client::read_value)).await;
     assert_eq!(values, vec![Ok(0); NODE_COUNT - 1]);
     assert!(started_at.elapsed() < Duration::from_millis(1200), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_server_forwards_its_backlog_instead_of_reading_storage() {
+    // Node 0 is the owner, and node 1 a replica.
+    for paused_index in [0, 1] {
+        let (cluster, clients) = start_cluster().await;
+        make_hot(&clients).await;
+        cluster.set_state(paused_index, ProcessState::Paused);
+        cluster.wait_until_converged().await;
+        write_large_object(&clients[2]).await;
+        let query = json!({"rank_by": ["id", "desc"], "top_k": 1, "include_attributes": ["text"]});
+        let resume = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.set_state(paused_index, ProcessState::Running);
+        };
+        let response = tokio::join!(clients[paused_index].send_query(query), resume).0.unwrap();
+        assert_eq!(response["rows"][0]["id"], 399);
+        assert_eq!(response["performance"]["storage_round_trips"], 0, "node {paused_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_gets_a_429_only_if_the_other_servers_are_overloaded_too() {
+    let (mut cluster, clients) = start_cluster().await;
+    let namespace = cluster.find_namespace(0);
+    make_hot(&clients).await;
+    // This node cannot join, so it is neither the owner nor a replica.
+    cluster.break_links(0..NODE_COUNT, NODE_COUNT..NODE_COUNT + 1);
+    cluster.start_nodes(NODE_COUNT..NODE_COUNT + 1);
+    let client = cluster.create_client(NODE_COUNT, &namespace);
+    client.read_value().await.unwrap();
+    for (overloaded_count, expected) in [(1, Ok(0)), (NODE_COUNT, Err("overloaded".to_owned()))] {
+        cluster
+            .environment
+            .overloaded_addresses
+            .lock()
+            .extend((1..=overloaded_count).map(|count| format_address(NODE_COUNT - count)));
+        for _ in 0..50 {
+            assert_eq!(client.read_value().await, expected);
+        }
+    }
+    assert_eq!(cluster.get_counter(NODE_COUNT, "read_fallbacks").await, 0);
 }
