@@ -90,9 +90,12 @@ impl Fairness {
 
     /// Returns whether the reads of all namespaces leave too few cores for another replica.
     pub(super) fn is_node_busy(&self) -> bool {
+        self.sum_read_loads() > self.config.get_busy_load()
+    }
+
+    pub(super) fn sum_read_loads(&self) -> f64 {
         let (table, now) = (self.read_accounts.lock(), self.runtime.now());
-        let load: f64 = table.accounts.values().map(|account| account.get_load(now)).sum();
-        load > self.config.get_busy_load()
+        table.accounts.values().map(|account| account.get_load(now)).sum()
     }
 
     /// Runs the `handler` of a read on behalf of namespace `name`.

@@ -29,6 +29,8 @@ pub(super) enum PeerMessage {
     Preload { namespaces: Vec<ActiveNamespace>, timeout: Duration },
     /// Asks for the head as of the receiver's tenure `epoch`. The reply is an `Option<HeadUpdate>`.
     InheritHead { name: NamespaceName, known: HeadVersion, epoch: u64 },
+    /// Asks for the cores that the receiver expects to keep busy. The reply is an `f64`.
+    GetLoad,
     /// Asks the receiver to become a replica. The reply is `true` if it does.
     Replicate { name: NamespaceName },
     /// Asks for the current head. The reply is a `HeadCheckReply`.
@@ -55,6 +57,7 @@ pub(super) async fn handle_peer_message(
         PeerMessage::InheritHead { name, known, epoch } => {
             encode_message(&routing.export_tenure_head(&name, &known, epoch))
         }
+        PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),
         PeerMessage::CheckHead(check) => encode_message(&routing.answer_head_check(check).await?),
     };

@@ -174,7 +174,8 @@ impl Routing {
         let owner = map.find_owner(name.compute_slot())?;
         let request = self.engine.create_head_request(name);
         let (load, loaded_names) = (self.fairness.get_read_load(name), state.load_staged_objects());
-        let report = Report { load, is_loaded: state.is_loaded, loaded_names };
+        let has_backlog = self.fairness.has_read_backlog(name);
+        let report = Report { load, is_loaded: state.is_loaded, has_backlog, loaded_names };
         let known = request.get_known_version().add_objects(state.working_set.list_staged_names());
         let message =
             PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, report });

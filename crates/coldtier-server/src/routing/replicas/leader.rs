@@ -6,6 +6,7 @@ use std::time::Duration;
 use coldtier_engine::{NamespaceName, SegmentObject};
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{MovingRate, Runtime};
+use futures::future::join_all;
 
 use super::Replicas;
 use super::follower::{HeadCheck, HeadCheckReply};
@@ -18,6 +19,10 @@ const DECISION_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The nodes that are asked to become replicas, in the order of the placement.
 const CANDIDATE_COUNT: usize = 2 * REPLICA_COUNT_MAX;
+
+/// The candidates whose loads one decision compares, and the longest wait for their replies.
+const COMPARED_COUNT: usize = 4;
+const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A commit waits this long for the replicas to load an object, plus its transfer at this rate. A
 /// slower replica stops taking queries until it has caught up.
@@ -96,6 +101,13 @@ impl Routing {
         });
     }
 
+    /// Returns the cores that reads keep busy, plus a reserve for each hot namespace of this node.
+    pub(in crate::routing) fn estimate_node_load(&self) -> f64 {
+        let owned_count = self.replicas.sets.lock().len();
+        let hot_count = owned_count + self.replicas.followers.lock().len();
+        self.fairness.sum_read_loads() + hot_count as f64 * self.fairness.config.target_load
+    }
+
     pub(in crate::routing) fn is_owner(&self, name: &NamespaceName) -> bool {
         let slot = self.cluster.get_map().get_slot(name.compute_slot());
         slot.owner == Some(self.cluster.get_incarnation())
@@ -113,9 +125,9 @@ impl Routing {
                 std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
             process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
             let decision = self.replicas.update_set(name, |set| {
-                set.is_owner_loaded = is_loaded;
+                set.is_owner_loaded |= is_loaded;
                 let is_needed = set.update_load(load, process_load.get_rate(now), now);
-                let list = set.list_servers(self.cluster.get_incarnation());
+                let list = set.list_servers(self.cluster.get_incarnation(), now);
                 is_needed.then(|| (list, set.should_grow(now)))
             });
             let Some((list, should_grow)) = decision.flatten() else { return };
@@ -129,14 +141,23 @@ impl Routing {
         }
     }
 
-    /// Asks the first candidate after `skipped_count` others. Returns `None` if it does not accept.
+    /// Asks the least loaded of the candidates after `skipped_count` others. Returns `None` if it
+    /// does not accept.
     async fn add_replica(&self, name: &NamespaceName, skipped_count: usize) -> Option<()> {
         let map = self.cluster.get_map();
         let mut candidates = map.select_replicas(name.compute_slot(), CANDIDATE_COUNT);
         self.replicas.update_set(name, |set| {
             candidates.retain(|member| !set.has_replica(member.incarnation));
         });
-        let candidate = candidates[skipped_count.checked_rem(candidates.len())?];
+        let first_index = skipped_count.checked_rem(candidates.len())?;
+        candidates.rotate_left(first_index);
+        let deadline = self.runtime.now() + LOAD_REQUEST_TIMEOUT;
+        let requests = candidates.into_iter().take(COMPARED_COUNT).map(|member| async move {
+            Some((member, self.send_message::<f64>(member, &PeerMessage::GetLoad, deadline).await?))
+        });
+        // Among similar loads, the order of the placement prefers the likeliest next owner.
+        let (candidate, _) = (join_all(requests).await.into_iter().flatten())
+            .min_by_key(|(_, load)| (load / self.fairness.config.get_heavy_load()) as u64)?;
         let message = PeerMessage::Replicate { name: name.clone() };
         let deadline = self.runtime.now() + DECISION_INTERVAL;
         self.send_message::<bool>(candidate, &message, deadline).await?.then_some(())?;
@@ -151,7 +172,7 @@ impl Routing {
         self.start_leader(&name);
         let membership = self.replicas.update_set(&name, |set| {
             let is_needed = set.accept_report(replica, report, self.runtime.now());
-            let list = set.list_servers(self.cluster.get_incarnation());
+            let list = set.list_servers(self.cluster.get_incarnation(), self.runtime.now());
             (!is_needed, list, set.staged_objects.clone())
         });
         self.replicas.report_signal.notify_waiters();

@@ -31,6 +31,9 @@ const IMBALANCE_RATIO_MAX: f64 = 1.25;
 const GROWTH_DELAY: Duration = Duration::from_millis(500);
 const SHRINK_DELAY: Duration = Duration::from_secs(30);
 
+/// The owner takes queries for this long after a replica has reported a backlog.
+const BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
+
 /// A replica that has not reported for this long is removed.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -41,6 +44,8 @@ pub(super) struct Report {
     pub(super) load: f64,
     /// All objects of the replica's head are cached.
     pub(super) is_loaded: bool,
+    /// The reads wait long for a core.
+    pub(super) has_backlog: bool,
     /// The staged objects that are cached.
     pub(super) loaded_names: Vec<SegmentName>,
 }
@@ -51,10 +56,11 @@ pub(super) struct ReplicaSet {
     owner_load: f64,
     /// The owner's other busy cores, as for writes, compaction and other namespaces.
     other_load: f64,
-    /// All objects of the owner's head are cached.
+    /// The owner has loaded the namespace. It caches the objects of its own commits.
     pub(super) is_owner_loaded: bool,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (Report, Instant)>,
+    backlog_expires_at: Instant,
     may_grow_at: Instant,
     may_shrink_at: Instant,
     /// The objects whose commit waits for the replicas.
@@ -69,6 +75,7 @@ impl ReplicaSet {
             owner_load: 0.0,
             is_owner_loaded: false,
             reports: BTreeMap::new(),
+            backlog_expires_at: now,
             may_grow_at: now + GROWTH_DELAY,
             may_shrink_at: now + SHRINK_DELAY,
             staged_objects: Vec::new(),
@@ -97,6 +104,9 @@ impl ReplicaSet {
         report: Report,
         now: Instant,
     ) -> bool {
+        if report.has_backlog {
+            self.backlog_expires_at = now + BACKLOG_LIFETIME;
+        }
         self.reports.insert(replica, (report, now + REPORT_LIFETIME));
         let is_needed =
             now < self.may_shrink_at || self.count_required(SHRINK_RATIO) >= self.reports.len();
@@ -129,15 +139,15 @@ impl ReplicaSet {
         self.iter_loaded().all(|(_, report)| report.loaded_names.contains(&name))
     }
 
-    /// Lists the loaded replicas, and a loaded owner if they do not suffice and would be busier than
-    /// it. Otherwise the owner keeps its cores for writes, compaction and head checks.
-    pub(super) fn list_servers(&self, owner: Incarnation) -> Option<ServerList> {
+    /// Lists the loaded replicas. It adds a loaded owner if they have a backlog, or if they are too
+    /// few and would be busier than it. Otherwise the owner keeps its cores for writes, compaction
+    /// and head checks.
+    pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
-        if servers.is_empty()
-            || self.is_owner_loaded
-                && servers.len() < self.count_required(1.0)
-                && self.other_load * servers.len() as f64 <= self.sum_loads()
-        {
+        let is_owner_needed = now < self.backlog_expires_at
+            || servers.len() < self.count_required(1.0)
+                && self.other_load * servers.len() as f64 <= self.sum_loads();
+        if servers.is_empty() || self.is_owner_loaded && is_owner_needed {
             servers.push(owner);
         }
         let mean_load = self.sum_loads() / servers.len() as f64;
@@ -163,5 +173,24 @@ impl ReplicaSet {
             return 0;
         }
         ((load / config.target_load).ceil() as usize).min(REPLICA_COUNT_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn owner_takes_queries_only_while_it_is_loaded_and_a_replica_has_a_backlog() {
+        let [owner, replica] =
+            ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
+        let now = Instant::default();
+        let mut set = ReplicaSet::new(FairnessConfig::new(3), now);
+        let report = Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
+        set.accept_report(replica, report, now);
+        assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica]);
+        set.is_owner_loaded = true;
+        assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica, owner]);
+        assert_eq!(set.list_servers(owner, now + BACKLOG_LIFETIME).unwrap().servers, [replica]);
     }
 }
