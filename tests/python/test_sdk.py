@@ -149,6 +149,13 @@ def test_namespace_life_cycle(cluster: Cluster, chunks: Namespace, namespace_nam
     assert list_ids(copy) == [1, 2, 3]
 
 
+def test_schema_objects_can_be_sent_back(chunks: Namespace) -> None:
+    expected = chunks.schema()
+    for schema in [expected, chunks.metadata().schema_]:
+        configs: Any = {name: config.model_dump() for name, config in schema.items()}
+        assert chunks.update_schema(schema=configs) == expected
+
+
 def test_invalid_write_applies_nothing(chunks: Namespace) -> None:
     with pytest.raises(turbopuffer.BadRequestError, match="vector"):
         chunks.write(upsert_rows=[{"id": 4, "vector": [1.0, 2.0, 3.0]}], deletes=[1])

@@ -56,7 +56,7 @@ pub(crate) enum Workload {
 /// Options of every workload.
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct CommonArgs {
-    /// File for the JSON report [default: bench-<WORKLOAD>.json].
+    /// File for the JSON report [default: bench-WORKLOAD.json].
     #[arg(long)]
     output: Option<PathBuf>,
     /// Use the corpus that is already in the cluster.

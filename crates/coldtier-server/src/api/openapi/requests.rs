@@ -36,7 +36,8 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
 
 fn describe_attribute_config() -> Value {
     let boolean = describe_type("boolean");
-    let ann = describe_options(json!({}), json!({"distance_metric": refer_to("DistanceMetric")}));
+    let ann = json!({"distance_metric": refer_to("DistanceMetric"), "late_interaction": {"enum": [false]}});
+    let ann = describe_options(json!({}), ann);
     let fields = json!({
         "type": describe_type("string"),
         "filterable": boolean,
@@ -47,6 +48,7 @@ fn describe_attribute_config() -> Value {
         "drop": boolean,
         "fuzzy": {"enum": [false]},
         "embed": {"enum": [null]},
+        "sparse_knn": {"enum": [null]},
     });
     describe_options(json!({}), fields)
 }

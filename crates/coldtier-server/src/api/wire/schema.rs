@@ -28,12 +28,14 @@ pub(super) struct AttributeConfig {
     drop: Option<bool>,
     fuzzy: Option<bool>,
     embed: Option<Json>,
+    sparse_knn: Option<Json>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct AnnConfig {
     distance_metric: Option<DistanceMetric>,
+    late_interaction: Option<bool>,
 }
 
 pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, AttributeChange>> {
@@ -52,11 +54,18 @@ pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, Attribut
 }
 
 fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
-    if config.fuzzy == Some(true) {
-        return Err(ApiError::reject_unsupported("fuzzy"));
-    }
-    if config.embed.is_some() {
-        return Err(ApiError::reject_unsupported("embed"));
+    // The SDKs' schema objects have these settings, and send them as null or false.
+    let unsupported_settings = [
+        ("fuzzy", config.fuzzy == Some(true)),
+        ("embed", config.embed.is_some()),
+        ("sparse_knn", config.sparse_knn.is_some()),
+        (
+            "late_interaction",
+            matches!(&config.ann, Some(Shorthand::Full(ann)) if ann.late_interaction == Some(true)),
+        ),
+    ];
+    if let Some((name, _)) = unsupported_settings.iter().find(|(_, is_enabled)| *is_enabled) {
+        return Err(ApiError::reject_unsupported(name));
     }
     let declared_type = config.type_name.map(|name| {
         DeclaredType::parse_name(&name)
