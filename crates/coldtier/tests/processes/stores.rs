@@ -1,4 +1,4 @@
-//! The main job on another S3 server and on several buckets, and the stores that `serve` refuses.
+//! Writes and queries on another S3 server and on several buckets, and the stores that `serve` refuses.
 
 use axum::body::Bytes;
 use axum::http::request::Parts;
@@ -20,7 +20,7 @@ fn create_store_config(node_count: usize, stores: &[impl ToString]) -> LocalClus
 
 /// Loads, edits and copies namespaces, kills all nodes, deletes their caches and checks every
 /// kind of query cold.
-async fn run_main_job(cluster: &mut LocalCluster, row_counts: &[usize]) {
+async fn verify_writes_and_queries(cluster: &mut LocalCluster, row_counts: &[usize]) {
     let (client, http) = (create_client(cluster), create_http_client());
     let node_url = cluster.get_node_urls().remove(0);
     let load_namespace = async |row_count: &usize| {
@@ -67,7 +67,7 @@ async fn run_main_job(cluster: &mut LocalCluster, row_counts: &[usize]) {
 
 /// Runs if `COLDTIER_TEST_S3_ENDPOINT` is set, as it is in `.ci/run`.
 #[tokio::test(flavor = "multi_thread")]
-async fn main_job_runs_on_an_external_server() {
+async fn writes_and_queries_work_on_an_external_server() {
     let _reservation = reserve_core().await;
     let Ok(endpoint) = std::env::var("COLDTIER_TEST_S3_ENDPOINT") else {
         return println!("skipped: COLDTIER_TEST_S3_ENDPOINT is not set");
@@ -78,15 +78,19 @@ async fn main_job_runs_on_an_external_server() {
     let keys = [("AWS_ACCESS_KEY_ID", "coldtier"), ("AWS_SECRET_ACCESS_KEY", "coldtier-secret")];
     config.node_environment = keys.map(|(name, value)| (name.into(), value.into())).into();
     // The largest namespace needs a multipart upload.
-    run_main_job(&mut LocalCluster::start(config).await.unwrap(), &[100, 1000, 10_000]).await;
+    verify_writes_and_queries(
+        &mut LocalCluster::start(config).await.unwrap(),
+        &[100, 1000, 10_000],
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn main_job_runs_on_several_buckets() {
+async fn writes_and_queries_work_on_several_buckets() {
     let _reservation = reserve_core().await;
     let config = create_store_config(2, &["s3://first", "s3://second/a/b", "s3://third"]);
     let mut cluster = LocalCluster::start(config).await.unwrap();
-    run_main_job(&mut cluster, &[100, 400, 500, 600, 700]).await;
+    verify_writes_and_queries(&mut cluster, &[100, 400, 500, 600, 700]).await;
     for bucket in ["first", "second", "third"] {
         let objects = list_objects(&cluster, bucket).await;
         assert!(objects.iter().any(|(key, _)| key.ends_with("/head")), "{bucket} has no namespace");
