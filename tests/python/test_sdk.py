@@ -152,7 +152,7 @@ def test_namespace_life_cycle(cluster: Cluster, chunks: Namespace, namespace_nam
 def test_schema_objects_can_be_sent_back(chunks: Namespace) -> None:
     expected = chunks.schema()
     for schema in [expected, chunks.metadata().schema_]:
-        configs: Any = {name: config.model_dump() for name, config in schema.items()}
+        configs: Any = {name: config.model_dump(warnings=False) for name, config in schema.items()}
         assert chunks.update_schema(schema=configs) == expected
 
 
