@@ -19,7 +19,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -42,7 +42,8 @@ class Node:
     store_url: str
     process_id: int
     directory: str
-    bench_command: list[str]
+    bench_executable: str
+    client_cores: list[int]
 
     def run_bench(self, arguments: str) -> dict[str, Any]:
         """Runs `coldtier bench run` and returns the results of its report."""
@@ -52,8 +53,8 @@ class Node:
 
     def call_bench(self, arguments: str) -> None:
         target = ["--url", self.url, "--store-url", self.store_url]
-        command = self.bench_command + arguments.split() + target
-        result = subprocess.run(command, capture_output=True, text=True)
+        command = pin_command(self.client_cores, self.bench_executable, "bench", *arguments.split())
+        result = subprocess.run(command + target, capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"bench {arguments} failed: {result.stderr[-200:]}")
 
@@ -96,8 +97,7 @@ def start_node(options: argparse.Namespace, cores: list[int], others: list[int])
         environment = NODE_ENVIRONMENT | {"AWS_ENDPOINT_URL": store_url}
         server = start_server(serve + ["--cache-dir", directory], environment)
         url, process_id = stack.enter_context(server)
-        bench_command = pin_command(others, options.bench, "bench")
-        yield Node(url, store_url, process_id, directory, bench_command)
+        yield Node(url, store_url, process_id, directory, options.bench, others)
 
 
 def measure_ingest(node: Node, arguments: str) -> str:
@@ -174,9 +174,12 @@ def measure_queries_during_ingest(node: Node, arguments: str) -> str:
     corpus = "--namespaces 1 --rows 20000 --seed 1"
     node.call_bench(f"load {corpus}")
     steady = f"steady {corpus} --skip-load --write-ratio 0 --rate 200 --warmup 1s --duration 20s"
+    # The query client has a core of its own, or it would measure its wait for the row generator.
+    *loader_cores, query_core = node.client_cores
+    loader = replace(node, client_cores=loader_cores or [query_core])
     with ThreadPoolExecutor() as pool:
-        ingest = pool.submit(node.run_bench, f"ingest {arguments}")
-        warm = node.run_bench(steady)["warm_queries"]
+        ingest = pool.submit(loader.run_bench, f"ingest {arguments}")
+        warm = replace(node, client_cores=[query_core]).run_bench(steady)["warm_queries"]
         seconds = ingest.result()["total_seconds"]
     return f"p50 {warm['p50_ms']:.1f} p99 {warm['p99_ms']:.1f} ms; ingest took {seconds:.0f} s"
 

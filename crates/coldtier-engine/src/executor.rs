@@ -163,6 +163,7 @@ impl Executor {
         if let Some(budget) = self.budget {
             let needed_bytes = count_round_bytes(round);
             self.context.request_cost = budget.compute_request_cost(counters, needed_bytes);
+            self.context.read_length_min = budget.get_read_length_min();
         }
         let earlier_wait_count = counters.count_storage_waits();
         let fetches = round

@@ -4,6 +4,8 @@
 //! posting lists is short of bytes, and one that reads scattered rows is short of requests. The
 //! budget is not a limit; a query always reads what it needs. See `journal/read-planner.md`.
 
+use std::ops::Range;
+
 use coldtier_index::model::{Query, QueryRequest};
 use coldtier_storage::RequestCounters;
 
@@ -35,19 +37,24 @@ const REQUEST_COST_FACTOR: f64 = 3.5;
 /// The share of the bytes that the round after the head leaves for rows.
 const ROW_BYTE_SHARE: f64 = 0.13;
 
+/// The least request cost in a fragmented namespace is the geometric mean of this and the bytes
+/// outside the largest segment. Its weight rises from 0 to 1 over these object counts.
+const FRAGMENTED_BASE_BYTES: f64 = 10e3;
+const FRAGMENTED_OBJECT_COUNTS: Range<f64> = 3.0..9.0;
+const FRAGMENTED_LENGTH_FACTOR: f64 = 1.5;
+
 /// The budget of one query, its head included.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadBudget {
     request_count: f64,
     byte_count: f64,
-    /// The share of the rows outside the largest segment.
-    fragmentation: f64,
+    /// The least request cost that the number and size of the objects call for.
+    fragmented_cost: f64,
 }
 
 impl ReadBudget {
     pub(crate) fn new(request: &QueryRequest, contents: &Contents) -> Self {
         let (row_count, object_count) = (contents.count_rows(), contents.count_objects());
-        let largest_row_count = contents.segments.iter().map(HeadSegment::count_live_rows).max();
         let limits = request.queries.iter().map(|query| match query {
             Query::Rows(query) => query.limit,
             Query::Aggregate(_) => 0,
@@ -60,7 +67,7 @@ impl ReadBudget {
         Self {
             request_count: request_count * result_factor,
             byte_count: BASE_BYTE_COUNT * size_factor.powf(BYTE_EXPONENT) * result_factor,
-            fragmentation: 1.0 - largest_row_count.unwrap_or(0) as f64 / row_count.max(1) as f64,
+            fragmented_cost: compute_fragmented_cost(contents),
         }
     }
 
@@ -71,11 +78,25 @@ impl ReadBudget {
             - (spent.get_storage_bytes() + needed_bytes) as f64;
         let remaining_count = (self.request_count - spent.get_request_count() as f64).max(1.0);
         let share = REQUEST_COST_FACTOR * spare_bytes / remaining_count / self.byte_count;
-        // During a bulk load no cost meets the byte budget, so the request budget takes precedence.
-        let share_min = (REQUEST_COST_RATIO_MIN / self.request_count)
-            .max(REQUEST_COST_SHARE_MAX * self.fragmentation.powi(2));
-        (share.clamp(share_min, REQUEST_COST_SHARE_MAX) * self.byte_count) as u64
+        let share =
+            share.clamp(REQUEST_COST_RATIO_MIN / self.request_count, REQUEST_COST_SHARE_MAX);
+        (share * self.byte_count).max(self.fragmented_cost) as u64
     }
+
+    /// Returns a length that GETs must be allowed to reach for the request cost to have an effect.
+    pub(crate) fn get_read_length_min(self) -> u64 {
+        (self.fragmented_cost * FRAGMENTED_LENGTH_FACTOR) as u64
+    }
+}
+
+/// During a bulk load no request cost meets the byte budget, so this one aims for twice the request
+/// budget of the settled namespace. See `journal/bulk-ingest.md`.
+fn compute_fragmented_cost(contents: &Contents) -> f64 {
+    let sizes = contents.segments.iter().map(HeadSegment::estimate_live_bytes);
+    let unmerged_bytes = sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0);
+    let Range { start, end } = FRAGMENTED_OBJECT_COUNTS;
+    let weight = ((contents.count_objects() as f64 - start) / (end - start)).clamp(0.0, 1.0);
+    weight * (unmerged_bytes as f64 * FRAGMENTED_BASE_BYTES).sqrt()
 }
 
 #[cfg(test)]
@@ -84,7 +105,7 @@ mod tests {
 
     #[test]
     fn request_cost_falls_with_the_spare_bytes_within_its_range() {
-        let budget = ReadBudget { request_count: 16.0, byte_count: 10e6, fragmentation: 0.0 };
+        let budget = ReadBudget { request_count: 16.0, byte_count: 10e6, fragmented_cost: 0.0 };
         let compute_cost =
             |needed| budget.compute_request_cost(&RequestCounters::default(), needed);
         let costs = [0, 4_000_000, 7_000_000, 9_000_000, 900_000_000].map(compute_cost);

@@ -59,6 +59,8 @@ pub struct RequestContext {
     pub request_cost: u64,
     /// An earlier query of the same tenant is known to be loading its objects.
     pub follows_other_query: bool,
+    /// A lower bound on the length to which a round may extend its GETs.
+    pub read_length_min: u64,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
 }
@@ -73,6 +75,7 @@ impl RequestContext {
             deadline,
             request_cost,
             follows_other_query: false,
+            read_length_min: 0,
             counters: Arc::default(),
         }
     }

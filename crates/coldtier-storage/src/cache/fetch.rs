@@ -329,7 +329,10 @@ fn plan_round(
     let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
     let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
     let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
-    let create_model = |cost| CostModel::for_foreground(ranges, cost, is_request_limited);
+    let create_model = |cost| {
+        CostModel::for_foreground(ranges, cost, is_request_limited)
+            .allow_length(context.read_length_min)
+    };
     let merged_reads = create_model(context.request_cost).plan_reads(ranges);
     // All of a hot object is being read, and one query must not use up its partition's requests.
     if is_hot && merged_reads.len() > HOT_ROUND_READS_MAX && !bandwidth.is_scarce() {

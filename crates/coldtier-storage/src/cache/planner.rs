@@ -59,6 +59,12 @@ impl CostModel {
         Self { max_length: self.max_length.min(max_length).next_multiple_of(PAGE_SIZE), ..self }
     }
 
+    /// Lets GETs reach `length`, within the limit of a foreground read.
+    pub(super) fn allow_length(self, length: u64) -> Self {
+        let length = length.min(FOREGROUND_READ_LENGTH_MAX).next_multiple_of(PAGE_SIZE);
+        Self { max_length: self.max_length.max(length), ..self }
+    }
+
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         // `best[n]` is the least cost of the first `n` ranges, and the first range of its last extent.
