@@ -174,12 +174,11 @@ def measure_queries_during_ingest(node: Node, arguments: str) -> str:
     corpus = "--namespaces 1 --rows 20000 --seed 1"
     node.call_bench(f"load {corpus}")
     steady = f"steady {corpus} --skip-load --write-ratio 0 --rate 200 --warmup 1s --duration 20s"
-    # The query client has a core of its own, or it would measure its wait for the row generator.
-    *loader_cores, query_core = node.client_cores
-    loader = replace(node, client_cores=loader_cores or [query_core])
+    # The loader leaves one core free, or the query client would measure its own wait for a core.
+    loader = replace(node, client_cores=node.client_cores[:-1] or node.client_cores)
     with ThreadPoolExecutor() as pool:
         ingest = pool.submit(loader.run_bench, f"ingest {arguments}")
-        warm = replace(node, client_cores=[query_core]).run_bench(steady)["warm_queries"]
+        warm = node.run_bench(steady)["warm_queries"]
         seconds = ingest.result()["total_seconds"]
     return f"p50 {warm['p50_ms']:.1f} p99 {warm['p99_ms']:.1f} ms; ingest took {seconds:.0f} s"
 

@@ -39,17 +39,35 @@ impl Engine {
         let Some(contents) = &stored.head.contents else { return };
 
         let idle_inputs = policy::select_idle_inputs(contents, &self.config);
-        if !idle_inputs.is_empty() && namespace.compacting_ids.lock().is_empty() {
-            match self.get_remaining_time(contents.updated_at_ms, self.config.settle_delay) {
-                Duration::ZERO => self.start_compaction(namespace, &contents.schema, idle_inputs),
-                delay => self.schedule_maintenance(&namespace.name, delay),
+        if !idle_inputs.is_empty() {
+            let settle_delay = self.config.settle_delay;
+            let merged_bytes = policy::count_live_bytes(&idle_inputs);
+            let (short_delay, is_idle) = {
+                let activity = namespace.write_activity.lock();
+                (activity.shorten_delay(settle_delay, merged_bytes), activity.is_idle())
+            };
+            let get_remaining_time = |delay| self.get_remaining_time(contents.updated_at_ms, delay);
+            // A write that waits for a merge does not end the load.
+            let short_time =
+                short_delay.map(get_remaining_time).filter(|time| is_idle || !time.is_zero());
+            if namespace.compacting_ids.lock().is_empty() {
+                match short_time.unwrap_or_else(|| get_remaining_time(settle_delay)) {
+                    Duration::ZERO => {
+                        self.start_compaction(namespace, &contents.schema, idle_inputs)
+                    }
+                    delay => self.schedule_maintenance(&namespace.name, delay),
+                }
+            }
+            if short_delay.is_some() && is_idle {
+                // Any other merge would only delay the last one. The next write starts those.
+                return;
             }
         }
         loop {
             let inputs = policy::select_active_inputs(
                 contents,
                 &namespace.compacting_ids.lock(),
-                *namespace.latest_write.lock(),
+                namespace.write_activity.lock().latest_kind,
                 &self.config,
             );
             if inputs.is_empty() {

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::NamespaceName;
 use crate::commit::PendingCommit;
-use crate::compaction::policy::WriteKind;
+use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
 use crate::query_memory::MemoryShare;
@@ -44,7 +44,7 @@ pub(crate) struct Namespace {
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) memory_share: MemoryShare,
-    pub(crate) latest_write: Mutex<WriteKind>,
+    pub(crate) write_activity: Mutex<WriteActivity>,
     /// The reference bit of the registry's CLOCK eviction.
     pub(crate) was_accessed: AtomicBool,
     /// The memory of all namespaces of the registry.
@@ -74,7 +74,7 @@ impl Namespace {
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             memory_share: MemoryShare::default(),
-            latest_write: Mutex::default(),
+            write_activity: Mutex::default(),
             was_accessed: AtomicBool::new(false),
             total_bytes,
         }

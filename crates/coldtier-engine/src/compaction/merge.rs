@@ -84,14 +84,17 @@ impl Engine {
         let batches = split_batches(inputs);
         let task_count =
             (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
-        let start_task = |batches: &[Batch]| {
+        // The tasks take turns, so that they share any range that is not cached.
+        let list_batch_indexes = |task_index| (task_index..batches.len()).step_by(task_count);
+        let start_task = |task_index| {
             let builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
-            let stage = stage_batches(executor.clone(), builder, batches.to_vec());
+            let batches = list_batch_indexes(task_index).map(|index| batches[index].clone());
+            let stage = stage_batches(executor.clone(), builder, batches.collect());
             self.runtime.spawn_scoped(TaskClass::Normal, stage)
         };
-        let tasks =
-            Vec::from_iter(batches.chunks(batches.len().div_ceil(task_count)).map(start_task));
-        drop(batches);
+        let tasks = Vec::from_iter((0..task_count.min(batches.len())).map(start_task));
+        let staging_order = Vec::from_iter((0..task_count).flat_map(list_batch_indexes));
+        let row_counts = Vec::from_iter(batches.into_iter().map(|batch| batch.count_rows()));
         for staged in future::try_join_all(tasks).await? {
             builder.add_batch(staged)?;
         }
@@ -111,7 +114,8 @@ impl Engine {
             build_time = ?(self.runtime.now() - read_at),
             "merged segments",
         );
-        Ok(output)
+        let ordinals = restore_input_order(&output.ordinals, &staging_order, &row_counts);
+        Ok(NewSegment { ordinals, ..output })
     }
 }
 
@@ -124,6 +128,25 @@ fn is_scratch_failure(error: &EngineError) -> bool {
 struct Batch {
     rows: Vec<(Arc<Segment>, Vec<u32>)>,
     stored_bytes: u64,
+}
+
+impl Batch {
+    fn count_rows(&self) -> usize {
+        self.rows.iter().map(|(_, ordinals)| ordinals.len()).sum()
+    }
+}
+
+/// Reorders `ordinals` by batch index. They are in `staging_order`, which lists those indexes.
+fn restore_input_order(
+    mut ordinals: &[u32],
+    staging_order: &[usize],
+    row_counts: &[usize],
+) -> Arc<[u32]> {
+    let mut ordinals_by_batch = vec![&ordinals[..0]; row_counts.len()];
+    for &index in staging_order {
+        (ordinals_by_batch[index], ordinals) = ordinals.split_at(row_counts[index]);
+    }
+    ordinals_by_batch.concat().into()
 }
 
 /// Splits the live rows of `inputs` into batches. Small inputs share one.

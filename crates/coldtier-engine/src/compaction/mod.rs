@@ -1,6 +1,7 @@
 //! Compaction. A commit keeps the tail small and bounds the number of segment objects; background
 //! tasks flush the tail and merge objects by size tier.
 
+pub(crate) mod activity;
 mod compactor;
 mod merge;
 pub(crate) mod policy;
@@ -45,7 +46,11 @@ impl Engine {
             !segment.is_inline() || tail_bytes > 2 * self.config.tail_bytes
         };
         if contents.count_objects()
-            >= policy::compute_object_limit(contents, *namespace.latest_write.lock(), &self.config)
+            >= policy::compute_object_limit(
+                contents,
+                namespace.write_activity.lock().latest_kind,
+                &self.config,
+            )
             && new_segments.iter().any(needs_object)
         {
             return Err(CommitError::Backpressure);

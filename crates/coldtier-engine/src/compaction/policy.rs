@@ -210,6 +210,6 @@ fn count_stored_bytes(segments: &[&HeadSegment]) -> u64 {
     segments.iter().map(|segment| segment.get_stored_bytes()).sum()
 }
 
-fn count_live_bytes(segments: &[&HeadSegment]) -> u64 {
+pub(crate) fn count_live_bytes(segments: &[&HeadSegment]) -> u64 {
     segments.iter().map(|segment| segment.estimate_live_bytes()).sum()
 }

@@ -18,6 +18,7 @@ use self::resolve::{Resolution, RowOperations, resolve_write};
 use crate::commit::{
     CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
 };
+use crate::compaction::activity::ActiveWrite;
 use crate::compaction::policy::WriteKind;
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
@@ -65,6 +66,8 @@ impl Engine {
         reservation: impl Send + 'static,
     ) -> Result<Option<WriteOutcome>> {
         let namespace = self.registry.open_namespace(name);
+        let _active_write =
+            ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
         let context = create_context(name, Priority::Commit, options.deadline);
         let prepare =
             |stored| self.prepare_write(&namespace, stored, request, reservation, &context);
@@ -145,7 +148,7 @@ impl Mutation for PreparedWrite {
             return Err(CommitError::Stale);
         }
         check_generation(head, self.get_new_segments())?;
-        *namespace.latest_write.lock() = self.get_kind();
+        namespace.write_activity.lock().latest_kind = self.get_kind();
         engine.check_capacity(namespace, head, self.get_new_segments())?;
 
         let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =

@@ -132,3 +132,16 @@ async fn bulk_load_keeps_every_row_when_all_merges_are_long() {
     assert!(count_objects(&node.get_metadata().await) <= 2);
     node.assert_ids(0..6000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_load_without_pauses_settles_before_the_settle_delay() {
+    for pause_seconds in [0, 2] {
+        let node = TestNode::start_owner().await;
+        for start in (0..2700).step_by(300) {
+            sleep_seconds(pause_seconds).await;
+            node.write_rows(create_upsert(start..start + 300)).await.unwrap();
+        }
+        sleep_seconds(3).await;
+        assert_eq!(node.get_metadata().await.unsettled_row_count == 0, pause_seconds == 0);
+    }
+}

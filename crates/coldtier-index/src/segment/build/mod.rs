@@ -19,7 +19,6 @@ mod vectors;
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -40,7 +39,6 @@ use super::postings::END_ORDINAL;
 use super::reader::collect_attribute_ids;
 use super::root::{Root, VectorSection, needs_value_field};
 use super::row::{Row, RowEncoder};
-use super::row_block::RowLayout;
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
 };
@@ -175,17 +173,13 @@ impl SegmentBuilder {
             None => (0..self.rows.get_row_count()).collect(),
         };
         let ordinals = invert_permutation(&order);
-        let fields = self.list_fields();
-        let [mut runs, mut indexes] =
-            [(); 2].map(|()| SpillBuffer::new(self.scratch_directory.clone()));
-        let (layout, run_ranges) =
-            RowWriter::new(&self.rows, &order, &fields)?.write(&mut output, &mut runs)?;
-        let write_fields = || self.write_fields(&mut output, layout, runs, run_ranges);
+        let mut indexes = SpillBuffer::new(self.scratch_directory.clone());
+        let mut write_rows = || self.write_rows_and_fields(&mut output, &order);
         let write_indexes = || self.write_vector_indexes(&mut indexes, clustered, &ordinals);
-        // The first is serial. A streaming upload sends the last rows meanwhile.
+        // Each fills the cores while the other is serial or waits for an upload.
         let (root, sections) = match self.rows.get_row_count() {
-            ..PARALLEL_ROW_COUNT_MIN => (write_fields(), write_indexes()),
-            _ => rayon::join(write_fields, write_indexes),
+            ..PARALLEL_ROW_COUNT_MIN => (write_rows(), write_indexes()),
+            _ => rayon::join(write_rows, write_indexes),
         };
         let mut root = root?;
         for (attribute_id, mut section) in sections? {
@@ -244,14 +238,11 @@ impl SegmentBuilder {
         texts.chain([FieldSource::Id]).chain(values).collect()
     }
 
-    /// Writes each field from its runs, which are at `runs_by_field` of `spill`.
-    fn write_fields(
-        &self,
-        output: &mut DataWriter,
-        rows: RowLayout,
-        spill: SpillBuffer,
-        runs_by_field: Vec<Vec<Range<u64>>>,
-    ) -> Result<Root> {
+    fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
+        let fields = self.list_fields();
+        let mut spill = SpillBuffer::new(self.scratch_directory.clone());
+        let (rows, runs_by_field) =
+            RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
         let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
         let mut root = Root {
             data_length: 0,
@@ -260,7 +251,7 @@ impl SegmentBuilder {
             ids: EMPTY_FIELD.clone(),
             attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
-        for (source, runs) in self.list_fields().into_iter().zip(runs_by_field) {
+        for (source, runs) in fields.into_iter().zip(runs_by_field) {
             let field = write_field(output, source, &spill, &runs, self.rows.get_row_count())?;
             match source {
                 FieldSource::Id => root.ids = field,

@@ -28,6 +28,10 @@ const LEVEL_COUNT_MAX: usize = 12;
 const PARTITION_LENGTH_MAX: usize = 64 << 20;
 const PARTITION_SIZE_MAX: usize = 128 << 10;
 
+/// In a column of many partitions, one fills the cores during the serial steps of another.
+const CONCURRENT_PARTITIONS_MAX: usize = 3;
+const PARTITIONS_PER_TASK_MIN: usize = 5;
+
 /// The number of vectors from which the centroids of partitions are trained.
 const PARTITION_SAMPLE_COUNT: usize = 2048;
 
@@ -80,8 +84,17 @@ impl Splitter<'_> {
             Ok(centroids.label_points(&points, &points.list_indexes()))
         });
         let labels = labels.into_iter().collect::<Result<Vec<_>>>()?.concat();
-        for partition in form_branches(&centroids, indexes, labels, level, size_max) {
-            self.add_clusters(&partition, level + 1, clusters)?;
+        let partitions = form_branches(&centroids, indexes, labels, level, size_max);
+        let task_count_max = if level == 0 { CONCURRENT_PARTITIONS_MAX } else { 1 };
+        let task_length = partitions.len().div_ceil(task_count_max).max(PARTITIONS_PER_TASK_MIN);
+        let cluster_partitions = |partitions: &&[Vec<u32>]| {
+            let mut clusters = Vec::new();
+            let add = |partition: &Vec<u32>| self.add_clusters(partition, level + 1, &mut clusters);
+            partitions.iter().try_for_each(add).map(|()| clusters)
+        };
+        let tasks = Vec::from_iter(partitions.chunks(task_length));
+        for result in loader.parallelism.map_items(&tasks, cluster_partitions) {
+            clusters.extend(result?);
         }
         Ok(())
     }

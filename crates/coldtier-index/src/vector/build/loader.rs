@@ -29,7 +29,8 @@ impl Parallelism {
         function: impl Fn(&T) -> U + Sync + Send,
     ) -> Vec<U> {
         if self.0 && items.len() > 1 {
-            items.par_iter().map(function).collect()
+            // By default a thread takes long runs of items, and the last run delays the rest.
+            items.par_iter().with_max_len(1).map(function).collect()
         } else {
             items.iter().map(function).collect()
         }

@@ -244,9 +244,28 @@ fn invert_matrix(matrix: &mut [f32], size: usize) {
         for row in before.chunks_exact_mut(size).chain(after.chunks_exact_mut(size)) {
             let factors: [f32; PIVOT_BLOCK_LENGTH] =
                 std::array::from_fn(|offset| -std::mem::take(&mut row[start + offset]));
-            for (factor, pivot_row) in factors.into_iter().zip(pivot_rows.chunks_exact(size)) {
-                add_scaled(row, factor, pivot_row);
-            }
+            add_scaled_rows(row, factors, pivot_rows);
         }
     }
+}
+
+/// Adds each of the consecutive `addends`, times its factor, to `row` in one pass.
+fn add_scaled_rows(row: &mut [f32], factors: [f32; PIVOT_BLOCK_LENGTH], addends: &[f32]) {
+    let (chunks, addends) = (row.as_chunks_mut::<64>().0, addends.as_chunks::<64>().0);
+    let chunk_count = chunks.len();
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || {
+            for (chunk_index, chunk) in chunks.iter_mut().enumerate() {
+                let mut sums = *chunk;
+                for (row_index, factor) in factors.into_iter().enumerate() {
+                    let addend = &addends[row_index * chunk_count + chunk_index];
+                    for lane in 0..64 {
+                        sums[lane] += factor * addend[lane];
+                    }
+                }
+                *chunk = sums;
+            }
+        },
+    );
 }
