@@ -213,9 +213,9 @@ impl CachedObject {
         let is_congested = || storage.get_pressure(key).bandwidth.is_congested;
         let mut is_due = is_congested();
         let has_capacity = || {
-            let Pressure { is_throttled, bandwidth, .. } = storage.get_pressure(key);
+            let Pressure { is_bucket_throttled, bandwidth, .. } = storage.get_pressure(key);
             let max_count = (PENDING_READS_MAX as f64 * bandwidth.rate_ratio.powi(2)) as usize;
-            !is_throttled && self.object.pending_reads.lock().count_later_reads() < max_count
+            !is_bucket_throttled && self.object.pending_reads.lock().count_later_reads() < max_count
         };
         while !is_due || !has_capacity() {
             let start = storage.get_runtime().now();
@@ -291,6 +291,10 @@ impl CachedObject {
             let grid = ChunkGrid::new(self.object.get_length(), pressure);
             missing.extend(self.find_missing(&grid.align_ranges(&missing), &pending));
             reads = grid.plan_reads(&normalize_ranges(missing));
+            // One chunk holds the index, which every query needs before it can ask for rows.
+            if reads.len() == 1 && !pressure.is_bucket_throttled {
+                reads = CostModel::BACKGROUND.plan_reads(&reads);
+            }
         }
         let start_read = |range| {
             let read = self.spawn_read(range, Fill::MemoryAndDisk, token, context);
@@ -320,7 +324,7 @@ fn plan_round(
     pressure: Pressure,
     is_hot: bool,
 ) -> (Vec<Range<u64>>, usize) {
-    let Pressure { is_throttled, is_connection_limited, bandwidth } = pressure;
+    let Pressure { is_throttled, is_connection_limited, bandwidth, .. } = pressure;
     let factor = match context.priority {
         _ if is_throttled => 1.0,
         Priority::LaterQuery if bandwidth.is_congested => 0.0,

@@ -27,8 +27,16 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// Reads stay few and large for this long after a 503, or the next burst would cause another.
 const THROTTLING_MEMORY: Duration = Duration::from_secs(10);
-/// One throttled partition is a hot spot. This many show that the whole bucket is near its limit.
-const THROTTLED_PARTITIONS_MIN: usize = 2;
+
+/// The recent 503s of a partition's bucket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Throttling {
+    None,
+    /// Only one other partition has throttled, which may be a hot spot.
+    OtherPartition,
+    /// The partition has throttled, or several others have.
+    Active,
+}
 
 /// A partition counts as throttled for twice `pause` after `start`.
 struct Backoff {
@@ -83,15 +91,17 @@ impl Health {
         self.get_backoff(partition, now).map(|backoff| backoff.pause)
     }
 
-    /// Returns whether `partition`, or several others of its bucket, throttled within
-    /// [`THROTTLING_MEMORY`].
-    pub(super) fn was_throttled(&self, partition: Partition, now: Instant) -> bool {
+    /// Returns where requests were throttled within [`THROTTLING_MEMORY`], as seen from `partition`.
+    pub(super) fn get_throttling(&self, partition: Partition, now: Instant) -> Throttling {
         let is_recent = |partition: &Partition| {
             let backoff = self.backoffs.get(partition);
             backoff.is_some_and(|backoff| now < backoff.start + THROTTLING_MEMORY)
         };
-        is_recent(&partition)
-            || partition.list_siblings().filter(is_recent).count() >= THROTTLED_PARTITIONS_MIN
+        match partition.list_siblings().filter(is_recent).count() {
+            0 => Throttling::None,
+            1 if !is_recent(&partition) => Throttling::OtherPartition,
+            _ => Throttling::Active,
+        }
     }
 
     pub(super) fn compute_hedge_delay(&self, byte_count: u64, bytes_per_second: f64) -> Duration {

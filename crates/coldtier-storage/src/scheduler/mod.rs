@@ -25,7 +25,7 @@ use self::admission::{Admission, Partition, Permits};
 use self::bandwidth::BandwidthEstimate;
 pub(crate) use self::bandwidth::{REQUEST_OVERHEAD_BYTES, WaitingQuery};
 use self::gate::{Claim, Class, Permit};
-use self::health::Health;
+use self::health::{Health, Throttling};
 use self::outage::OutageDetector;
 pub(crate) use self::read_status::{ReadStage, ReadStatus};
 use self::transfer::Transfer;
@@ -65,8 +65,10 @@ impl Default for StorageConfig {
 /// The state of the resources that the reads of one key need.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pressure {
-    /// The partition has answered with 503 recently.
+    /// The partition, or several others of its bucket, answered with 503 recently.
     pub(crate) is_throttled: bool,
+    /// Any partition of the bucket did.
+    pub(crate) is_bucket_throttled: bool,
     /// Queries use over half of the connections.
     pub(crate) is_connection_limited: bool,
     pub(crate) bandwidth: BandwidthEstimate,
@@ -181,9 +183,10 @@ impl Scheduler {
 
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         let partition = self.select_partition(key, true);
-        let is_throttled = self.health.lock().was_throttled(partition, self.runtime.now());
+        let throttling = self.health.lock().get_throttling(partition, self.runtime.now());
         Pressure {
-            is_throttled,
+            is_throttled: throttling == Throttling::Active,
+            is_bucket_throttled: throttling != Throttling::None,
             is_connection_limited: self.admission.is_request_limited(),
             bandwidth: self.admission.bandwidth.estimate_bandwidth(partition.bucket_index),
         }
