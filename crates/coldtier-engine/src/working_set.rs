@@ -60,6 +60,8 @@ pub struct WorkingSet<'a> {
     namespace: Arc<Namespace>,
     invalidation_count: u64,
     entries: BTreeMap<SegmentName, Entry>,
+    /// The step in which the objects of a head are loaded.
+    step_bytes: u64,
 }
 
 struct Entry {
@@ -90,7 +92,13 @@ impl Engine {
     pub fn create_working_set(&self, name: &NamespaceName) -> WorkingSet<'_> {
         let namespace = self.registry.open_namespace(name);
         let invalidation_count = namespace.count_invalidations();
-        WorkingSet { engine: self, namespace, invalidation_count, entries: BTreeMap::new() }
+        WorkingSet {
+            engine: self,
+            namespace,
+            invalidation_count,
+            entries: BTreeMap::new(),
+            step_bytes: u64::MAX,
+        }
     }
 
     /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
@@ -101,6 +109,12 @@ impl Engine {
 }
 
 impl WorkingSet<'_> {
+    /// Loads a head's objects in steps too, on a node with `core_count` cores. That suits a replica,
+    /// where no query waits for them.
+    pub fn pace_loading(self, core_count: usize) -> Self {
+        Self { step_bytes: STAGING_STEP_BYTES * core_count.max(2) as u64, ..self }
+    }
+
     /// Returns whether the node's caches were dropped since this set's creation.
     pub fn is_invalidated(&self) -> bool {
         self.namespace.count_invalidations() != self.invalidation_count
@@ -112,13 +126,16 @@ impl WorkingSet<'_> {
         let stored = self.namespace.get_cached_head().stored;
         let mut is_loaded = true;
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
+            let step_bytes = self.step_bytes.min(object.length);
             let entry = self.open_entry(&object);
             entry.is_staged = false;
             if received_names.contains(&object.name) {
                 entry.loaded_bytes = object.length;
             }
-            is_loaded &= entry.advance_load(&object, object.length);
-            entry.cached.prefetch_after_miss(&object.prefetch_ranges);
+            is_loaded &= entry.advance_load(&object, step_bytes);
+            if entry.loaded_bytes + step_bytes >= object.length {
+                entry.cached.prefetch_after_miss(&object.prefetch_ranges);
+            }
         }
         let now = self.engine.runtime.now();
         self.entries.retain(|&name, entry| {

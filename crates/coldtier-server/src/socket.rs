@@ -2,9 +2,9 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use parking_lot::Mutex;
@@ -17,6 +17,9 @@ use crate::ClientConnection;
 /// The descriptors for storage connections and cache files, besides an eighth of all for the
 /// probes of peers.
 const RESERVED_DESCRIPTOR_COUNT: usize = 2048;
+
+/// A connection lets other tasks run after copying this many bytes, which takes about 0.2 ms.
+const YIELD_INTERVAL_BYTES: usize = 256 << 10;
 
 /// The numbers of connections that a node may have open.
 #[derive(Clone, Copy)]
@@ -49,11 +52,21 @@ impl ConnectionCounter {
 pub(crate) struct Socket {
     stream: Arc<Mutex<TcpStream>>,
     _counter: ConnectionCounter,
+    bytes_since_yield: usize,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, counter: ConnectionCounter) -> Self {
-        Self { stream: Arc::new(Mutex::new(stream)), _counter: counter }
+        Self { stream: Arc::new(Mutex::new(stream)), _counter: counter, bytes_since_yield: 0 }
+    }
+
+    /// Tokio counts operations and not bytes, so a large body would occupy a thread until its end.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.bytes_since_yield < YIELD_INTERVAL_BYTES {
+            return Poll::Ready(());
+        }
+        self.bytes_since_yield = 0;
+        pin!(tokio::task::yield_now()).poll(context)
     }
 
     /// Returns a handle that asks the kernel whether the other side has closed the connection. An
@@ -81,11 +94,15 @@ impl Connection for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.lock()).poll_read(context, buffer)
+        ready!(self.poll_turn(context));
+        let earlier_length = buffer.filled().len();
+        ready!(Pin::new(&mut *self.stream.lock()).poll_read(context, buffer))?;
+        self.bytes_since_yield += buffer.filled().len() - earlier_length;
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -95,15 +112,26 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.stream.lock()).poll_write(context, buffer)
+        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, buffers)
+        ready!(self.poll_turn(context));
+        let buffers = match buffers.iter().position(|buffer| buffer.len() > YIELD_INTERVAL_BYTES) {
+            Some(index) if buffers[..index].iter().all(|buffer| buffer.is_empty()) => {
+                &[IoSlice::new(&buffers[index][..YIELD_INTERVAL_BYTES])]
+            }
+            Some(index) => &buffers[..index],
+            None => buffers,
+        };
+        let length =
+            ready!(Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, buffers))?;
+        self.bytes_since_yield += length;
+        Poll::Ready(Ok(length))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -116,5 +144,35 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn large_body_is_copied_in_bounded_steps() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let [mut sender, mut receiver] = [stream, listener.accept().await.unwrap().0]
+            .map(|stream| Socket::new(stream, ConnectionCounter::default()));
+        let body = Vec::from_iter((0..8 * YIELD_INTERVAL_BYTES).map(|index| (index % 251) as u8));
+        let send = async {
+            let mut offset = 0;
+            while offset < YIELD_INTERVAL_BYTES {
+                offset += sender.write(&body[offset..]).await.unwrap();
+            }
+            assert!(offset < 2 * YIELD_INTERVAL_BYTES);
+            assert!(sender.write(&body[offset..]).now_or_never().is_none());
+            sender.write_all(&body[offset..]).await.unwrap();
+        };
+        let mut received = vec![0; body.len()];
+        tokio::join!(send, receiver.read_exact(&mut received)).1.unwrap();
+        assert!(received == body);
     }
 }

@@ -19,7 +19,7 @@ use super::set::Report;
 use crate::routing::Routing;
 use crate::routing::peer::PeerMessage;
 
-/// The intervals between checks without queries, and while a commit waits for a staged object.
+/// The intervals between checks without queries, and while objects are loading.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const STAGING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -122,7 +122,10 @@ impl Routing {
     async fn run_checks(&self, name: &NamespaceName) {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let mut state = FollowerState {
-            working_set: self.engine.create_working_set(name),
+            working_set: self
+                .engine
+                .create_working_set(name)
+                .pace_loading(self.fairness.config.core_count),
             staged_objects: Vec::new(),
             is_loaded: false,
             is_removed: false,
@@ -155,7 +158,7 @@ impl Routing {
                 // The queries that have joined get a last check.
                 receiver.close();
             }
-            let is_idle = state.staged_objects.is_empty();
+            let is_idle = state.is_loaded && state.staged_objects.is_empty();
             let interval = if is_idle { IDLE_CHECK_INTERVAL } else { STAGING_CHECK_INTERVAL };
             let next_waiters = receiver.recv_many(&mut waiters, usize::MAX);
             if self.runtime.run_until(self.runtime.now() + interval, next_waiters).await == Ok(0) {
