@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use half::f16;
 use rayon::prelude::*;
 
 /// Unit vectors under the cosine distance. Even queries are prose and odd queries are code.
@@ -21,6 +22,7 @@ impl Corpus {
     pub(crate) fn load(directory: &Path, row_count: usize) -> Result<Self> {
         let mut vectors = load_matrix(&directory.join("vectors.npy"))?;
         vectors.truncate(row_count);
+        vectors.par_iter_mut().for_each(|vector| round_to_stored(vector));
         let queries = load_matrix(&directory.join("queries.npy"))?;
         let (mut paths, mut texts) = (Vec::new(), Vec::new());
         for line in fs::read_to_string(directory.join("chunks.jsonl"))?.lines().take(row_count) {
@@ -28,14 +30,24 @@ impl Corpus {
             paths.push(chunk["path"].as_str().context("chunk has no path")?.to_owned());
             texts.push(chunk["text"].as_str().context("chunk has no text")?.to_owned());
         }
-        let compute_distances =
-            |query: &Vec<f32>| vectors.iter().map(|row| compute_distance(query, row)).collect();
+        let norms: Vec<_> =
+            vectors.iter().map(|row| compute_dot_product(row, row).sqrt()).collect();
+        let compute_distances = |query: &Vec<f32>| {
+            let rows = vectors.iter().zip(&norms);
+            rows.map(|(row, norm)| 1.0 - compute_dot_product(query, row) / norm).collect()
+        };
         let distances = queries.par_iter().map(compute_distances).collect();
         Ok(Self { vectors, paths, texts, queries, distances })
     }
 }
 
-fn compute_distance(left: &[f32], right: &[f32]) -> f32 {
+/// Rounds `vector` to `f16`, as it is stored. Where thousands of rows are almost
+/// equidistant, the rounding changes which of them are the nearest.
+fn round_to_stored(vector: &mut [f32]) {
+    vector.iter_mut().for_each(|value| *value = f16::from_f32(*value).to_f32());
+}
+
+fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
     let (left_chunks, left_rest) = left.as_chunks::<32>();
     let (right_chunks, right_rest) = right.as_chunks::<32>();
     let mut sums = [0.0; 32];
@@ -43,7 +55,7 @@ fn compute_distance(left: &[f32], right: &[f32]) -> f32 {
         (0..32).for_each(|lane| sums[lane] += left[lane] * right[lane]);
     }
     let rest = left_rest.iter().zip(right_rest).map(|(x, y)| x * y);
-    1.0 - sums.into_iter().chain(rest).sum::<f32>()
+    sums.into_iter().chain(rest).sum::<f32>()
 }
 
 /// Loads a two-dimensional little-endian `f32` array in version 1 of the NumPy format.

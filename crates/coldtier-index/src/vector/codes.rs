@@ -67,11 +67,10 @@ impl ErrorSample {
     pub(super) const ERROR_COUNT: usize = 32;
     const STEP: f32 = 1.0 / 16.0;
 
-    /// Returns the stored form of the error of the `code` of `residual`.
-    pub(super) fn encode_error(residual: &[f32], code: &ShapedCode) -> Vec<u8> {
-        let ShapedCode { signs, magnitude } = code;
+    /// Returns the stored form of the error of representing `residual` by `magnitude * direction`.
+    pub(super) fn encode_error(residual: &[f32], direction: &[f32], magnitude: f32) -> Vec<u8> {
         let unit = Self::STEP * magnitude * UNREPRESENTED_FRACTION.sqrt();
-        let errors = residual.iter().zip(signs).map(|(value, sign)| magnitude * sign - value);
+        let errors = residual.iter().zip(direction).map(|(value, x)| magnitude * x - value);
         errors.map(|error| round_to_byte((error / unit).clamp(-127.0, 127.0))).collect()
     }
 
@@ -104,8 +103,8 @@ pub(super) struct BlockWriter {
 }
 
 impl BlockWriter {
-    /// Appends the code of `residual`: `shaped`, or its own signs. `penalty` is added to every
-    /// estimate of its distance.
+    /// Appends the code of `residual`: `shaped`, or its own signs. `centroid` is projected, and
+    /// `penalty` is added to every estimate of the distance.
     pub(super) fn add_residual(
         &mut self,
         residual: &[f32],
@@ -122,7 +121,7 @@ impl BlockWriter {
         let scale = 2.0 * magnitude;
         let offset = simd.compute_dot_product(residual, residual) + scale * signed_sum + penalty;
 
-        let block_length = get_block_length(residual.len());
+        let block_length = get_block_length(signs.len());
         let block_start = self.row_count / BLOCK_ROW_COUNT * block_length;
         let row_index = self.row_count % BLOCK_ROW_COUNT;
         self.bytes.resize(block_start + block_length, 0);

@@ -1,7 +1,5 @@
 //! How many rows of a segment a search must scan.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 /// The neighbor counts for which the depth is measured.
@@ -13,15 +11,13 @@ pub(super) const DEPTH_MIN: u32 = 2048;
 /// Non-matching rows that rank behind this many matches per neighbor do not deepen a probe.
 const LEADING_MATCHES_PER_NEIGHBOR: f32 = 64.0;
 
-/// Queries that resemble the rows have an error factor of 0.5 to 0.8, and random ones of 1.2.
+/// Queries that resemble the rows have an error factor of 0.5 to 0.8, and random ones of 1.1 to 1.2.
 const TYPICAL_ERROR_FACTOR_MAX: f32 = 0.85;
-/// A random query gets about five times the depth.
-const ATYPICAL_DEPTH_EXPONENT: i32 = 5;
+/// A random query gets 8 to 15 times the depth.
+const ATYPICAL_DEPTH_EXPONENT: i32 = 8;
 
-/// The negated logarithm of the share of the neighbors beyond the calibrated depth.
-const TAIL_EXPONENT: f64 = 4.5;
-/// Where the depth is a greater share of the rows, ranks predict too little for a [`NeighborModel`].
-const MODELED_DEPTH_SHARE_MAX: f64 = 0.7;
+/// Where the depth is a greater share of the rows, the clusters predict little about the neighbors.
+const STRUCTURED_DEPTH_SHARE_MAX: f32 = 0.7;
 
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a
 /// query finds nearly all of that many nearest neighbors.
@@ -39,11 +35,9 @@ impl ProbeDepths {
         Self(self.0.map(|depth| (depth as f32 * excess.powi(ATYPICAL_DEPTH_EXPONENT)) as u32))
     }
 
-    /// Returns the model of a segment with `row_count` clustered rows, unless it lacks structure.
-    pub(super) fn create_model(self, row_count: u32) -> Option<NeighborModel> {
-        let share = f64::from(self.0[0]) / f64::from(row_count);
-        let model = NeighborModel { row_count, calibrated_odds: share / (1.0 - share) };
-        (share <= MODELED_DEPTH_SHARE_MAX).then_some(model)
+    /// Reports whether a segment of `row_count` clustered rows has cluster structure.
+    pub(super) fn has_structure(self, row_count: u32) -> bool {
+        self.0[0] as f32 <= STRUCTURED_DEPTH_SHARE_MAX * row_count as f32
     }
 
     /// Returns the depth for any `neighbor_count`.
@@ -59,26 +53,6 @@ impl ProbeDepths {
         }
         // Measured depths grow more slowly than the square root of the neighbor count.
         (previous.1 * (neighbor_count / previous.0).sqrt()).max(8.0 * neighbor_count)
-    }
-}
-
-/// Predicts at which depths the neighbors are: a Weibull distribution of shape 1/2 over the odds of
-/// the depth, fitted in `journal/cold-queries.md`.
-#[derive(Clone, Copy)]
-pub(super) struct NeighborModel {
-    pub(super) row_count: u32,
-    calibrated_odds: f64,
-}
-
-impl NeighborModel {
-    /// Returns the mean share of the neighbors that a row within `depths` has.
-    pub(super) fn compute_row_weight(self, depths: Range<u32>) -> f64 {
-        let compute_tail_share = |depth: u32| {
-            let odds = f64::from(depth) / f64::from(self.row_count - depth);
-            (-TAIL_EXPONENT * (odds / self.calibrated_odds).sqrt()).exp()
-        };
-        let [start, end] = [depths.start, depths.end].map(|depth| depth.min(self.row_count));
-        (compute_tail_share(start) - compute_tail_share(end)) / f64::from((end - start).max(1))
     }
 }
 
@@ -129,6 +103,11 @@ impl ProbeProgress {
     /// Reports whether the nearest clusters had fewer matches than chance explains.
     pub(super) fn is_opposed(&self) -> bool {
         self.excluded_count > 0.0
+    }
+
+    /// Returns the share of matches in the recorded clusters, relative to that in the segment.
+    pub(super) fn compute_relative_density(&self) -> f32 {
+        self.match_count / (self.visited_count * self.selectivity)
     }
 
     /// Reports whether the recorded clusters, of which some has a match, suffice.

@@ -1,8 +1,9 @@
 //! The cluster directory: where each cluster is, and a one-bit code of its centroid.
 //!
 //! ```text
-//! directory = (first position: u32, first block: u32) * (cluster_count + 1), centroid blocks
-//! cluster   = centroid step: f32, centroid: i8 * bit_count, row blocks
+//! directory = (first position: u32, first block: u32) * (cluster_count + 1), centroid blocks,
+//!             projection
+//! cluster   = centroid step: f32, centroid: i8 * dimension_count, row blocks
 //! ```
 //!
 //! The stored centroid is the one from which residuals are taken, so its rounding adds no error.
@@ -10,6 +11,7 @@
 use std::ops::Range;
 
 use super::codes::{BlockWriter, LookupTables, ShapedCode, get_block_length, iterate_blocks};
+use super::projection::{CodeSize, project_vector};
 use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
 
@@ -19,15 +21,16 @@ const BOUNDARY_LENGTH: usize = 8;
 const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns the number of bytes of a directory.
-pub(super) fn get_directory_length(cluster_count: usize, bit_count: usize) -> usize {
+pub(super) fn get_directory_length(cluster_count: usize, size: CodeSize) -> usize {
     (cluster_count + 1) * BOUNDARY_LENGTH
-        + cluster_count.div_ceil(BLOCK_ROW_COUNT) * get_block_length(bit_count)
+        + cluster_count.div_ceil(BLOCK_ROW_COUNT) * get_block_length(size.bit_count)
+        + size.get_projection_length()
 }
 
 /// Returns the number of bytes of `cluster_count` clusters with `block_count` blocks in total.
-pub(super) fn get_clusters_length(cluster_count: u32, block_count: u32, bit_count: usize) -> u64 {
-    u64::from(cluster_count) * (4 + bit_count as u64)
-        + u64::from(block_count) * get_block_length(bit_count) as u64
+pub(super) fn get_clusters_length(cluster_count: u32, block_count: u32, size: CodeSize) -> u64 {
+    u64::from(cluster_count) * (4 + size.dimension_count as u64)
+        + u64::from(block_count) * get_block_length(size.bit_count) as u64
 }
 
 /// Serializes a cluster.
@@ -41,8 +44,8 @@ pub(super) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8])
 
 /// Splits `cluster`, the bytes of a range that [`Directory::get_byte_range`] returned, into its
 /// centroid and its row blocks.
-pub(super) fn split_cluster(cluster: &[u8], bit_count: usize) -> (&[u8], &[u8]) {
-    cluster.split_at(4 + bit_count)
+pub(super) fn split_cluster(cluster: &[u8], dimension_count: usize) -> (&[u8], &[u8]) {
+    cluster.split_at(4 + dimension_count)
 }
 
 /// Returns the squared distance from `query` to the centroid of `cluster`.
@@ -92,9 +95,10 @@ impl DirectoryWriter {
     }
 
     /// Returns the directory and the number of row blocks of its clusters.
-    pub(super) fn finish(mut self) -> (Vec<u8>, u32) {
+    pub(super) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32) {
         self.add_boundary();
         self.boundaries.extend(self.centroids.into_bytes());
+        self.boundaries.extend(projection);
         (self.boundaries, self.block_count)
     }
 }
@@ -103,14 +107,22 @@ impl DirectoryWriter {
 pub(super) struct Directory<'a> {
     boundaries: &'a [[[u8; 4]; 2]],
     centroid_blocks: &'a [u8],
-    bit_count: usize,
+    projection: &'a [u8],
+    size: CodeSize,
 }
 
 impl<'a> Directory<'a> {
     /// Wraps `bytes`, whose length is [`get_directory_length`].
-    pub(super) fn new(bytes: &'a [u8], cluster_count: usize, bit_count: usize) -> Self {
+    pub(super) fn new(bytes: &'a [u8], cluster_count: usize, size: CodeSize) -> Self {
+        let (bytes, projection) = bytes.split_at(bytes.len() - size.get_projection_length());
         let (boundaries, centroid_blocks) = bytes.split_at((cluster_count + 1) * BOUNDARY_LENGTH);
-        Self { boundaries: boundaries.as_chunks().0.as_chunks().0, centroid_blocks, bit_count }
+        let boundaries = boundaries.as_chunks().0.as_chunks().0;
+        Self { boundaries, centroid_blocks, projection, size }
+    }
+
+    /// Returns the tables with which the codes of centroids and rows are scored for a rotated `query`.
+    pub(super) fn create_tables(&self, query: &[f32]) -> LookupTables {
+        LookupTables::new(&project_vector(self.projection, query))
     }
 
     fn get_boundary(&self, cluster_index: u32) -> [u32; 2] {
@@ -147,7 +159,7 @@ impl<'a> Directory<'a> {
     /// Returns the bytes of a cluster, given the offset of the first cluster.
     pub(super) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
         let get_offset = |index| {
-            data_offset + get_clusters_length(index, self.get_boundary(index)[1], self.bit_count)
+            data_offset + get_clusters_length(index, self.get_boundary(index)[1], self.size)
         };
         get_offset(cluster_index)..get_offset(cluster_index + 1)
     }
@@ -158,9 +170,9 @@ impl<'a> Directory<'a> {
         let coefficients = tables.get_coefficients(0.0, 0.0);
         let mut keys = vec![0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
         let mut scores = [0.0; BLOCK_ROW_COUNT];
-        let blocks = iterate_blocks(self.centroid_blocks, self.bit_count);
+        let blocks = iterate_blocks(self.centroid_blocks, self.size.bit_count);
         let mut upcoming_blocks =
-            iterate_blocks(self.centroid_blocks, self.bit_count).skip(PREFETCH_DISTANCE);
+            iterate_blocks(self.centroid_blocks, self.size.bit_count).skip(PREFETCH_DISTANCE);
         let key_groups = keys.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut();
         let groups = key_groups.zip(self.boundaries.chunks(BLOCK_ROW_COUNT));
         simd.vectorize(
@@ -193,7 +205,15 @@ pub(super) fn pack_key(score: f32, index: u32) -> u64 {
     u64::from(ordered_bits) << 32 | u64::from(index)
 }
 
-/// Cluster indexes in ascending order of score, sorted only as far as they are consumed.
+/// Returns the index and the score of a result of [`pack_key`].
+#[inline(always)]
+fn unpack_key(key: u64) -> (u32, f32) {
+    let ordered_bits = (key >> 32) as u32;
+    let bits = if ordered_bits >> 31 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 31 };
+    (key as u32, f32::from_bits(bits))
+}
+
+/// Cluster indexes with their scores, in ascending order, sorted only as far as they are consumed.
 pub(super) struct ClusterRanking {
     keys: Vec<u64>,
     sorted_count: usize,
@@ -201,9 +221,9 @@ pub(super) struct ClusterRanking {
 }
 
 impl Iterator for ClusterRanking {
-    type Item = u32;
+    type Item = (u32, f32);
 
-    fn next(&mut self) -> Option<u32> {
+    fn next(&mut self) -> Option<Self::Item> {
         if self.next_index == self.sorted_count {
             let batch_length = self.sorted_count.max(self.keys.len() / 32).max(128);
             let mut batch = &mut self.keys[self.sorted_count..];
@@ -215,6 +235,6 @@ impl Iterator for ClusterRanking {
         }
         let key = *self.keys.get(self.next_index)?;
         self.next_index += 1;
-        Some(key as u32)
+        Some(unpack_key(key))
     }
 }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::codes::ErrorSample;
 use super::depth::ProbeDepths;
 use super::directory::{get_clusters_length, get_directory_length};
+use super::neighbor_model::NeighborModel;
+use super::projection::CodeSize;
 use super::space::get_padded_dimension_count;
 use crate::model::{IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
@@ -29,9 +31,13 @@ pub(super) struct Header {
     pub(super) zero_count: u32,
     pub(super) cluster_count: u32,
     pub(super) block_count: u32,
+    /// The length of a code.
+    pub(super) bit_count: u32,
     pub(super) has_ordinals: bool,
     pub(super) is_directory_in_root: bool,
     pub(super) depths: ProbeDepths,
+    /// Only a large segment with cluster structure has one.
+    pub(super) neighbor_model: Option<NeighborModel>,
     /// The point that is subtracted from every vector before the rotation.
     pub(super) center: Vec<f32>,
     /// Empty unless the codes are noise-shaped.
@@ -71,6 +77,10 @@ impl VectorIndex {
         if !(1..=usize::from(u16::MAX)).contains(&dimension_count) {
             return Err(format!("dimension count {dimension_count} is out of range"));
         }
+        let CodeSize { dimension_count: bit_count_max, bit_count } = self.get_code_size();
+        if !(64..=bit_count_max).contains(&bit_count) || !bit_count.is_multiple_of(64) {
+            return Err(format!("codes of {dimension_count} dimensions have {bit_count} bits"));
+        }
         let center_length = self.header.center.len();
         if cluster_count > 0 && center_length != dimension_count {
             return Err(format!("center has {center_length} elements, expected {dimension_count}"));
@@ -90,17 +100,19 @@ impl VectorIndex {
         self.header.clustered_count + self.header.unclustered_count + self.header.zero_count
     }
 
-    pub(super) fn get_bit_count(&self) -> usize {
-        get_padded_dimension_count(self.header.vector_type.dimension_count as usize)
+    pub(super) fn get_code_size(&self) -> CodeSize {
+        let dimension_count =
+            get_padded_dimension_count(self.header.vector_type.dimension_count as usize);
+        CodeSize { dimension_count, bit_count: self.header.bit_count as usize }
     }
 
     fn get_directory_length(&self) -> usize {
-        get_directory_length(self.header.cluster_count as usize, self.get_bit_count())
+        get_directory_length(self.header.cluster_count as usize, self.get_code_size())
     }
 
     pub(super) fn get_clusters_range(&self) -> Range<u64> {
         let Header { cluster_count, block_count, .. } = self.header;
-        let length = get_clusters_length(cluster_count, block_count, self.get_bit_count());
+        let length = get_clusters_length(cluster_count, block_count, self.get_code_size());
         self.data_offset..self.data_offset + length
     }
 

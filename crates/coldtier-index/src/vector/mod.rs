@@ -10,6 +10,8 @@ mod depth;
 mod directory;
 mod distance;
 mod index;
+mod neighbor_model;
+mod projection;
 mod rotation;
 mod search;
 mod simd;

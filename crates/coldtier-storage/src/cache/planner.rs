@@ -11,10 +11,14 @@ use super::pages::PAGE_SIZE;
 /// The longest GET is a third of its round's bytes, within this range: 15 to 19 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
 const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
-/// A round that needs more full-length GETs than this lengthens them instead.
+/// A medium round has this many GETs, until they take 28 ms.
+const MEDIUM_ROUND_REQUEST_COUNT: u64 = 7;
+const MEDIUM_READ_LENGTH_MAX: u64 = 2_500_000;
+/// A round that needs more GETs of that length than this lengthens them further, up to 70 ms.
 const LARGE_ROUND_REQUEST_COUNT: u64 = 20;
-/// 47 ms at 90 MB/s.
-const FOREGROUND_READ_LENGTH_MAX: u64 = 4 << 20;
+const FOREGROUND_READ_LENGTH_MAX: u64 = 6 << 20;
+/// Shorter gaps between ranges are usually read, so they count toward a medium or large round.
+const READ_GAP_LENGTH_MAX: u64 = 256 << 10;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
 const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
 /// Scales the length and the request cost while requests are the scarce resource.
@@ -42,10 +46,13 @@ impl CostModel {
         is_request_limited: bool,
     ) -> Self {
         let byte_count: u64 = ranges.iter().map(get_length).sum();
+        let gaps = ranges.windows(2).map(|pair| pair[1].start - pair[0].end);
+        let read_bytes = byte_count + gaps.filter(|&gap| gap <= READ_GAP_LENGTH_MAX).sum::<u64>();
         let length = byte_count
             .div_ceil(SMALL_ROUND_REQUEST_COUNT)
             .clamp(FOREGROUND_READ_LENGTHS.start, FOREGROUND_READ_LENGTHS.end)
-            .max(byte_count.div_ceil(LARGE_ROUND_REQUEST_COUNT))
+            .max(read_bytes.div_ceil(MEDIUM_ROUND_REQUEST_COUNT).min(MEDIUM_READ_LENGTH_MAX))
+            .max(read_bytes.div_ceil(LARGE_ROUND_REQUEST_COUNT))
             .min(FOREGROUND_READ_LENGTH_MAX);
         let factor = if is_request_limited { PRESSURE_FACTOR } else { 1 };
         Self {

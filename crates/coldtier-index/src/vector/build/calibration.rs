@@ -1,17 +1,18 @@
-//! Measures the probe depth of a segment with sample queries, during the encoding pass.
+//! Measures where the neighbors of sample queries rank, during the encoding pass.
 //!
-//! A row is too easy a query: its neighbors are its near duplicates, and real prose needed 1.3 to
+//! A row needs too little depth: its neighbors are its near duplicates, and real prose needed 1.3 to
 //! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and prose needed
 //! 0.7 to 1.5 times its depth. See `journal/vector-index.md`.
 
 use super::loader::{Parallelism, VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
+use super::temperature::{ScoreHistogram, fit_temperature};
 use crate::model::Result;
-use crate::vector::codes::LookupTables;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{Directory, pack_key};
-use crate::vector::simd::iterate_set_bits;
+use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel};
+use crate::vector::simd::{Simd, iterate_set_bits};
 use crate::vector::space::add_scaled;
 
 /// A multiple of 64.
@@ -29,13 +30,21 @@ const DEPTH_FACTOR: f32 = 1.4;
 /// needs; that of the sample queries is slower.
 const DEPTH_GROWTH_MIN: f32 = 1.19;
 
+/// Shorter codes are within a few requests, so their segment gets no [`NeighborModel`].
+const MODELED_CODES_LENGTH_MIN: usize = 5 << 20;
+
+/// The temperature of real queries, relative to that of sums and to that of rows. The first is the
+/// least that was measured, and applies where duplicates make the rows too easy.
+const SUM_TEMPERATURE_FACTOR: f32 = 1.1;
+const ROW_TEMPERATURE_FACTOR: f32 = 1.05;
+
 /// A sample query's index, and the key of a vector's distance and position.
 pub(super) type Match = (usize, u64);
 
 struct SampleQuery {
     /// The positions of the vectors that sum to the query, which do not count as its neighbors.
-    term_positions: [u32; TERMS_PER_QUERY],
-    tables: LookupTables,
+    term_positions: Vec<u32>,
+    vector: Vec<f32>,
     /// Keys that include those of the nearest neighbors so far.
     neighbor_keys: Vec<u64>,
 }
@@ -52,6 +61,7 @@ impl SampleQuery {
 
 /// Finds the true neighbors of sample queries, and how deep a search must probe to reach them.
 pub(super) struct Calibrator {
+    /// [`QUERY_COUNT`] sums of rows and then, for a model, as many single rows.
     queries: Vec<SampleQuery>,
     bit_count: usize,
     matrix: PointMatrix,
@@ -66,30 +76,37 @@ impl Calibrator {
         clustered: &[u32],
         center: &[f32],
     ) -> Result<Self> {
-        let query_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
+        let sum_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
+        let is_modeled = clustered.len() * loader.bit_count / 8 >= MODELED_CODES_LENGTH_MIN;
+        let query_count = if is_modeled { 2 * sum_count } else { sum_count };
         let all_positions = Vec::from_iter(0..clustered.len() as u32);
-        let positions = select_sample(&all_positions, query_count * TERMS_PER_QUERY);
+        let positions = select_sample(&all_positions, sum_count * TERMS_PER_QUERY);
         let (size, mut queries) = (loader.bit_count, Vec::with_capacity(query_count));
         let create_query = |&query_index: &usize| -> Result<_> {
-            let term_positions =
-                std::array::from_fn(|term| positions[term * query_count + query_index]);
-            let indexes = term_positions.map(|position| clustered[position as usize]);
+            let term_count = if query_index < sum_count { TERMS_PER_QUERY } else { 1 };
+            let get_position = |term| match query_index.checked_sub(sum_count) {
+                None => positions[term * sum_count + query_index],
+                Some(row_index) => positions[row_index * TERMS_PER_QUERY],
+            };
+            let term_positions: Vec<u32> = (0..term_count).map(get_position).collect();
+            let indexes: Vec<_> = term_positions.iter().map(|&p| clustered[p as usize]).collect();
             let (terms, mut vector) = (loader.load_rotated(&indexes, center)?, vec![0.0; size]);
             for term in terms.chunks(size) {
                 // This weight keeps the expected distance from the center.
-                add_scaled(&mut vector, (TERMS_PER_QUERY as f32).sqrt().recip(), term);
+                add_scaled(&mut vector, (term_count as f32).sqrt().recip(), term);
             }
-            let tables = LookupTables::new(&vector);
-            let query = SampleQuery { term_positions, tables, neighbor_keys: Vec::new() };
-            Ok((query, vector, Points::from_vectors(&terms, size)))
+            let query = SampleQuery { term_positions, vector, neighbor_keys: Vec::new() };
+            Ok((query, Points::from_vectors(&terms, size)))
         };
         let mut points = Points::with_capacity(size, query_count);
         let mut sample = Points::with_capacity(size, positions.len());
         for result in loader.parallelism.map_items(&Vec::from_iter(0..query_count), create_query) {
-            let (query, vector, terms) = result?;
+            let (query, terms) = result?;
+            points.add_vector(&query.vector);
+            if queries.len() < sum_count {
+                sample.append(&terms);
+            }
             queries.push(query);
-            points.add_vector(&vector);
-            sample.append(&terms);
         }
         let key_bounds = estimate_key_bounds(&points, &sample, clustered.len());
         Ok(Self {
@@ -144,48 +161,69 @@ impl Calibrator {
         }
     }
 
-    /// Returns the depths, once every vector was added, or `None` without sample queries.
-    pub(super) fn compute_depths(
+    /// Returns the depths and the model, once every vector was added.
+    pub(super) fn finish(
         self,
         directory: &Directory<'_>,
         cluster_sizes: &[u32],
         parallelism: Parallelism,
-    ) -> Option<ProbeDepths> {
+    ) -> (ProbeDepths, Option<NeighborModel>) {
         if self.queries.is_empty() {
-            return None;
+            return (ProbeDepths::UNLIMITED, None);
         }
-        let measure_query = |query: &_| measure_neighbor_depths(query, directory, cluster_sizes);
-        let depths_by_query = parallelism.map_items(&self.queries, measure_query);
-        let mut depth_min = DEPTH_MIN as f32;
-        Some(ProbeDepths(NEIGHBOR_COUNTS.map(|neighbor_count| {
-            let nearest = depths_by_query.iter().flat_map(|all| all.iter().take(neighbor_count));
-            let mut depths: Vec<u32> = nearest.copied().collect();
-            let rank = (depths.len() as f32 * COVERED_FRACTION) as usize;
-            let measured = *depths.select_nth_unstable(rank).1;
-            let depth = depth_min.max(measured as f32 * DEPTH_FACTOR);
-            depth_min = depth * DEPTH_GROWTH_MIN;
-            depth as u32
-        })))
+        let measure_query = |query: &_| locate_neighbors(query, directory, cluster_sizes);
+        let (depths_by_query, histograms): (Vec<_>, Vec<_>) =
+            parallelism.map_items(&self.queries, measure_query).into_iter().unzip();
+        let depths = compute_depths(&depths_by_query[..QUERY_COUNT]);
+        let (sums, rows) = histograms.split_at(QUERY_COUNT);
+        if rows.is_empty() || !depths.has_structure(cluster_sizes.iter().sum()) {
+            return (depths, None);
+        }
+        let temperature = (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
+            .max(ROW_TEMPERATURE_FACTOR * fit_temperature(rows));
+        let vectors = self.queries.iter().map(|query| &query.vector);
+        let mut norms: Vec<_> = vectors.map(|x| Simd::detect().compute_dot_product(x, x)).collect();
+        let query_norm = norms.select_nth_unstable_by(QUERY_COUNT, f32::total_cmp).1.sqrt();
+        (depths, Some(NeighborModel { temperature, query_norm }))
     }
 }
 
+fn compute_depths(depths_by_query: &[Vec<u32>]) -> ProbeDepths {
+    let mut depth_min = DEPTH_MIN as f32;
+    ProbeDepths(NEIGHBOR_COUNTS.map(|neighbor_count| {
+        let nearest = depths_by_query.iter().flat_map(|all| all.iter().take(neighbor_count));
+        let mut depths: Vec<u32> = nearest.copied().collect();
+        let rank = (depths.len() as f32 * COVERED_FRACTION) as usize;
+        let measured = *depths.select_nth_unstable(rank).1;
+        let depth = depth_min.max(measured as f32 * DEPTH_FACTOR);
+        depth_min = depth * DEPTH_GROWTH_MIN;
+        depth as u32
+    }))
+}
+
 /// Returns, for each neighbor of `query` from the nearest on, the number of rows in the clusters
-/// that rank no lower than its own.
-fn measure_neighbor_depths(
+/// that rank no lower than its own; and the histogram of the first [`FITTED_NEIGHBOR_COUNT`].
+fn locate_neighbors(
     query: &SampleQuery,
     directory: &Directory<'_>,
     cluster_sizes: &[u32],
-) -> Vec<u32> {
-    let mut cluster_depths = vec![0; cluster_sizes.len()];
-    let mut depth = 0;
-    for cluster_index in directory.rank_clusters(&query.tables) {
-        depth += cluster_sizes[cluster_index as usize];
-        cluster_depths[cluster_index as usize] = depth;
-    }
+) -> (Vec<u32>, ScoreHistogram) {
     let mut keys = query.neighbor_keys.clone();
     keys.sort_unstable();
-    let get_depth = |&key: &u64| cluster_depths[directory.find_cluster(key as u32)];
-    keys.iter().take(NEIGHBOR_COUNT_MAX).map(get_depth).collect()
+    keys.truncate(NEIGHBOR_COUNT_MAX);
+    let clusters: Vec<_> = keys.iter().map(|&key| directory.find_cluster(key as u32)).collect();
+    let mut neighbor_counts = vec![0; cluster_sizes.len()];
+    clusters.iter().take(FITTED_NEIGHBOR_COUNT).for_each(|&index| neighbor_counts[index] += 1);
+
+    let mut cluster_depths = vec![0; cluster_sizes.len()];
+    let (mut depth, mut histogram) = (0, ScoreHistogram::default());
+    for (index, score) in directory.rank_clusters(&directory.create_tables(&query.vector)) {
+        let index = index as usize;
+        depth += cluster_sizes[index];
+        cluster_depths[index] = depth;
+        histogram.add_cluster(score, cluster_sizes[index], neighbor_counts[index]);
+    }
+    (clusters.into_iter().map(|index| cluster_depths[index]).collect(), histogram)
 }
 
 /// Bounds each query's neighbors among `row_count` rows by a quantile of its distances to `sample`,

@@ -1,14 +1,85 @@
 //! Encodes the vectors of one cluster.
 
+use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
+use super::subspace::SubspaceEncoder;
+use crate::model::Result;
 use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::encode_cluster;
+use crate::vector::projection::{CodeSize, project_vector};
 use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
 
 /// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
 /// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
 const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
+
+/// The rows of a smaller column are within a few requests, however many a search reranks.
+const SHAPED_VECTOR_COUNT_MIN: usize = 8192;
+
+/// The time to shape a code is quadratic in the dimension count.
+const SHAPED_DIMENSION_COUNT_MAX: usize = 1536;
+
+/// Codes are shortened from this total length, 350,000 rows of 768 dimensions. They are then most
+/// of a cold query's bytes, and the directory, which holds the projection, has left the root.
+const PROJECTED_CODES_LENGTH_MIN: usize = if cfg!(test) { 512 << 10 } else { 32 << 20 };
+
+enum Quantizer {
+    Signs,
+    Shaped(NoiseShaper),
+    Projected(SubspaceEncoder),
+}
+
+/// Chooses the codes of one column.
+pub(super) struct Encoder {
+    quantizer: Quantizer,
+    pub(super) projection: Vec<u8>,
+    pub(super) size: CodeSize,
+}
+
+impl Encoder {
+    /// Trains the quantizer that suits the number and the distribution of the vectors `indexes`.
+    pub(super) fn train(
+        loader: &VectorLoader<'_>,
+        indexes: &[u32],
+        center: &[f32],
+    ) -> Result<Self> {
+        let dimension_count = loader.bit_count;
+        let (mut projection, mut bit_count) = (Vec::new(), dimension_count);
+        let quantizer = if indexes.len() < SHAPED_VECTOR_COUNT_MIN
+            || dimension_count > SHAPED_DIMENSION_COUNT_MAX
+        {
+            Quantizer::Signs
+        } else if indexes.len() * dimension_count / 8 >= PROJECTED_CODES_LENGTH_MIN
+            && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center)?
+        {
+            (projection, bit_count) = (encoder.encode_projection(), encoder.bit_count);
+            Quantizer::Projected(encoder)
+        } else {
+            Quantizer::Shaped(NoiseShaper::train(loader, indexes, center)?)
+        };
+        Ok(Self { quantizer, projection, size: CodeSize { dimension_count, bit_count } })
+    }
+
+    /// Returns the code of each of the consecutive `residuals`, or `None` for its own signs.
+    fn encode_residuals(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
+        match &self.quantizer {
+            Quantizer::Signs => residuals.chunks(self.size.dimension_count).map(|_| None).collect(),
+            Quantizer::Shaped(shaper) => shaper.shape_codes(residuals),
+            Quantizer::Projected(encoder) => {
+                encoder.encode_residuals(residuals).into_iter().map(Some).collect()
+            }
+        }
+    }
+
+    fn encode_error(&self, residual: &[f32], code: &ShapedCode) -> Vec<u8> {
+        let direction = match &self.quantizer {
+            Quantizer::Projected(encoder) => &encoder.sum_axes(&code.signs),
+            _ => &code.signs,
+        };
+        ErrorSample::encode_error(residual, direction, code.magnitude)
+    }
+}
 
 pub(super) struct EncodedCluster {
     pub(super) bytes: Vec<u8>,
@@ -22,33 +93,32 @@ pub(super) struct EncodedCluster {
 }
 
 /// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place.
-pub(super) fn encode_vectors(
-    vectors: &mut [f32],
-    bit_count: usize,
-    shaper: Option<&NoiseShaper>,
-) -> EncodedCluster {
-    let row_count = vectors.len() / bit_count;
+pub(super) fn encode_vectors(vectors: &mut [f32], encoder: &Encoder) -> EncodedCluster {
+    let dimension_count = encoder.size.dimension_count;
+    let row_count = vectors.len() / dimension_count;
     let weight = (row_count as f32).recip();
-    let mut mean = vec![0.0; bit_count];
-    vectors.chunks_exact(bit_count).for_each(|vector| add_scaled(&mut mean, weight, vector));
-    let mut elements = vec![0; bit_count];
+    let mut mean = vec![0.0; dimension_count];
+    vectors.chunks_exact(dimension_count).for_each(|vector| add_scaled(&mut mean, weight, vector));
+    let mut elements = vec![0; dimension_count];
     let step = quantize_to_bytes(&mean, &mut elements);
     let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
 
-    vectors.chunks_exact_mut(bit_count).for_each(|vector| add_scaled(vector, -1.0, &centroid));
-    let mut codes = shaper.into_iter().flat_map(|shaper| shaper.shape_codes(vectors));
+    vectors
+        .chunks_exact_mut(dimension_count)
+        .for_each(|vector| add_scaled(vector, -1.0, &centroid));
+    let codes = encoder.encode_residuals(vectors);
+    let projected_centroid = project_vector(&encoder.projection, &centroid);
     let mut blocks = BlockWriter::default();
     let (mut variance, mut error) = (0.0, None);
-    for vector in vectors.chunks_exact(bit_count) {
+    for (vector, shaped) in vectors.chunks_exact(dimension_count).zip(codes) {
         variance += weight * Simd::detect().compute_dot_product(vector, vector);
-        let shaped = codes.next().flatten();
-        error = error.or_else(|| Some(ErrorSample::encode_error(vector, shaped.as_ref()?)));
-        blocks.add_residual(vector, shaped.as_ref(), &centroid, 0.0);
+        error = error.or_else(|| Some(encoder.encode_error(vector, shaped.as_ref()?)));
+        blocks.add_residual(vector, shaped.as_ref(), &projected_centroid, 0.0);
     }
     EncodedCluster {
         bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
         row_count: row_count as u32,
-        centroid_code: shaper.and_then(|shaper| shaper.shape_codes(&centroid).pop()?),
+        centroid_code: encoder.encode_residuals(&centroid).pop().flatten(),
         centroid,
         penalty: RANKING_VARIANCE_WEIGHT * variance,
         error,

@@ -8,15 +8,15 @@ mod loader;
 mod matrix;
 mod points;
 mod shaping;
+mod subspace;
+mod temperature;
 
 use std::io::Write;
 
 use self::calibration::Calibrator;
-use self::encoding::encode_vectors;
+use self::encoding::{Encoder, encode_vectors};
 use self::loader::VectorLoader;
-use self::shaping::NoiseShaper;
 use super::codes::ErrorSample;
-use super::depth::ProbeDepths;
 use super::directory::{Directory, DirectoryWriter};
 use super::distance::get_stored_length;
 use super::index::Header;
@@ -118,7 +118,7 @@ impl VectorLayout {
         let clustered = &self.order[..clustered_count as usize];
         let center = loader.compute_center(clustered)?;
         let mut calibrator = Calibrator::new(loader, clustered, &center)?;
-        let shaper = NoiseShaper::train(loader, clustered, &center)?;
+        let encoder = Encoder::train(loader, clustered, &center)?;
         let (mut directory, mut errors) = (DirectoryWriter::default(), Vec::new());
 
         let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
@@ -131,7 +131,7 @@ impl VectorLayout {
                 let indexes = &clustered[positions.start as usize..positions.end as usize];
                 let mut vectors = loader.load_rotated(indexes, &center)?;
                 let matches = calibrator.find_matches(&vectors, positions.start);
-                let cluster = encode_vectors(&mut vectors, loader.bit_count, shaper.as_ref());
+                let cluster = encode_vectors(&mut vectors, &encoder);
                 Ok::<_, IndexError>((cluster, matches))
             });
             for result in results {
@@ -144,9 +144,10 @@ impl VectorLayout {
             }
         }
 
-        let (directory, block_count) = directory.finish();
-        let view = Directory::new(&directory, self.cluster_sizes.len(), loader.bit_count);
-        let depths = calibrator.compute_depths(&view, &self.cluster_sizes, loader.parallelism);
+        let (directory, block_count) = directory.finish(&encoder.projection);
+        let view = Directory::new(&directory, self.cluster_sizes.len(), encoder.size);
+        let (depths, neighbor_model) =
+            calibrator.finish(&view, &self.cluster_sizes, loader.parallelism);
         let header = Header {
             vector_type: self.vector_type,
             clustered_count,
@@ -154,9 +155,11 @@ impl VectorLayout {
             zero_count: self.zero_count,
             cluster_count: self.cluster_sizes.len() as u32,
             block_count,
+            bit_count: encoder.size.bit_count as u32,
             has_ordinals: false,
             is_directory_in_root: directory.len() <= ROOT_DIRECTORY_LENGTH_MAX,
-            depths: depths.unwrap_or(ProbeDepths::UNLIMITED),
+            depths,
+            neighbor_model,
             center,
             error_sample: ErrorSample::new(&errors),
         };

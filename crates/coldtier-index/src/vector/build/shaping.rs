@@ -13,12 +13,6 @@ use crate::vector::codes::{ShapedCode, compute_sign_magnitude};
 use crate::vector::simd::{Simd, round_to_byte};
 use crate::vector::space::add_scaled;
 
-/// The rows of a smaller column are within a few requests, however many a search reranks.
-const VECTOR_COUNT_MIN: usize = 8192;
-
-/// The time per row is quadratic in the dimension count.
-const BIT_COUNT_MAX: usize = 1536;
-
 /// The vectors from which the covariance is estimated; a multiple of 64.
 const SAMPLE_COUNT: usize = 4096;
 
@@ -49,24 +43,25 @@ pub(super) struct NoiseShaper {
 }
 
 impl NoiseShaper {
-    /// Derives the weights from a sample of `indexes`, unless shaping is not worth its time.
+    /// Derives the weights from a sample of `indexes`.
     pub(super) fn train(
         loader: &VectorLoader<'_>,
         indexes: &[u32],
         center: &[f32],
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let size = loader.bit_count;
-        if indexes.len() < VECTOR_COUNT_MIN || size > BIT_COUNT_MAX {
-            return Ok(None);
-        }
         // With covariance `C` and saturation `s`, `C / (C + s) = 1 - s / (C + s)`.
         let mut matrix = compute_covariance(loader, &select_sample(indexes, SAMPLE_COUNT), center)?;
         matrix.iter_mut().step_by(size + 1).for_each(|variance| *variance += WEIGHT_SATURATION);
         invert_matrix(&mut matrix, size);
         matrix.iter_mut().for_each(|element| *element *= -WEIGHT_SATURATION);
-        let take_weight = |element: &mut f32| 1.0 + WEIGHT_FLOOR + std::mem::take(element);
-        let diagonal = matrix.iter_mut().step_by(size + 1).map(take_weight).collect();
+        matrix.iter_mut().step_by(size + 1).for_each(|element| *element += 1.0 + WEIGHT_FLOOR);
+        Ok(Self::from_weights(matrix, size))
+    }
 
+    /// Creates the shaper whose `W` is `matrix`, of `size` rows.
+    pub(super) fn from_weights(mut matrix: Vec<f32>, size: usize) -> Self {
+        let diagonal = matrix.iter_mut().step_by(size + 1).map(std::mem::take).collect();
         let compute_step = |row: &[f32]| {
             let magnitude_max = row.iter().map(|x| x.abs().to_bits()).max().unwrap_or(0);
             let magnitude_sum = Simd::detect().sum_terms(row, row, |x, _| x.abs());
@@ -76,7 +71,7 @@ impl NoiseShaper {
         let step = matrix.chunks_exact(size).map(compute_step).fold(1e-30, f32::max);
         let rows = Points::from_elements(convert_to_bytes(&matrix, move |x| x / step), step, size);
         let matrix = PointMatrix::new(&rows, &rows.list_indexes());
-        Ok(Some(Self { diagonal, rows, matrix, step }))
+        Self { diagonal, rows, matrix, step }
     }
 
     /// Finds a code for each of the consecutive `residuals`, unless its descent diverges.
@@ -175,6 +170,11 @@ impl NoiseShaper {
     }
 }
 
+/// Returns the weight of the error in a direction whose `variance` is relative to the mean.
+pub(super) fn compute_direction_weight(variance: f32) -> f32 {
+    variance / (variance + WEIGHT_SATURATION) + WEIGHT_FLOOR
+}
+
 /// Rounds the result of `convert`, which is in `-127.0..=127.0`, for each of `values`.
 fn convert_to_bytes(values: &[f32], convert: impl Fn(f32) -> f32 + Copy) -> Vec<[i8; 64]> {
     let mut bytes = vec![[0; 64]; values.len() / 64];
@@ -190,7 +190,7 @@ fn convert_to_bytes(values: &[f32], convert: impl Fn(f32) -> f32 + Copy) -> Vec<
 }
 
 /// Returns the covariance of the rotated directions of `sample`, with a mean variance of 1.
-fn compute_covariance(
+pub(super) fn compute_covariance(
     loader: &VectorLoader<'_>,
     sample: &[u32],
     center: &[f32],

@@ -141,7 +141,7 @@ async fn select_candidates(
     pass: &Pass,
 ) -> Result<Candidates> {
     let probes = try_join_all(rows.iter().map(|rows| async move {
-        if rows.is_direct_scoring_cheaper() {
+        if rows.count_clustered_matches() == 0 {
             return Ok(None);
         }
         probe_clusters(rows, query, pass.neighbor_count, pass.may_drop_clusters).await.map(Some)
@@ -152,12 +152,12 @@ async fn select_candidates(
     let mut collector = CandidateCollector::new(pass.neighbor_count, pass.threshold);
     let mut positions = Vec::with_capacity(rows.len());
     for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
-        let mut first_unscanned = 0;
+        let mut unscanned = rows.list_scored_positions(rows.column.index.header.clustered_count);
         if let Some(probe) = probe {
             probe.scan_clusters(rows, column_index as u32, pass.error_count, &mut collector);
-            first_unscanned = rows.column.index.header.clustered_count;
+            unscanned.extend(probe.direct_positions);
         }
-        positions.push(rows.list_scored_positions(first_unscanned));
+        positions.push(unscanned);
     }
     let candidates = collector.trim_candidates();
     let candidate_count = candidates.len();

@@ -18,8 +18,7 @@ use crate::vector::simd::prefetch_bytes;
 /// saves a round: over a few connections they take less time than the round would.
 const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
 
-/// In a larger segment, this many scattered matches need about as many requests for their codes as
-/// for their rows.
+/// In a larger segment, up to this many matches may be scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -156,10 +155,9 @@ impl MatchingRows<'_> {
         self.list_positions(first_position..self.get_zero_start())
     }
 
-    /// Reports whether reading the matching rows costs no more than selecting them by their codes.
-    pub(super) fn is_direct_scoring_cheaper(&self) -> bool {
-        let direct_count_max = if self.column.has_few_codes() { 0 } else { DIRECT_MATCH_COUNT_MAX };
-        self.count_clustered_matches() <= direct_count_max
+    /// Reports whether the matches are so few that their codes may not be worth a round.
+    pub(super) fn may_score_directly(&self) -> bool {
+        !self.column.has_few_codes() && self.count_clustered_matches() <= DIRECT_MATCH_COUNT_MAX
     }
 
     /// Converts `positions` to ordinals, in ascending order.

@@ -12,6 +12,7 @@ mod column;
 mod extents;
 mod mask;
 mod probe;
+mod selection;
 
 use std::future::Future;
 use std::pin::pin;

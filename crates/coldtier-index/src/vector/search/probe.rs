@@ -1,4 +1,4 @@
-//! Chooses, reads and scans the clusters of one segment.
+//! Reads and scans the clusters of one segment.
 
 use std::ops::Range;
 
@@ -6,10 +6,9 @@ use bytes::Bytes;
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
-use super::extents::{RankedCluster, retain_cheap_clusters};
+use super::selection::{ClusterSelector, Selection};
 use crate::model::Result;
 use crate::vector::codes::{LookupTables, get_scale, iterate_blocks};
-use crate::vector::depth::{ProbeDepths, ProbeProgress};
 use crate::vector::directory::{
     Directory, compute_centroid_distance, split_cluster, subtract_centroid,
 };
@@ -31,6 +30,8 @@ pub(super) struct Probe {
     tables: LookupTables,
     positions: Vec<Range<u32>>,
     clusters: Vec<Bytes>,
+    /// The matches that are scored exactly without a look at their codes.
+    pub(super) direct_positions: Vec<u32>,
     /// Whether the filter excludes rows near the query in particular.
     pub(super) is_opposed: bool,
 }
@@ -45,68 +46,37 @@ pub(super) async fn probe_clusters(
 ) -> Result<Probe> {
     let (index, data) = (rows.column.index, rows.column.open_data());
     let directory = index.read_directory(data).await?;
-    let bit_count = index.get_bit_count();
-    let directory = Directory::new(&directory, index.header.cluster_count as usize, bit_count);
+    let size = index.get_code_size();
+    let directory = Directory::new(&directory, index.header.cluster_count as usize, size);
 
-    let mut rotated = vec![0.0; bit_count];
+    let mut rotated = vec![0.0; size.dimension_count];
     rotated[..query.len()].copy_from_slice(query);
     add_scaled(&mut rotated, -1.0, &index.header.center);
-    rotate_vector(&mut rotated, &mut vec![0.0; bit_count]);
-    let tables = LookupTables::new(&rotated);
+    rotate_vector(&mut rotated, &mut vec![0.0; size.dimension_count]);
+    let tables = directory.create_tables(&rotated);
 
     let error_factor = index.header.error_sample.compute_error_factor(&rotated);
     let depths = index.header.depths.adjust_to_query(error_factor);
-    let Selection { positions, ranges, is_opposed } =
-        select_clusters(rows, &directory, &tables, depths, neighbor_count, may_drop_clusters)?;
-    let clusters = data.read_preliminary_ranges(&ranges).await?;
-    Ok(Probe { query: rotated, tables, positions, clusters, is_opposed })
-}
-
-/// The positions and byte ranges of the clusters to probe.
-struct Selection {
-    positions: Vec<Range<u32>>,
-    ranges: Vec<Range<u64>>,
-    is_opposed: bool,
-}
-
-/// Takes clusters in rank order until their rows reach the calibrated depth. Clusters without a
-/// match are neither read nor counted toward the depth.
-fn select_clusters(
-    rows: &MatchingRows<'_>,
-    directory: &Directory<'_>,
-    tables: &LookupTables,
-    depths: ProbeDepths,
-    neighbor_count: usize,
-    may_drop_clusters: bool,
-) -> Result<Selection> {
-    let index = rows.column.index;
-    let header = &index.header;
-    let total_match_count = rows.count_clustered_matches();
-    let selectivity = total_match_count as f32 / header.clustered_count as f32;
-    let mut progress = ProbeProgress::new(depths, neighbor_count, selectivity);
-    let (mut clusters, mut depth) = (Vec::with_capacity(256), 0u32);
-    for cluster_index in directory.rank_clusters(tables) {
-        let positions =
-            directory.get_positions(cluster_index, header.clustered_count, header.block_count)?;
-        let match_count = rows.count_matches(positions.clone());
-        progress.add_cluster(positions.len(), match_count);
-        depth = depth.saturating_add(positions.len() as u32);
-        if match_count > 0 {
-            let bytes = directory.get_byte_range(cluster_index, index.data_offset);
-            clusters.push(RankedCluster { positions, bytes, match_count, depth });
-            if progress.is_deep_enough() {
-                break;
-            }
+    let ranking = directory.rank_clusters(&tables);
+    let mut selector = ClusterSelector::new(rows, &directory, ranking, depths, neighbor_count);
+    let selection = match index.header.neighbor_model {
+        Some(model) if may_drop_clusters && rows.column.is_in_large_snapshot => {
+            let query_norm = Simd::detect().compute_dot_product(&rotated, &rotated).sqrt();
+            selector.select_by_model(model, query_norm)?
         }
-    }
-    if may_drop_clusters
-        && rows.column.is_in_large_snapshot
-        && let Some(model) = depths.create_model(header.clustered_count)
-    {
-        retain_cheap_clusters(&mut clusters, model, neighbor_count, total_match_count);
-    }
-    let (positions, ranges) = clusters.into_iter().map(|c| (c.positions, c.bytes)).unzip();
-    Ok(Selection { positions, ranges, is_opposed: progress.is_opposed() })
+        _ => selector.select_by_depth()?,
+    };
+    let is_opposed = selector.is_opposed();
+    let (selected, direct) = match selection {
+        Selection::Codes(clusters) => (clusters, Vec::new()),
+        Selection::Rows(clusters) => (Vec::new(), clusters),
+    };
+    let direct_positions =
+        direct.into_iter().flat_map(|c| rows.list_positions(c.positions)).collect();
+    let (positions, ranges): (_, Vec<_>) =
+        selected.into_iter().map(|cluster| (cluster.positions, cluster.bytes)).unzip();
+    let clusters = data.read_preliminary_ranges(&ranges).await?;
+    Ok(Probe { query: rotated, tables, positions, clusters, direct_positions, is_opposed })
 }
 
 impl Probe {
@@ -176,12 +146,12 @@ impl Probe {
 
     /// Lists the blocks before the scan, so that it prefetches only those that it scores.
     fn list_matching_blocks(&self, rows: &MatchingRows<'_>) -> Vec<MatchingBlock<'_>> {
-        let bit_count = self.query.len();
+        let bit_count = rows.column.index.header.bit_count as usize;
         let block_count =
             self.positions.iter().map(|all| all.len().div_ceil(BLOCK_ROW_COUNT)).sum();
         let mut matching = Vec::with_capacity(block_count);
         for (positions, cluster) in self.positions.iter().zip(&self.clusters) {
-            let (mut centroid, blocks) = split_cluster(cluster, bit_count);
+            let (mut centroid, blocks) = split_cluster(cluster, self.query.len());
             let blocks = iterate_blocks(blocks, bit_count);
             for (block, start) in blocks.zip(positions.clone().step_by(BLOCK_ROW_COUNT)) {
                 let padding_count =

@@ -29,7 +29,7 @@ fn clusters_are_balanced_on_any_data() {
         let header = &index.header;
         assert!((70..140).contains(&header.cluster_count), "{} clusters", header.cluster_count);
         let directory =
-            Directory::new(&bytes, header.cluster_count as usize, index.get_bit_count());
+            Directory::new(&bytes, header.cluster_count as usize, index.get_code_size());
         for cluster_index in 0..header.cluster_count {
             let positions = directory.get_positions(cluster_index, 6400, header.block_count);
             assert!(positions.unwrap().len() <= 128);

@@ -146,6 +146,42 @@ fn recall_holds_when_isolated_clusters_are_dropped() {
     let queries: Vec<_> = widen(generate_uniform(2, 20, 12));
     assert_unfiltered_recall("unfiltered", &fixture, &queries, 10);
     assert_recall("one in 5", &fixture, &queries, 10, |_| Some(|row| row % 5 == 0));
+    for period in [60, 100, 400] {
+        let filter = |row| row % period == 0;
+        assert_recall(&format!("one in {period}"), &fixture, &queries, 10, |_| Some(filter));
+    }
+    assert_recall("few near matches and many far ones", &fixture, &queries, 10, |search| {
+        let is_opposite = |&row: &usize| {
+            let vector = &fixture.vectors[row];
+            (0..4).all(|axis| vector[axis] * search.vector[axis] < 0.0)
+        };
+        let nearest = fixture.rank_rows(search, |_| true).into_iter().take(3);
+        let matches = nearest.chain((0..20_000).filter(is_opposite));
+        let matches: RoaringBitmap = matches.map(|row| row as u32).collect();
+        Some(move |row| matches.contains(row as u32))
+    });
+}
+
+#[test]
+fn recall_holds_with_projected_codes() {
+    let count_bits = |fixture: &Fixture| {
+        let segment = &fixture.snapshot.segments[0].segment;
+        segment.get_vector_index(FIRST_COLUMN).unwrap().header.bit_count
+    };
+    // The last rows lie outside the main directions.
+    let mut vectors = generate_anisotropic(1, 20_000);
+    vectors.extend(generate_uniform(3, 20, 256));
+    let fixture = Fixture::build(CosineDistance, vectors);
+    assert_eq!(count_bits(&fixture), 192);
+    let queries = generate_anisotropic(2, QUERY_COUNT);
+    assert_unfiltered_recall("similar", &fixture, &queries, 10);
+    assert_recall("one in 50", &fixture, &queries, 10, |_| Some(|row| row % 50 == 0));
+    for row in 20_000..20_020 {
+        let search = fixture.create_search(&fixture.vectors[row], 1);
+        assert_eq!(fixture.search_rows(&search, None), [row]);
+    }
+
+    assert_eq!(count_bits(&Fixture::build(CosineDistance, generate_uniform(1, 20_000, 256))), 256);
 }
 
 #[test]

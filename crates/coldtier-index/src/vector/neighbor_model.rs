@@ -1,0 +1,46 @@
+//! Predicts from the scores of the clusters which of them hold a query's neighbors.
+//!
+//! The odds that a row is a neighbor fall exponentially with the score of its cluster. Their rate
+//! is nearly the same for rows, prose and code as queries. See `journal/cold-queries.md`.
+
+use serde::{Deserialize, Serialize};
+
+use super::depth::NEIGHBOR_COUNTS;
+
+/// The number of neighbors for which a model is fitted.
+pub(super) const FITTED_NEIGHBOR_COUNT: usize = NEIGHBOR_COUNTS[0];
+
+/// Prose is up to this much farther from the center than rows, at the same temperature.
+const TYPICAL_NORM_RATIO_MAX: f32 = 1.15;
+
+/// The parameters that were fitted to a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct NeighborModel {
+    /// The increase of the score that divides the odds by e.
+    pub(super) temperature: f32,
+    /// The median distance of the sample queries from the center.
+    pub(super) query_norm: f32,
+}
+
+impl NeighborModel {
+    /// Returns the temperature of a query at `query_norm` from the center, whose neighbors are one
+    /// in `matches_per_neighbor` of its matches, in a segment of `row_count` rows.
+    pub(super) fn compute_temperature(
+        self,
+        query_norm: f32,
+        matches_per_neighbor: f32,
+        row_count: u32,
+    ) -> f32 {
+        // Distances in a cluster are about normal, so the rarer a neighbor, the steeper their tail.
+        let compute_slope = |rarity: f32| (1.0 + rarity.max(1.0).ln()).sqrt();
+        let fitted_slope = compute_slope(row_count as f32 / FITTED_NEIGHBOR_COUNT as f32);
+        let norm_ratio = (query_norm / self.query_norm / TYPICAL_NORM_RATIO_MAX).max(1.0);
+        self.temperature * norm_ratio * fitted_slope / compute_slope(matches_per_neighbor)
+    }
+}
+
+/// Approximates `exp(-exponent)` for `exponent >= 0`. Unlike `f32::exp`, it has the same result on
+/// every platform.
+pub(super) fn compute_decay(exponent: f32) -> f32 {
+    (0..10).fold((1.0 - exponent / 1024.0).max(0.0), |power, _| power * power)
+}
