@@ -9,12 +9,14 @@ use std::ptr::{self, NonNull};
 
 use mimalloc::MiMalloc;
 
-/// The alignment of cached blocks, and the difference between adjacent size classes.
+/// The alignment of cached blocks, and the unit of their sizes.
 const GRANULARITY: usize = 16;
-const CLASS_COUNT: usize = 64;
 
-/// The bytes that a thread caches in one size class, which makes at most 512 KiB in all.
-const CLASS_CAPACITY: usize = 8 << 10;
+/// Like mimalloc's, the size classes divide each doubling in four. The last one is 64 KiB.
+const CLASS_COUNT: usize = 44;
+
+/// A thread caches no further block of a size class beyond this many bytes, or under 2 MiB in all.
+const CLASS_CAPACITY: usize = 32 << 10;
 
 thread_local! {
     static CACHE: ThreadCache = const {
@@ -73,12 +75,16 @@ impl FreeList {
 }
 
 fn find_class(layout: Layout) -> Option<usize> {
-    let class = layout.size().wrapping_sub(1) / GRANULARITY;
+    let unit_count = layout.size().wrapping_sub(1) / GRANULARITY;
+    let shift = (unit_count | 4).ilog2() as usize - 2;
+    let class = 4 * shift + (unit_count >> shift);
     (class < CLASS_COUNT && layout.align() <= GRANULARITY).then_some(class)
 }
 
 fn get_class_layout(class: usize) -> Layout {
-    Layout::from_size_align((class + 1) * GRANULARITY, GRANULARITY).expect("a class is small")
+    let shift = (class / 4).saturating_sub(1);
+    let unit_count = (class - 4 * shift + 1) << shift;
+    Layout::from_size_align(unit_count * GRANULARITY, GRANULARITY).expect("a class is small")
 }
 
 /// Returns the layout with which mimalloc allocates `layout`, on every thread.
@@ -119,9 +125,9 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let layout = round_layout(layout);
+        let (class, layout) = (find_class(layout), round_layout(layout));
         let cache_block = |cache: &ThreadCache| {
-            let list = &cache.lists[find_class(layout)?];
+            let list = &cache.lists[class?];
             let has_room = list.block_count.get() * layout.size() < cache.class_capacity.get();
             // SAFETY: the caller releases the block, which has this size class.
             has_room.then(|| unsafe { list.push_block(block) })
@@ -158,6 +164,16 @@ mod tests {
     use std::hint::black_box;
 
     use super::*;
+
+    #[test]
+    fn each_size_gets_the_smallest_class_that_holds_it() {
+        let find = |size| find_class(Layout::from_size_align(size, 1).unwrap());
+        for size in 1..=64 << 10 {
+            let expected = (0..CLASS_COUNT).find(|&class| get_class_layout(class).size() >= size);
+            assert!(expected.is_some() && find(size) == expected, "{size} bytes");
+        }
+        assert_eq!(find((64 << 10) + 1), None);
+    }
 
     #[test]
     fn reuses_and_zeroes_the_last_freed_block_of_a_class() {
