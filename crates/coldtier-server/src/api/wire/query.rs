@@ -92,13 +92,16 @@ pub(in crate::api) fn parse_query(body: &[u8]) -> Result<ParsedQuery> {
 }
 
 fn parse_rewritten_query(body: &[u8]) -> Option<ParsedQuery> {
-    let (rewritten, vector_count) = rewrite_query_vectors(body)?;
-    let parsed = parse_query_body(&rewritten).ok()?;
-    let ann_queries = parsed.request.queries.iter().filter(|query| {
-        matches!(query, Query::Rows(RowQuery { ranking: Ranking::ApproximateNearest(_), .. }))
-    });
+    let (rewritten, vectors) = rewrite_query_vectors(body)?;
+    let mut parsed = parse_query_body(&rewritten).ok()?;
+    let mut vectors = vectors.into_iter();
+    for query in &mut parsed.request.queries {
+        if let Query::Rows(RowQuery { ranking: Ranking::ApproximateNearest(query), .. }) = query {
+            query.vector = vectors.next().filter(|vector| vector[..1] == query.vector)?;
+        }
+    }
     // Otherwise an array that is not a query vector has become a string.
-    (ann_queries.count() == vector_count).then_some(parsed)
+    vectors.next().is_none().then_some(parsed)
 }
 
 fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {

@@ -54,32 +54,32 @@ pub(super) fn encode_base64_vector(elements: &[f32]) -> String {
     BASE64_STANDARD.encode(bytes.as_flattened())
 }
 
-/// Returns the query `body` with each number array after `"ANN",` replaced by the equivalent
-/// base64 string, which the JSON parser scans many times faster, and the number of replacements.
+/// Returns the query `body` with each number array after `"ANN",` replaced by a placeholder, its
+/// first element in base64, and the arrays. The JSON parser would take several times as long.
 /// Returns `None` unless every `"ANN"` is followed by such an array.
 ///
 /// The last quote of `"ANN"` is unescaped and follows a letter, so in valid JSON it ends a string,
 /// and no text inside a string is replaced.
-pub(super) fn rewrite_query_vectors(body: &[u8]) -> Option<(Vec<u8>, usize)> {
+pub(super) fn rewrite_query_vectors(body: &[u8]) -> Option<(Vec<u8>, Vec<Vec<f32>>)> {
     const OPERATOR: &[u8] = b"\"ANN\"";
     let mut rewritten = Vec::new();
-    let mut vector_count = 0;
+    let mut vectors = Vec::new();
     let mut remaining = body;
     while let Some(start) = memchr::memmem::find(remaining, OPERATOR) {
         let (before, after) = remaining.split_at(start + OPERATOR.len());
         let operand = after.trim_ascii_start().strip_prefix(b",")?.trim_ascii_start();
         let (elements, rest) = parse_number_array(operand)?;
-        for part in [before, b",\"", encode_base64_vector(&elements).as_bytes(), b"\""] {
+        for part in [before, b",\"", encode_base64_vector(&elements[..1]).as_bytes(), b"\""] {
             rewritten.extend_from_slice(part);
         }
-        vector_count += 1;
+        vectors.push(elements);
         remaining = rest;
     }
-    if vector_count == 0 {
+    if vectors.is_empty() {
         return None;
     }
     rewritten.extend_from_slice(remaining);
-    Some((rewritten, vector_count))
+    Some((rewritten, vectors))
 }
 
 #[cfg(test)]
