@@ -90,9 +90,16 @@ impl RowSet {
     #[inline]
     pub(super) fn insert_rows(&mut self, ordinals: &[u32]) {
         let words = self.0.as_mut_slice();
-        for &ordinal in ordinals {
+        let mut insert = |ordinal: u32| {
             words[ordinal as usize / WORD_ROW_COUNT] |= 1 << (ordinal as usize % WORD_ROW_COUNT);
+        };
+        // Adjacent ordinals update one word, so each would wait for the previous store.
+        const STREAM_COUNT: usize = 4;
+        let stream_length = ordinals.len() / STREAM_COUNT;
+        for offset in 0..stream_length {
+            (0..STREAM_COUNT).for_each(|stream| insert(ordinals[stream * stream_length + offset]));
         }
+        ordinals[STREAM_COUNT * stream_length..].iter().copied().for_each(insert);
     }
 
     pub(super) fn remove(&mut self, ordinal: u32) {

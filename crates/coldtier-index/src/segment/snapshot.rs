@@ -39,7 +39,7 @@ struct DeletionCache {
     deleted_postings: DeletedPostingCache,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct CachedTotals {
     attribute_id: AttributeId,
     /// The deletions that `totals` excludes.
@@ -53,14 +53,21 @@ impl LiveSegment {
         Self { segment, deleted, cache: Arc::default() }
     }
 
-    /// Returns this segment without `ordinals` too. It keeps the cached document frequencies.
+    /// Returns this segment without `ordinals` too. It keeps what queries have derived, so the next
+    /// query pays only for the new deletions.
     pub fn without_rows(&self, ordinals: &RoaringBitmap) -> Self {
         let newly_deleted = ordinals - &*self.deleted;
         let deleted_postings = self.cache.deleted_postings.create_successor(&newly_deleted);
+        let mut live_rows = self.cache.live_rows.clone();
+        if let Some(rows) = live_rows.get_mut() {
+            let ordinals = newly_deleted.range(..self.segment.get_row_count());
+            ordinals.for_each(|ordinal| rows.remove(ordinal as usize));
+        }
+        let totals = Mutex::new(self.cache.totals.lock().clone());
         Self {
             segment: self.segment.clone(),
             deleted: Arc::new(&*self.deleted | newly_deleted),
-            cache: Arc::new(DeletionCache { deleted_postings, ..DeletionCache::default() }),
+            cache: Arc::new(DeletionCache { live_rows, totals, deleted_postings }),
         }
     }
 
@@ -76,8 +83,8 @@ impl LiveSegment {
         (!self.deleted.is_empty()).then(|| self.cache.live_rows.get_or_init(compute_rows))
     }
 
-    /// Returns the totals of a full-text attribute over the live rows. The first call reads the
-    /// lengths of the deleted rows, in at most one round.
+    /// Returns the totals of a full-text attribute over the live rows. It reads the lengths of the
+    /// rows that were deleted since the previous call, in at most one round.
     pub(crate) async fn read_text_totals(
         &self,
         reader: &Reader,
@@ -89,10 +96,14 @@ impl LiveSegment {
         if self.deleted.is_empty() {
             return Ok(totals);
         }
-        if let Some(totals) = self.get_cached_totals(attribute.id) {
-            return Ok(totals);
-        }
-        let deleted: Vec<_> = self.deleted.iter().collect();
+        let deleted: Vec<_> = match self.get_cached_totals(attribute.id) {
+            Some(cached) if Arc::ptr_eq(&cached.deleted, &self.deleted) => return Ok(cached.totals),
+            Some(cached) if cached.deleted.is_subset(&self.deleted) => {
+                totals = cached.totals;
+                (&*self.deleted - &*cached.deleted).into_iter().collect()
+            }
+            _ => self.deleted.iter().collect(),
+        };
         for length in field.get_column().read_values(&deleted).await?.into_iter().flatten() {
             totals.document_count = totals.document_count.saturating_sub(1);
             totals.token_count = totals.token_count.saturating_sub(length.into());
@@ -123,9 +134,7 @@ impl LiveSegment {
         terms.iter().map(count_live).collect()
     }
 
-    fn get_cached_totals(&self, attribute_id: AttributeId) -> Option<FieldTotals> {
-        let cache = self.cache.totals.lock();
-        let entry = cache.iter().find(|entry| entry.attribute_id == attribute_id)?;
-        Arc::ptr_eq(&entry.deleted, &self.deleted).then_some(entry.totals)
+    fn get_cached_totals(&self, attribute_id: AttributeId) -> Option<CachedTotals> {
+        self.cache.totals.lock().iter().find(|entry| entry.attribute_id == attribute_id).cloned()
     }
 }

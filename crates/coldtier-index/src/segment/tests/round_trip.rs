@@ -174,6 +174,16 @@ fn live_posting_counts_follow_successive_deletions() {
         if is_queried {
             let expected = postings.iter().map(|rows| rows.difference_len(&live.deleted) as u32);
             assert!(live.count_live_postings(text.id, &terms).unwrap().into_iter().eq(expected));
+            let uncached = LiveSegment::new(segment.clone(), live.deleted.clone());
+            assert_eq!(live.get_live_rows(), uncached.get_live_rows());
+            let [totals, expected_totals] = [&live, &uncached].map(|live| {
+                fixture
+                    .run_plan(
+                        |reader| async move { live.read_text_totals(&reader, "text", text).await },
+                    )
+                    .0
+            });
+            assert_eq!(totals, expected_totals);
         }
     }
 }

@@ -39,11 +39,20 @@ impl BitMask {
     }
 
     pub(super) fn count_bits(&self, range: Range<u32>) -> usize {
+        let count_word =
+            |(index, mask): (u32, u64)| (self.get_word(index) & mask).count_ones() as usize;
+        let mut masks = iterate_word_masks(range.clone());
+        let edges = [masks.next(), masks.next_back()];
+        let inner_words = self.words.get(range.start as usize / 64 + 1..).unwrap_or_default();
+        let inner_words = &inner_words[..masks.len().min(inner_words.len())];
         Simd::detect().vectorize(
             #[inline(always)]
             || {
-                let words = iterate_word_masks(range);
-                words.map(|(index, mask)| (self.get_word(index) & mask).count_ones() as usize).sum()
+                let mut count = edges[0].map_or(0, count_word) + edges[1].map_or(0, count_word);
+                for word in inner_words {
+                    count += word.count_ones() as usize;
+                }
+                count
             },
         )
     }
@@ -59,7 +68,9 @@ impl BitMask {
 
 /// Iterates over the words that `range` touches, with the mask of its bits in each.
 #[inline(always)]
-fn iterate_word_masks(range: Range<u32>) -> impl Iterator<Item = (u32, u64)> {
+fn iterate_word_masks(
+    range: Range<u32>,
+) -> impl DoubleEndedIterator<Item = (u32, u64)> + ExactSizeIterator {
     (range.start / 64..range.end.div_ceil(64)).map(move |index| {
         let from_start = u64::MAX << range.start.saturating_sub(index * 64);
         let before_end = u64::MAX >> (64 - (range.end - index * 64).min(64));
