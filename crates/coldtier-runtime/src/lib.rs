@@ -55,7 +55,8 @@ pub enum BlockingClass {
     LongRunning,
     /// Blocking file I/O.
     Disk,
-    /// File I/O and checksums of bulk writes and compaction, which yield to queries.
+    /// File I/O and other short steps of bulk writes and compaction. They yield to queries, but do
+    /// not queue behind builds.
     BulkDisk,
 }
 

@@ -69,3 +69,10 @@ impl Compactor {
         (self.backlog.load(Ordering::Relaxed), self.compacted_bytes.load(Ordering::Relaxed))
     }
 }
+
+/// Returns whether the permit of a merge of `admitted_bytes` also serves one of `live_bytes`.
+pub(super) fn fits_permit(admitted_bytes: u64, live_bytes: u64) -> bool {
+    let is_small = admitted_bytes <= SMALL_MERGE_BYTES_MAX;
+    let class_bytes_max = if is_small { SMALL_MERGE_BYTES_MAX } else { MEDIUM_MERGE_BYTES_MAX };
+    (admitted_bytes.max(1)..=class_bytes_max.min(2 * admitted_bytes)).contains(&live_bytes)
+}

@@ -6,6 +6,7 @@ mod compactor;
 mod merge;
 pub(crate) mod policy;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,14 +16,18 @@ use coldtier_runtime::BlockingClass;
 use coldtier_storage::Priority;
 
 pub(crate) use self::compactor::Compactor;
+use self::policy::WriteKind;
 use crate::Engine;
 use crate::commit::{CommitError, CommitResult, CommitScope};
 use crate::engine::create_context;
-use crate::head::{Head, HeadSegment};
+use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 
 /// A merge may take this long, and another second for each MiB.
 const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(60);
+
+/// The query rate of a namespace six minutes after a single query.
+const UNQUERIED_RATE_MAX: f64 = 1e-3;
 
 /// A background compaction. It reserves its inputs until it is dropped.
 struct Compaction {
@@ -97,7 +102,7 @@ impl Engine {
     ) {
         namespace.compacting_ids.lock().extend(inputs.iter().map(|input| input.id));
         self.compactor.backlog.fetch_add(1, Ordering::Relaxed);
-        let compaction = Compaction {
+        let mut compaction = Compaction {
             engine: self.clone(),
             namespace: namespace.clone(),
             schema: schema.clone(),
@@ -113,17 +118,18 @@ impl Engine {
 }
 
 impl Compaction {
-    async fn run(&self) -> CommitResult<()> {
-        let Self { engine, namespace, schema, inputs } = self;
+    async fn run(&mut self) -> CommitResult<()> {
+        let (engine, namespace) = (&self.engine.clone(), &self.namespace.clone());
         let compactor = &engine.compactor;
-        let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
         let merge = {
-            let (_permit, pool) = compactor.admit_merge(live_bytes).await;
+            let (_permit, pool) = compactor.admit_merge(self.count_live_bytes()).await;
+            self.extend_inputs();
+            let live_bytes = self.count_live_bytes();
             let deadline =
                 engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
             engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
             let context = create_context(&namespace.name, Priority::Compaction, deadline);
-            let (schema, inputs) = (schema.clone(), inputs.clone());
+            let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
             Arc::new(engine.merge_segments(namespace, schema, inputs, pool, &context).await?)
         };
         let output = merge.output.segment.clone();
@@ -131,9 +137,59 @@ impl Compaction {
         engine.stage_segments(&namespace.name, std::slice::from_ref(&output)).await;
         let result = engine.commit(namespace, merge, None).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
-            engine.discard_segments(&namespace.name, &[output]);
+            engine.discard_segments(&namespace.name, std::slice::from_ref(&output));
         }
-        result.map(drop)
+        result.map(|_| self.evict_loaded_segments(&output))
+    }
+
+    fn count_live_bytes(&self) -> u64 {
+        self.inputs.iter().map(HeadSegment::estimate_live_bytes).sum()
+    }
+
+    /// Adds the objects that a bulk load has written while this merge waited for its permit, which
+    /// saves their rows a merge.
+    fn extend_inputs(&mut self) {
+        let Ok(_commit_guard) = self.namespace.commit_lock.try_lock() else { return };
+        let write_kind = self.namespace.write_activity.lock().latest_kind;
+        let stored = self.namespace.get_cached_head().stored;
+        let contents = stored.head.contents.as_ref().filter(|_| write_kind != WriteKind::Edit);
+        let Some(contents) = contents.filter(|contents| contents.schema == self.schema) else {
+            return;
+        };
+        let mut compacting_ids = self.namespace.compacting_ids.lock();
+        let own_ids = BTreeSet::from_iter(self.inputs.iter().map(|input| input.id));
+        let other_ids = &*compacting_ids - &own_ids;
+        let inputs =
+            policy::select_active_inputs(contents, &other_ids, write_kind, &self.engine.config);
+        let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
+        if input_ids.is_superset(&own_ids)
+            && compactor::fits_permit(self.count_live_bytes(), policy::count_live_bytes(&inputs))
+        {
+            compacting_ids.extend(input_ids);
+            self.inputs = inputs.into_iter().cloned().collect();
+        }
+    }
+
+    /// Keeps a bulk load from filling the memory cache with objects that no query reads.
+    fn evict_loaded_segments(&self, output: &HeadSegment) {
+        let Self { engine, namespace, inputs, .. } = self;
+        let is_loading = {
+            let activity = namespace.write_activity.lock();
+            if activity.latest_kind == WriteKind::Edit {
+                return;
+            }
+            !activity.is_idle()
+        };
+        if namespace.query_rate.lock().get_rate(engine.runtime.now()) > UNQUERIED_RATE_MAX {
+            return;
+        }
+        let names =
+            inputs.iter().chain(is_loading.then_some(output)).filter_map(HeadSegment::get_name);
+        for name in names {
+            engine
+                .block_cache
+                .evict_from_memory(&ObjectName::Segment(name).get_key(&namespace.name));
+        }
     }
 }
 

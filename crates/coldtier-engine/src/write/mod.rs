@@ -209,12 +209,9 @@ impl PreparedWrite {
             segments: segments.iter().map(|segment| segment.live.clone()).collect(),
         };
         let operations = self.operations.clone();
-        let mut executor = engine.create_executor(
-            &namespace.name,
-            segments,
-            context,
-            Some(BlockingClass::Foreground),
-        );
+        let is_edit = self.get_kind() == WriteKind::Edit;
+        let pool = if is_edit { BlockingClass::Foreground } else { BlockingClass::BulkDisk };
+        let mut executor = engine.create_executor(&namespace.name, segments, context, Some(pool));
         let resolution = executor
             .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
             .await

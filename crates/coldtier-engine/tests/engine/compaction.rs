@@ -145,3 +145,21 @@ async fn only_a_load_without_pauses_settles_before_the_settle_delay() {
         assert_eq!(node.get_metadata().await.unsettled_row_count == 0, pause_seconds == 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_deleted_during_a_merge_of_many_batches_stay_deleted() {
+    let node = TestNode::start_owner().await;
+    // 36 MiB give each read task several batches.
+    for start in (0..36).step_by(6) {
+        let mut request = create_upsert(start..start + 6);
+        for row in &mut request.upserts {
+            row.attributes.push(("payload".into(), Value::Bytes(vec![7; 1 << 20])));
+        }
+        node.write_rows(request).await.unwrap();
+    }
+    node.write_rows(create_delete(4..17)).await.unwrap();
+    assert_eq!(count_objects(&node.get_metadata().await), 6, "the merge has ended too early");
+    sleep_seconds(20).await;
+    assert_eq!(count_objects(&node.get_metadata().await), 1);
+    node.fail_over().await.assert_ids((0..4).chain(17..36)).await;
+}

@@ -1,16 +1,18 @@
 //! Request and response bodies: size limits, memory budgets and gzip.
 
 use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, Runtime};
+use coldtier_runtime::{BlockingClass, Instant, Runtime};
 use flate2::Compression;
 use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
 use http::{HeaderMap, header};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 
 use super::Route;
 use super::budget::{Budget, Reservation};
@@ -33,6 +35,7 @@ const SPARE_UPLOAD_BYTES: usize = 32 << 20;
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
 pub(super) const COMPRESSED_BYTES_MIN: usize = 1 << 10;
+const PAGE_BYTES_MIN: usize = 4 << 10;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest wait for a budget, after which the request gets a 429.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +45,9 @@ const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time to read the body of a refused request.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// For this period after a read, a large body pauses after each frame of up to 400 KB.
+const PACING_PERIOD: Duration = Duration::from_millis(200);
+const FRAME_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A stage at which a request holds a body in memory. Each has its own budgets and a request
 /// passes them in this order, so no cycle of waiting requests forms, even across nodes.
@@ -84,6 +90,8 @@ pub(super) struct BufferedBody {
 pub(super) struct BodyReader {
     runtime: Runtime,
     budgets: [StageBudgets; BodyStage::ALL.len()],
+    has_new_read: AtomicBool,
+    paced_until: Mutex<Instant>,
 }
 
 impl BodyReader {
@@ -93,7 +101,12 @@ impl BodyReader {
             small_writes: Budget::new(SMALL_WRITE_BUDGET_BYTES / 2, SMALL_WRITE_BUDGET_BYTES),
             large_bodies: stage.create_large_budget(),
         };
-        Self { runtime, budgets: BodyStage::ALL.map(create_budgets) }
+        Self {
+            has_new_read: AtomicBool::new(false),
+            paced_until: Mutex::new(runtime.now()),
+            runtime,
+            budgets: BodyStage::ALL.map(create_budgets),
+        }
     }
 
     pub(super) async fn receive_body(
@@ -104,6 +117,10 @@ impl BodyReader {
     ) -> Result<BufferedBody> {
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
+        }
+        // An unconditional store would invalidate the cache line on every other core.
+        if !route.is_write() && !self.has_new_read.load(Ordering::Relaxed) {
+            self.has_new_read.store(true, Ordering::Relaxed);
         }
         let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
         let frames = self.collect_frames(body, stage, route);
@@ -137,15 +154,46 @@ impl BodyReader {
                 reserved_size = size.max(route.get_body_limit());
                 reservation = self.reserve_bytes(stage, reserved_size, route).await?;
             }
-            buffer.reserve(declared_size.unwrap_or(size).saturating_sub(buffer.len()));
+            if let Some(size) = declared_size.filter(|&size| size > buffer.capacity()) {
+                buffer = self.allocate_buffer(size).await;
+            }
             buffer.extend_from_slice(&bytes);
             if size > SMALL_BODY_BYTES {
-                // Otherwise queries wait while this task drains megabytes from its socket.
-                tokio::task::yield_now().await;
+                self.yield_to_reads().await;
             }
         }
         reservation.shrink_to(buffer.len());
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
+    }
+
+    /// Returns an empty buffer for `size` bytes. The page faults of a large one take up to 10 ms, so
+    /// another thread incurs them.
+    async fn allocate_buffer(&self, size: usize) -> Vec<u8> {
+        if size <= SMALL_BODY_BYTES {
+            return Vec::with_capacity(size);
+        }
+        let allocate = move || {
+            let mut buffer = Vec::with_capacity(size);
+            for page in buffer.spare_capacity_mut().chunks_mut(PAGE_BYTES_MIN) {
+                page[0].write(0);
+            }
+            buffer
+        };
+        self.runtime.run_blocking(BlockingClass::BulkDisk, allocate).await
+    }
+
+    /// Pauses between the frames of a large body while the node serves reads. A request thread that
+    /// drains megabytes at once exhausts its time slice, and reads then wait for a build's.
+    async fn yield_to_reads(&self) {
+        let now = self.runtime.now();
+        if self.has_new_read.swap(false, Ordering::Relaxed) {
+            *self.paced_until.lock() = now + PACING_PERIOD;
+        }
+        if now < *self.paced_until.lock() {
+            self.runtime.sleep(FRAME_INTERVAL).await;
+        } else {
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Reads the rest of a refused request's body in the background. Closing a socket with unread

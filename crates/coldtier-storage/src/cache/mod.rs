@@ -157,6 +157,15 @@ impl BlockCache {
         }
     }
 
+    /// Drops the bytes of `key` from the memory tier, unless that is the only tier.
+    pub fn evict_from_memory(&self, key: &str) {
+        if self.tiers.disk.is_some()
+            && let Some(object) = self.tiers.objects.find(compute_object_id(key))
+        {
+            self.tiers.memory.remove_object(&object);
+        }
+    }
+
     /// Drops all cached bytes, in memory and on disk, and stops all prefetches. Reads that began
     /// earlier complete, but do not fill the cache.
     pub async fn clear(&self) {

@@ -27,7 +27,7 @@ const ROWS_WITH_ROOT_OFFSETS_MAX: u32 = 250_000;
 /// A batch ends at the first block that reaches its size or row count. The size is the square root
 /// of this times the size of all rows: small batches let more threads run within the memory, and
 /// large ones keep the runs few.
-const BATCH_SIZE_FACTOR: u64 = 8 << 10;
+const BATCH_SIZE_FACTOR: u64 = 16 << 10;
 const BATCH_SIZE_MIN: u64 = 1 << 20;
 const BATCH_SIZE_MAX: u64 = 8 << 20;
 const BATCH_ROW_COUNT: u32 = 32 << 10;
