@@ -53,7 +53,7 @@ struct Attempts {
 
 impl Routing {
     /// Answers a client's read, or a peer's if there is a `header`. A peer's read is forwarded once
-    /// more if it reaches an earlier owner, or a replica that is not loaded.
+    /// more if it reaches an earlier owner, or a node that has not loaded a hot namespace.
     pub(super) async fn route_read(
         self: &Arc<Self>,
         request: NamespaceRequest,
@@ -113,6 +113,20 @@ impl Routing {
         }
 
         let owner = map.find_owner(request.key_slot);
+        if let Some(header) = header.filter(|header| is_query && !header.is_relayed)
+            && self.is_cold_successor(&request, header)
+        {
+            attempts.excluded_nodes.extend(
+                owner
+                    .map(|owner| owner.incarnation)
+                    .filter(|_| header.tenure_epoch >= tenure_epoch),
+            );
+            if let Some(server) = self.choose_server(&map, &request, &attempts)
+                && let Some(response) = self.forward_read(&request, server, &mut attempts).await
+            {
+                return response;
+            }
+        }
         let Some(owner) = owner.filter(|owner| owner.incarnation != incarnation) else {
             return self.serve_final_read(request, header).await;
         };
@@ -151,6 +165,17 @@ impl Routing {
             Some(response) => response,
             None => self.serve_final_read(request, header).await,
         }
+    }
+
+    /// Returns whether a peer's query has reached a hot namespace's new owner or successor, which
+    /// is colder than the replicas.
+    fn is_cold_successor(&self, request: &NamespaceRequest, header: ForwardHeader) -> bool {
+        let name = &request.name;
+        self.replicas.directory.get_list(name, self.runtime.now()).is_some_and(|list| {
+            !list.has_server(self.cluster.get_incarnation())
+                && (header.is_fallback || self.is_owner(name))
+                && !self.is_loaded_owner(name)
+        })
     }
 
     /// Sends a read whose owner in `map` has failed to the one node that all others choose too.

@@ -29,7 +29,11 @@ pub(in crate::routing) struct ServerList {
 impl ServerList {
     /// Returns whether `node`, whose load of the namespace is `load`, should answer its clients.
     pub(in crate::routing) fn has_capacity(&self, node: Incarnation, load: f64) -> bool {
-        self.servers.contains(&node) && load <= self.load_max
+        self.has_server(node) && load <= self.load_max
+    }
+
+    pub(in crate::routing) fn has_server(&self, node: Incarnation) -> bool {
+        self.servers.contains(&node)
     }
 
     /// Returns the servers that are members of `map` and are not draining.

@@ -134,10 +134,10 @@ impl Routing {
         let (mut waiters, mut answered_at) = (Vec::<Waiter>::new(), self.runtime.now());
         loop {
             let Some(outcome) = self.check_head(name, &mut state).await else {
-                if !state.can_serve() || self.runtime.now() > answered_at + DETACHED_DURATION_MAX {
+                if state.has_ended() || self.runtime.now() > answered_at + DETACHED_DURATION_MAX {
                     return;
                 }
-                set_follower(Follower::Detached);
+                set_follower(if state.is_loaded { Follower::Detached } else { Follower::Loading });
                 waiters.clear();
                 while receiver.try_recv().is_ok() {}
                 self.runtime.sleep(IDLE_CHECK_INTERVAL).await;
@@ -213,8 +213,8 @@ impl Routing {
 }
 
 impl FollowerState<'_> {
-    fn can_serve(&self) -> bool {
-        self.is_loaded && !self.is_removed && !self.working_set.is_invalidated()
+    fn has_ended(&self) -> bool {
+        self.is_removed || self.working_set.is_invalidated()
     }
 
     /// Starts loading the staged objects, and returns the names of the loaded ones.

@@ -88,7 +88,9 @@ impl Routing {
         if sets.contains_key(name) || !self.is_owner(name) {
             return;
         }
-        let set = ReplicaSet::new(self.fairness.config, self.runtime.now());
+        let now = self.runtime.now();
+        let list = self.replicas.directory.get_list(name, now).as_deref().cloned();
+        let set = ReplicaSet::new(self.fairness.config, list, now);
         sets.insert(name.clone(), set);
         let (routing, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -106,6 +108,11 @@ impl Routing {
         let owned_count = self.replicas.sets.lock().len();
         let hot_count = owned_count + self.replicas.followers.lock().len();
         self.fairness.sum_read_loads() + hot_count as f64 * self.fairness.config.target_load
+    }
+
+    /// Returns whether this node manages the replicas of `name` and has loaded it.
+    pub(in crate::routing) fn is_loaded_owner(&self, name: &NamespaceName) -> bool {
+        self.replicas.update_set(name, |set| set.is_owner_loaded) == Some(true)
     }
 
     pub(in crate::routing) fn is_owner(&self, name: &NamespaceName) -> bool {

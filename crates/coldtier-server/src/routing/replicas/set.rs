@@ -60,6 +60,8 @@ pub(super) struct ReplicaSet {
     pub(super) is_owner_loaded: bool,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (Report, Instant)>,
+    /// The list of the previous owner, and when all its replicas have had time to report.
+    inherited_list: Option<(ServerList, Instant)>,
     backlog_expires_at: Instant,
     may_grow_at: Instant,
     may_shrink_at: Instant,
@@ -68,13 +70,18 @@ pub(super) struct ReplicaSet {
 }
 
 impl ReplicaSet {
-    pub(super) fn new(config: FairnessConfig, now: Instant) -> Self {
+    pub(super) fn new(
+        config: FairnessConfig,
+        inherited_list: Option<ServerList>,
+        now: Instant,
+    ) -> Self {
         Self {
             config,
             other_load: 0.0,
             owner_load: 0.0,
             is_owner_loaded: false,
             reports: BTreeMap::new(),
+            inherited_list: inherited_list.map(|list| (list, now + 2 * REPORT_LIFETIME)),
             backlog_expires_at: now,
             may_grow_at: now + GROWTH_DELAY,
             may_shrink_at: now + SHRINK_DELAY,
@@ -144,6 +151,13 @@ impl ReplicaSet {
     /// and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
+        if let Some((list, expires_at)) = &self.inherited_list
+            && now < *expires_at
+            && servers.is_empty()
+            && !self.is_owner_loaded
+        {
+            return Some(list.clone());
+        }
         let is_owner_needed = now < self.backlog_expires_at
             || servers.len() < self.count_required(1.0)
                 && self.other_load * servers.len() as f64 <= self.sum_loads();
@@ -185,7 +199,7 @@ mod tests {
         let [owner, replica] =
             ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
         let now = Instant::default();
-        let mut set = ReplicaSet::new(FairnessConfig::new(3), now);
+        let mut set = ReplicaSet::new(FairnessConfig::new(3), None, now);
         let report = Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
         set.accept_report(replica, report, now);
         assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica]);

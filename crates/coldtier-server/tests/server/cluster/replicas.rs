@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
+use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -208,4 +209,27 @@ async fn client_gets_a_429_only_if_the_other_servers_are_overloaded_too() {
         }
     }
     assert_eq!(cluster.get_counter(NODE_COUNT, "read_fallbacks").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_successor_relays_queries_to_the_replicas() {
+    let (mut cluster, clients) = start_cluster().await;
+    let namespace = cluster.find_namespace(0);
+    let map = cluster.read_map();
+    let successor = cluster.get_cluster(1).find_successor(&map, compute_slot(&namespace)).await;
+    let address = successor.unwrap().address;
+    let index = (1..NODE_COUNT).find(|&index| format_address(index) == address).unwrap();
+    write_large_object(&clients[0]).await;
+    cluster.set_storage_fault(
+        index..index + 1,
+        Some(StorageFault::DelayData(Duration::from_secs(60))),
+    );
+    make_hot(&clients[..1]).await;
+    // This node cannot join, and has no list of the replicas.
+    cluster.break_links(0..NODE_COUNT, NODE_COUNT..NODE_COUNT + 1);
+    cluster.configure_node = Box::new(|config| config.handover_timeout = Duration::ZERO);
+    cluster.start_nodes(NODE_COUNT..NODE_COUNT + 1);
+    cluster.kill_node(0);
+    assert_eq!(cluster.create_client(NODE_COUNT, &namespace).read_value().await, Ok(0));
+    assert!(cluster.get_node(index).get_engine().list_active_namespaces().is_empty());
 }
