@@ -10,6 +10,9 @@ pub enum TransportError {
     /// The peer has not received the request and never will.
     #[error("request was not sent: {0}")]
     NotSent(String),
+    /// Likewise, because the peer has too many unanswered requests from this node.
+    #[error("a peer holds its whole share of this node's connections")]
+    ConnectionLimit,
     /// The peer may have received the request, or may receive it later.
     #[error("no response was received: {0}")]
     OutcomeUnknown(String),

@@ -110,9 +110,8 @@ impl PeerTransport for HttpTransport {
         let (client, _permit) = if path == CONTROL_PATH {
             (&self.control_client, None)
         } else {
-            let permit = self.budget.reserve_connection(address).ok_or_else(|| {
-                TransportError::NotSent(format!("{address} holds its whole share of connections"))
-            })?;
+            let permit =
+                self.budget.reserve_connection(address).ok_or(TransportError::ConnectionLimit)?;
             if self.counter.count_connections() >= self.pool_size {
                 request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }

@@ -228,7 +228,7 @@ pub(crate) async fn send_write(
             world.enforce_check(checker.lock().check_write_reply(id, &reply, executor.get_time()));
             return Some(reply);
         }
-        Some(Err(TransportError::NotSent(_))) => {
+        Some(Err(TransportError::NotSent(_) | TransportError::ConnectionLimit)) => {
             world.enforce_check(checker.lock().check_refusal(id))
         }
         Some(Err(TransportError::OutcomeUnknown(_))) | None => {

@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, header};
 use serde::{Deserialize, Serialize};
 
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, FORWARDED_REQUEST_HEADERS};
+use crate::api::{ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS};
 
 /// Holds a [`ForwardHeader`] as JSON.
 pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtier-forward");
@@ -92,6 +92,10 @@ impl Routing {
 
         let mut response = match self.transport.send(&owner.address, forwarded).await {
             Ok(response) => response,
+            Err(error @ TransportError::ConnectionLimit) => {
+                let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
+                return ForwardOutcome::Answered(error.into_response());
+            }
             Err(TransportError::NotSent(_)) => return ForwardOutcome::Refused { map_epoch: 0 },
             Err(error) => return ForwardOutcome::Unknown(error.to_string()),
         };
