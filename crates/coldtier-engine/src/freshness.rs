@@ -1,6 +1,7 @@
 //! Decides whether a cached head may answer a read, and otherwise reads the head from storage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use coldtier_storage::{GetOutcome, RequestContext, StorageError};
@@ -13,8 +14,13 @@ use crate::{Consistency, Engine, EngineError, Result, STALENESS_MAX};
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
 const CLOCK_RATE_MIN: f64 = 0.9;
 
+/// Overlapping reads of one head start at least this far apart. Without a lease, each query of a
+/// burst would otherwise transfer the whole head. See `journal/failover.md`.
+const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
+
 /// A read of the head that later requests may share. It is cancelled when its last waiter is.
 pub(crate) struct SharedRead {
+    /// The request is not sent before this time, which may be in the future.
     sent_at: Instant,
     future: WeakShared<BoxFuture<'static, Result<Arc<StoredHead>>>>,
 }
@@ -117,18 +123,26 @@ impl Engine {
     ) -> (Result<Arc<StoredHead>>, Instant) {
         let (future, sent_at) = {
             let mut shared_read = namespace.shared_read.lock();
-            let in_flight = shared_read.as_ref().filter(|read| is_shareable(read.sent_at));
-            in_flight.and_then(|read| Some((read.future.upgrade()?, read.sent_at))).unwrap_or_else(
-                || {
+            let in_flight =
+                shared_read.as_ref().and_then(|read| Some((read.future.upgrade()?, read.sent_at)));
+            match in_flight {
+                Some((future, sent_at)) if is_shareable(sent_at) => (future, sent_at),
+                previous => {
+                    let earliest = previous.map(|(_, sent_at)| sent_at + HEAD_READ_INTERVAL);
+                    let sent_at = self.runtime.now().max(earliest.unwrap_or_default());
                     let (engine, namespace, context) =
                         (self.clone(), namespace.clone(), context.clone());
-                    let future = async move { engine.read_head(&namespace, &context).await };
+                    let future = async move {
+                        while engine.runtime.now() < sent_at {
+                            engine.runtime.sleep_until(sent_at).await;
+                        }
+                        engine.read_head(&namespace, &context).await
+                    };
                     let future = future.boxed().shared();
-                    let sent_at = self.runtime.now();
                     *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
                     (future, sent_at)
-                },
-            )
+                }
+            }
         };
         // A commit may have followed the shared read and preceded this request.
         (future.await.map(|_| namespace.get_cached_head().stored), sent_at)

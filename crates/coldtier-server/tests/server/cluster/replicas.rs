@@ -233,3 +233,13 @@ async fn cold_successor_relays_queries_to_the_replicas() {
     assert_eq!(cluster.create_client(NODE_COUNT, &namespace).read_value().await, Ok(0));
     assert!(cluster.get_node(index).get_engine().list_active_namespaces().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_waited_for_a_paused_owner_share_reads_of_the_head() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    cluster.set_state(0, ProcessState::Paused);
+    cluster.take_requested_keys();
+    assert_eq!(join_all((0..200).map(|_| clients[1].read_value())).await, vec![Ok(0); 200]);
+    assert_eq!(cluster.take_requested_keys().len(), 2);
+}
