@@ -66,8 +66,6 @@ pub(crate) fn run_async<E: Into<anyhow::Error>>(
     command: impl Future<Output = Result<(), E>>,
 ) -> Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    // Only workers unpark, so the many blocking threads cache nothing.
-    builder.on_thread_unpark(crate::allocator::enable_thread_cache);
     builder.max_blocking_threads(BLOCKING_THREAD_COUNT_MAX);
     if let Some(count) = thread_count {
         builder.worker_threads(count.get());

@@ -1,16 +1,11 @@
 //! The global allocator.
 
-mod thread_cache;
-
 use std::ffi::c_long;
 
 use mimalloc::sys::mi_option_arena_purge_min_size;
 
-use self::thread_cache::CachingAllocator;
-pub(crate) use self::thread_cache::enable_thread_cache;
-
 #[global_allocator]
-static ALLOCATOR: CachingAllocator = CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Returns freed memory to the system. The allocator keeps it for seconds otherwise, which saves a
 /// fifth of the processor time of bulk ingest. See `journal/memory.md`.
