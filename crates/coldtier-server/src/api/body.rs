@@ -45,9 +45,11 @@ const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time to read the body of a refused request.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-/// For this period after a read, a large body pauses after each frame of up to 400 KB.
+/// For this period after a read, a large body pauses between its frames.
 const PACING_PERIOD: Duration = Duration::from_millis(200);
 const FRAME_INTERVAL: Duration = Duration::from_millis(1);
+/// The bytes between two pauses. A frame may be one TLS record or one small HTTP chunk.
+const PACED_BYTES_MIN: usize = 128 << 10;
 
 /// A stage at which a request holds a body in memory. Each has its own budgets and a request
 /// passes them in this order, so no cycle of waiting requests forms, even across nodes.
@@ -140,6 +142,7 @@ impl BodyReader {
         let mut reserved_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
         let mut reservation = self.reserve_bytes(stage, reserved_size, route).await?;
         let mut buffer = Vec::new();
+        let mut next_pause_size = SMALL_BODY_BYTES;
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
                 ApiError::reject_value(format_args!("cannot read the request body: {error}"))
@@ -158,7 +161,8 @@ impl BodyReader {
                 buffer = self.allocate_buffer(size).await;
             }
             buffer.extend_from_slice(&bytes);
-            if size > SMALL_BODY_BYTES {
+            if size > next_pause_size {
+                next_pause_size = size + PACED_BYTES_MIN;
                 self.yield_to_reads().await;
             }
         }

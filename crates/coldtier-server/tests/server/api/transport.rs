@@ -123,6 +123,25 @@ async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_body_in_small_chunks_arrives_in_time_beside_queries() {
+    let node = TestNode::start_with_documents().await;
+    let padding = std::iter::repeat_n(Bytes::from_static(&[b' '; 64]), 100_000);
+    let body = create_chunked_body(padding.chain([r#"{"deletes": [1]}"#.into()]));
+    let send_queries = async {
+        loop {
+            node.export_rows().await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        response = node.send_request("POST", NAMESPACE_PATH, &[], body) => {
+            assert_eq!(response.expect_json()["rows_deleted"], 1);
+        }
+        () = send_queries => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn ignores_one_region_segment() {
     let node = TestNode::start_with_documents().await;
     node.get("/gcp-us-central1/v1/namespaces/documents/schema").await.expect_json();
