@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. After [a first attempt](#the-first-attempt)
-the figures were 9,000 and 3,800. **The second target is now met in four of five runs, and the first is not**; [the manual](../docs/performance.md#writes) has the results.
+the figures were 9,000 and 3,800. Faster kernels and a lazier merge policy raised them to 14,000 and 4,500 to 8,300, and [pipelined merges](#pipelined-merges) raised them again; [the manual](../docs/performance.md#writes) has the results.
 Unless stated, figures here are single runs on pinned cores of a shared machine, where the same work varies by a factor of 1.5.
 
 ## Roofline
@@ -62,7 +62,20 @@ Every query took at most 3 rounds.
 | **And a least request cost that grows with fragmentation** | 12 to 17 | 52 to 87 | 32 to 49 | 79 to 112 | 52 to 79 |
 
 A fragmented namespace exceeds the byte budget, so the planner priced a request at its minimum, which fell with each object. The minimum now rises with the square of the share
-of rows outside the largest segment. These states **still exceed twice the GET budget**, vector search by more than before. The slowest query took 431 ms.
+of rows outside the largest segment. These states still exceeded twice the GET budget, vector search by more than before. The slowest query took 431 ms.
+
+A higher cost alone cannot help, because no GET was longer than 1.75 MB. The least cost is now the geometric mean of a base and the bytes outside the largest segment,
+and GETs may reach 1.5 times that cost. The states below were left by killing the node at the last acknowledgement. Cells are the mean GETs of 3 prose and 3 code queries.
+
+| Rows | Twice the budget (hybrid) | Rule | Vector | Hybrid | p50 ms | MB |
+|--:|---|---|---|---|--:|--:|
+| 450,000 | 58 (74) | Share of the rows | 56, 41 | 91, 73 | 307 | 52 |
+| | | **Base of 10 KB** | 42, 51 | 66, 48 | 342 | 60 |
+| | | Base of 20 KB | 40, 26 | 61, 43 | 363 | 65 |
+| 800,000 | 68 (84) | Share of the rows | 80, 71 | 105, 120 | 335 | 83 |
+| | | **Base of 10 KB** | 57, 47 | 66, 75 | 379 | 103 |
+
+This buys the GET budget with 40 ms and a fifth more bytes. No rule meets the byte budget, since a search probes a share of every segment, and that share grows as segments shrink.
 
 ## A hot namespace
 
@@ -73,16 +86,57 @@ which look up every term in each segment and discount deleted rows. Keeping fewe
 ## What failed
 
 - **Lowering the warm p99 on a core that also ingests.** A profile showed runs of 12 to 25 ms in which only threads of normal priority ran: disk cache writes, page faults and SHA-256.
-  `experiments/low-priority-uploads.patch` lowers the priority of that work and yields while it receives a body. The p99 was 10.9 to 16.6 ms without it, 9.5 to 31 ms with a part of it and 11.4 ms with all of it.
-  Time slices of 0.5 ms for the request threads gave 12 to 21 ms, and `SCHED_IDLE` for builds 20 ms. The noise exceeds any gain. The request thread still does the socket I/O of bulk data.
+  A patch lowered the priority of that work and yielded while it received a body. The p99 was 10.9 to 16.6 ms without it, 9.5 to 31 ms with a part of it and 11.4 ms with all of it.
+  Time slices of 0.5 ms for the request threads gave 12 to 21 ms, and `SCHED_IDLE` for builds 20 ms. The noise exceeds any gain. The request thread still did the socket I/O of bulk data; [the later version](#queries-beside-a-load) moves that too.
 
-## What would close the gap
+## Pipelined merges
 
 On 12 idle cores, 1M rows were acknowledged after 46 s. Then came 5 s of settling delay and the last merge: 6 s of reading, 15 s of building and 3 s of uploading, one after another.
+The load took 400 CPU seconds, so the cores were idle more than half of the time. The profile was flat, apart from 12% for zeroing new pages.
+The last merge needs about 65 CPU seconds, or 5.5 s on 12 cores, and its upload 3 s at 14 parts in flight.
 
-- The page checksums depend on the object's length, so an upload cannot start before the build ends.
+| Change | Its own effect |
+|---|---|
+| The builder writes into the multipart upload. Page checksums no longer depend on the object's length; a read compares that length instead | The upload ends 0.4 s after the build instead of 3 s. There is no output file, which was 20 of the 44 GB of scratch space at 10M rows |
+| Each read task stages into a scratch file of its own | Reading 400,000 cached rows: 3.5 to 0.6 s. Reading 1M rows, of which the disk cache holds a part: 6 to 3.6 s |
+| The read tasks take batches in turn | 3.6 to 1.1 s. With contiguous shares, one task read a whole uncached range alone |
+| A large build has a private thread pool, and rows pass through a pipeline instead of barriers | Building 1M rows: 15 to 10.8 s, with the first change. Not measured alone |
+| Three partitions are clustered at once, parallel steps split down to single items, codes are encoded beside the rows, and the matrix inversion adds 8 rows in one pass | 11.2 to 8.3 s, upload included. Not measured alone |
+| A load without pauses settles after 1 s, and starts no other merge meanwhile | Up to 4 s, less the wait for a merge that is still running |
+| A merge that has waited for its permit takes the objects that arrived meanwhile | Write amplification of 4 × 50,000 rows: 2.6 to 2.3 |
+| The merges of a load leave the memory cache, unless the namespace has queries | Peak memory of 3 × 50,000 rows: 756 to 684 MiB |
+
+With the first, second and fourth change, 1M rows settled at 16,170 and 17,550 rows/s. With the first six, and three other scenarios on the same machine, they settled at 18,070 and 20,670.
+Clustering computes the same result from the same rows; only their order differs. On Django, 50 prose and 50 code queries had a recall of 0.966 and 0.984 with 11.5 and 8.5 GETs before those six,
+and 0.966 and 0.990 with 11.8 and 8.7 after them.
+
+A rayon thread that waits for a parallel step runs other jobs of its pool. When that job was a whole other merge, the first stalled: of two equal merges, one took 0.9 s and the other 2.5 s.
+
+A shorter settle delay for every namespace was rejected. A client that pauses for 1 to 5 s between writes would have its base rewritten at each growth of 10%.
+
+### Queries beside a load
+
+A trace of context switches on one core showed why priorities had not helped. The scheduler preempts a request thread that has run for 1.5 to 3 ms, whatever the nice value
+of the other threads, and those then run until the next timer tick, 4 ms later. So the request thread must never work for long. It now leaves uploads, checksums,
+the page faults of a large body and the id lookup of a bulk write to threads of low priority, and pauses for 1 ms after each frame of a large body while queries arrive.
+
+| Version, on one core of a shared machine | p99 ms |
+|---|---|
+| Before | 19.5, 19.3 |
+| Uploads and their checksums at low priority | 13.3, 13.8, 11.9 |
+| The same with time slices of 1, 4 or 100 ms for builds | 20; 17 and 26; 25 to 27 |
+| The same with the default slice for builds | 10.6 |
+| The same with slices of 0.5 to 10 ms for request threads | 18 to 44 |
+| **And paced bodies, with the lookup at low priority** | 10.3, 12.1 |
+
+Half of the remaining stalls are page faults of the request thread that take 7 to 9 ms each, probably for a huge page that the virtual machine's host must supply first.
+
+## What would close the gaps
+
+- Writes wait for merges of 20,000 to 30,000 rows, which take 0.7 s; 0.3 s of that are the last part and the completion of the upload. A higher object limit would hide them, at a cost to cold queries.
+- Noise shaping is a fifth of a merge, and tokenizing and compressing another fifth. Intermediate merges could skip the first, at a cost in GETs, and reuse the second.
+- The last merge waits for a running one, which could be cancelled.
 - A base of several objects with shared centroids would need no last merge, but a new format and query plan.
-- Reusing postings and compressed strings would save about a quarter of a merge.
 
 ## The first attempt
 
