@@ -13,6 +13,10 @@ pub(super) const FITTED_NEIGHBOR_COUNT: usize = NEIGHBOR_COUNTS[0];
 /// Prose is up to this much farther from the center than rows, at the same temperature.
 const TYPICAL_NORM_RATIO_MAX: f32 = 1.15;
 
+/// A selective filter removes most rows on the query's own subject, whose clusters are the least
+/// predictable.
+const FILTERED_TEMPERATURE_FACTOR: f32 = 0.9;
+
 /// The parameters that were fitted to a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct NeighborModel {
@@ -35,7 +39,8 @@ impl NeighborModel {
         let compute_slope = |rarity: f32| (1.0 + rarity.max(1.0).ln()).sqrt();
         let fitted_slope = compute_slope(row_count as f32 / FITTED_NEIGHBOR_COUNT as f32);
         let norm_ratio = (query_norm / self.query_norm / TYPICAL_NORM_RATIO_MAX).max(1.0);
-        self.temperature * norm_ratio * fitted_slope / compute_slope(matches_per_neighbor)
+        let slope_ratio = fitted_slope / compute_slope(matches_per_neighbor);
+        self.temperature * norm_ratio * (FILTERED_TEMPERATURE_FACTOR * slope_ratio).max(1.0)
     }
 }
 

@@ -12,7 +12,9 @@ use crate::vector::directory::{ClusterRanking, Directory};
 use crate::vector::neighbor_model::{NeighborModel, compute_decay};
 
 /// All neighbors together are worth reading this many times the bytes of the segment's codes.
+/// Beyond about 1M rows, their worth grows only with the square root of those.
 const NEIGHBORS_WORTH_RATIO: f32 = 6.0;
+const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
 
 /// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
 const MISSED_SHARE_MAX: f32 = 0.04;
@@ -174,7 +176,9 @@ impl<'a> ClusterSelector<'a> {
         }
         let dropped_weight_max = MISSED_SHARE_MAX * share_factor * total_weight;
         let codes = self.rows.column.index.get_clusters_range();
-        let worth = NEIGHBORS_WORTH_RATIO * (codes.end - codes.start) as f32;
+        let length = (codes.end - codes.start) as f32;
+        let worth =
+            NEIGHBORS_WORTH_RATIO * (length * length.min(PROPORTIONAL_CODES_LENGTH_MAX)).sqrt();
         retain_cheap_clusters(&mut clusters, (worth / total_weight).into(), dropped_weight_max);
         Ok(Selection::Codes(clusters))
     }
