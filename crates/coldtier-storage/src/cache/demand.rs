@@ -5,6 +5,7 @@
 //! measurements are in `journal/cache-loss.md`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
@@ -17,6 +18,8 @@ use crate::scheduler::Pressure;
 const DECAY_SECONDS: f64 = 1.0;
 /// Below this count, the next miss starts a new period of demand.
 const IDLE_REQUEST_COUNT: f64 = 0.5;
+/// Forwarding can delay a query by this much more than another.
+const REORDERING_TIME: Duration = Duration::from_millis(10);
 /// While the active objects exceed the cache, no object costs less than the GETs of one cold query.
 const EVICTING_REQUESTS_MIN: f64 = 16.0;
 /// The GETs of two cold queries that read no unneeded bytes.
@@ -52,23 +55,34 @@ pub(super) struct Demand {
     /// The GETs that they took or, while the object was hot, would have taken.
     request_count: f64,
     updated_at: Option<Instant>,
-    /// The deadline of the first query in this period of demand.
-    first_deadline: Option<Instant>,
+    /// The deadlines of the first two queries in this period of demand, in ascending order.
+    earliest_deadlines: Vec<Instant>,
 }
 
 impl Demand {
-    /// Starts a round of the query with `context`, and returns whether that is the earliest query
+    /// Starts a round of the query with `context`, and returns whether it counts as the first query
     /// in this period of demand.
-    pub(super) fn register_query(&mut self, context: &RequestContext, now: Instant) -> bool {
+    pub(super) fn register_query(
+        &mut self,
+        context: &RequestContext,
+        pressure: Pressure,
+        now: Instant,
+    ) -> bool {
         if self.count_requests(now) < IDLE_REQUEST_COUNT {
-            self.first_deadline = None;
+            self.earliest_deadlines.clear();
         }
-        let is_first = !context.follows_other_query
-            && self.first_deadline.is_none_or(|first| context.deadline <= first);
-        if is_first {
-            self.first_deadline = Some(context.deadline);
+        let is_scarce = pressure.bandwidth.is_scarce();
+        if context.follows_other_query && !is_scarce {
+            return false;
         }
-        is_first
+        let (deadline, deadlines) = (context.deadline, &mut self.earliest_deadlines);
+        deadlines.retain(|&other| other != deadline);
+        let rank = deadlines.partition_point(|&other| other < deadline);
+        deadlines.insert(rank, deadline);
+        deadlines.truncate(2);
+        // Without bandwidth a later query may wait for seconds, so one that its client may have
+        // sent first counts too.
+        rank == 0 || (is_scarce && rank == 1 && deadline <= deadlines[0] + REORDERING_TIME)
     }
 
     pub(super) fn record_requests(&mut self, request_count: usize, now: Instant) {

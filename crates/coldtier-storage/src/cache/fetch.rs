@@ -268,7 +268,8 @@ impl CachedObject {
         let now = self.tiers.storage.get_runtime().now();
         let has_demand =
             context.priority == Priority::Query && self.object.get_length() > SMALL_OBJECT_LENGTH;
-        let is_later = has_demand && !self.object.demand.lock().register_query(context, now);
+        let is_later =
+            has_demand && !self.object.demand.lock().register_query(context, pressure, now);
         let (mut kind, priority) = match is_later {
             true => (ReadKind::Later, Priority::LaterQuery),
             false => (ReadKind::Urgent, context.priority),
