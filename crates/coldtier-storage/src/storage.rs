@@ -172,11 +172,6 @@ impl Storage {
         Ok(listed)
     }
 
-    /// Returns whether this node's reads from the bucket of `key` are limited by bandwidth.
-    pub fn is_congested(&self, key: &str) -> bool {
-        self.get_pressure(key).bandwidth.is_congested
-    }
-
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> StorageMetrics {
         self.scheduler.get_metrics()

@@ -25,7 +25,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use store::{PARTITION_COUNT, Path, Store};
 use tokio::time::{Instant, sleep, sleep_until};
-use workload::{Fallback, Namespace, Node, Size};
+use workload::{Namespace, Node, Size};
 
 const NODE_QUERIES_PER_SECOND: f64 = 67.0;
 const BURST_PROBABILITY: f64 = 0.03;
@@ -56,7 +56,6 @@ struct Scenario {
     has_large_namespace: bool,
     /// If set, two namespaces of one bucket have 1M rows, and each gets this many queries a second.
     large_pair_rate: Option<f64>,
-    fallback: Fallback,
     scope: Scope,
     /// `--floor` sends only first queries and prefetches nothing, which gives the floor of their latency.
     is_floor: bool,
@@ -79,7 +78,6 @@ const SCALED: Scenario = Scenario {
     segment_namespaces: (2.7, 0.3),
     has_large_namespace: false,
     large_pair_rate: None,
-    fallback: Fallback::Never,
     scope: Scope::All,
     is_floor: false,
     is_restart: false,
@@ -124,14 +122,13 @@ const SHARDED_300: Scenario = Scenario {
 const OVERLOADED_300: Scenario = Scenario {
     has_large_namespace: true,
     large_pair_rate: Some(20.0),
-    fallback: Fallback::UnlessCongested,
     bucket_bandwidth: 186,
     stall_probability: LOSSY_12.stall_probability,
     seed_count: 1,
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 24] = [
+const SCENARIOS: [(&str, Scenario); 20] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
@@ -151,11 +148,7 @@ const SCENARIOS: [(&str, Scenario); 24] = [
     ("sharded-300-scaled", SHARDED_300),
     ("sharded-300-throttled", Scenario { is_throttled: true, ..SHARDED_300 }),
     ("sharded-300-large", Scenario { has_large_namespace: true, seed_count: 1, ..SHARDED_300 }),
-    ("overloaded-300-waiting", Scenario { fallback: Fallback::Never, ..OVERLOADED_300 }),
-    ("overloaded-300-fallback", Scenario { fallback: Fallback::Always, ..OVERLOADED_300 }),
-    ("overloaded-300-refusal", OVERLOADED_300),
-    ("lossy-12-fallback", Scenario { fallback: Fallback::Always, ..LOSSY_12 }),
-    ("lossy-12-refusal", Scenario { fallback: Fallback::UnlessCongested, ..LOSSY_12 }),
+    ("overloaded-300", OVERLOADED_300),
     (
         "sharded-300-dense",
         Scenario {
@@ -330,7 +323,6 @@ fn create_namespaces(
     random: &mut SmallRng,
 ) -> Vec<Option<Arc<Namespace>>> {
     let weights = list_weights(scenario);
-    let entry_nodes: Arc<[_]> = nodes.into();
     let mut create_namespace = |&(_, size): &(f64, Size)| {
         let replica_count = if size == Size::Large { LARGE_REPLICA_COUNT } else { 1 };
         let replicas = nodes.choose_multiple(random, replica_count);
@@ -340,8 +332,6 @@ fn create_namespaces(
             id: random.random(),
             size,
             replicas,
-            entry_nodes: entry_nodes.clone(),
-            fallback: scenario.fallback,
             is_prefetched,
             is_queried: false.into(),
         })
@@ -394,7 +384,7 @@ async fn time_query(
     random: SmallRng,
 ) -> Sample {
     let start = Instant::now();
-    let is_answered = namespace.route_query(random).await;
+    let is_answered = namespace.execute_query(random).await.is_ok();
     let latency_ms = if is_answered { start.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
     Sample { latency_ms, offset, is_first, size: namespace.size }
 }

@@ -11,12 +11,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// These two equal the constants of the server's read routing.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
-const CONGESTED_READ_TIMEOUT: Duration = Duration::from_secs(9);
 const SAMPLE_STRIDE: usize = 16 << 10;
 
 /// The size of a namespace.
@@ -42,17 +38,6 @@ impl Size {
     }
 }
 
-/// What follows when a replica is slow to answer a forwarded query.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Fallback {
-    /// The query waits until its deadline.
-    Never,
-    /// The entry node executes it after a failure or [`FORWARD_TIMEOUT`].
-    Always,
-    /// Likewise, unless a replica with a congested bucket refuses it first, as the server does.
-    UnlessCongested,
-}
-
 pub(crate) struct Node {
     pub(crate) runtime: Runtime,
     pub(crate) storage: Storage,
@@ -64,8 +49,6 @@ pub(crate) struct Namespace {
     pub(crate) size: Size,
     /// The nodes that answer its queries, each with its copy of the head.
     pub(crate) replicas: Vec<(Arc<Node>, OnceCell<()>)>,
-    pub(crate) entry_nodes: Arc<[Arc<Node>]>,
-    pub(crate) fallback: Fallback,
     pub(crate) is_prefetched: bool,
     pub(crate) is_queried: AtomicBool,
 }
@@ -87,40 +70,10 @@ impl Namespace {
         }
     }
 
-    /// Routes one query as the server does, and returns whether it succeeded.
-    pub(crate) async fn route_query(&self, mut random: SmallRng) -> bool {
-        let (node, head) = self.replicas.choose(&mut random).unwrap();
-        let forwarded = self.execute_query(node, head, self.is_prefetched, random.clone());
-        if self.fallback == Fallback::Never {
-            return forwarded.await.is_ok();
-        }
-        let is_refused = async {
-            sleep(CONGESTED_READ_TIMEOUT).await;
-            self.fallback == Fallback::UnlessCongested && node.storage.is_congested(&self.get_key())
-        };
-        tokio::select! {
-            biased;
-            result = forwarded => {
-                if !matches!(result, Err(StorageError::Unavailable { .. })) {
-                    return result.is_ok();
-                }
-            }
-            true = is_refused => return false,
-            () = sleep(FORWARD_TIMEOUT) => {}
-        }
-        let entry_node = self.entry_nodes.choose(&mut random).unwrap();
-        self.execute_query(entry_node, &OnceCell::new(), false, random).await.is_ok()
-    }
-
     /// Reads what the engine reads for one query, and prefetches after a miss as the engine does.
-    async fn execute_query(
-        &self,
-        node: &Node,
-        head: &OnceCell<()>,
-        is_prefetched: bool,
-        mut random: SmallRng,
-    ) -> Result<(), StorageError> {
-        let Node { runtime, storage, cache } = node;
+    pub(crate) async fn execute_query(&self, mut random: SmallRng) -> Result<(), StorageError> {
+        let (node, head) = self.replicas.choose(&mut random).unwrap();
+        let Node { runtime, storage, cache } = &**node;
         let context = RequestContext::new(Priority::Query, self.id, runtime.now() + QUERY_TIMEOUT);
         let key = self.get_key();
         head.get_or_try_init(async || storage.get(&key, None, &context).await.map(drop)).await?;
@@ -134,7 +87,7 @@ impl Namespace {
             ranges.retain(|range| range.clone().step_by(SAMPLE_STRIDE).any(is_missing));
             object.fetch_ranges(&ranges, &context).await?;
         }
-        if is_prefetched && context.counters.count_storage_waits() > 0 {
+        if self.is_prefetched && context.counters.count_storage_waits() > 0 {
             let [rows, _, codes] = self.size.list_sections();
             object.prefetch_after_miss(&[rows.end..codes.end, rows]);
         }

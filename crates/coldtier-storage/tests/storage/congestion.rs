@@ -23,6 +23,10 @@ async fn time_first_query(fixture: &Fixture, ranges: &[Range<u64>]) -> Duration 
     start.elapsed()
 }
 
+async fn is_splitting_reads(fixture: &Fixture) -> bool {
+    fixture.count_requests(&fixture.open_uncached(), &[0..100, MIB / 2..MIB / 2 + 100]).await > 1
+}
+
 #[tokio::test(start_paused = true)]
 async fn prefetch_of_other_nodes_uses_a_bucket_without_delaying_a_query() {
     let fixture = Fixture::new(128 * MIB).await;
@@ -105,7 +109,7 @@ async fn one_slow_read_is_not_congestion() {
     let fixture = Fixture::new(16 * MIB).await;
     fixture.store.limit_bandwidth(20);
     time_first_query(&fixture, &[0..MIB]).await;
-    assert!(!fixture.client.storage.is_congested(KEY));
+    assert!(!is_splitting_reads(&fixture).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,6 +127,14 @@ async fn slow_transfers_are_congestion_only_if_the_node_runs_on_time() {
             _ = time_first_query(&fixture, &[0..16 * MIB]) => {}
             () = delay_tasks, if is_node_delayed => {}
         }
-        assert_eq!(fixture.client.storage.is_congested(KEY), !is_node_delayed);
+        assert_eq!(is_splitting_reads(&fixture).await, !is_node_delayed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_query_takes_more_connections_during_congestion() {
+    let fixture = Fixture::new(16 * MIB).await;
+    fixture.store.limit_bandwidth(60);
+    time_first_query(&fixture, &[0..5 * MIB]).await;
+    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &[0..MIB]).await, 3);
 }

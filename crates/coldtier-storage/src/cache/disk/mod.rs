@@ -26,8 +26,8 @@ use super::pages::{Block, PageCodec, compute_encoded_length};
 use super::{CacheMetrics, DiskCacheConfig};
 
 const BYTES_PER_SLOT: u64 = 32 << 10;
-/// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
-/// prefetch, it addresses 2 TiB.
+/// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 16 MiB records of
+/// prefetch, it addresses 4 TiB.
 const SLOT_COUNT_MAX: u64 = 1 << 18;
 /// Background writes beyond this many queued bytes are dropped.
 const WRITE_BACKLOG_MAX: usize = 192 << 20;
