@@ -127,3 +127,50 @@ coldtier bench run cache-loss --corpus production --scale 0.1 --duration 6s --wa
 | | current | 490, 749, 3,680 | 0 | 974 to 2,284 | 0 |
 | `throttled` | baseline | failed | 546 to 579 | 12,855 to 19,380 | 10,516 to 16,972 |
 | | current | 1,406, 1,433, 1,705 | 0 | 1,050 to 1,149 | 382 to 471 |
+
+## What spent a partition's requests
+
+On the scaled corpus, first queries on `throttled` took 311 to 778 ms after a restart. The store's limit is the specified one: 5,500 x 3 / 300 = 55 reads in any
+second, in each of 16 partitions. Its request log showed up to 55 successful GETs of one hot namespace within 250 ms, so the next namespace of that partition waited a second.
+
+**Wrong guesses:** start-up probes and connection warming use partitions of their own, and the sweep starts 22 minutes after a node. Backoff is not the cause either:
+a refused request is resent about every 150 ms, and succeeds when the window slides.
+
+| Cause | GETs | Change |
+|---|---|---|
+| A shortage of CPU counted as congestion, which splits reads and raises the allowance to 60 | Up to 40 | [Congestion needs evidence](congestion-control.md#cpu-contention-is-not-congestion) |
+| Chunks of 8 MiB | 14 instead of 7 | 16 MiB |
+| Later queries read their own ranges up to an allowance of 16 | About 8 | The allowance is the cost of the chunks, 7.5 |
+| Queries that share a head resume in any order, and each was first until an older one ran | 4 to 8 each | Only the query that read the head is first |
+| Ranges beside a chunk that took over 300 ms | About 10 a query | Only if the chunk is queued or stalled, and the bucket has sent no 503 |
+| A row round of 36 GETs | 36 | Above 16, a round on a hot object reads three times longer ranges |
+
+Single real runs with traffic seed 0, on a machine with a load of 80 to 300: 577 reads and 95 responses of 503 before; 477 and 65 with the first two changes and the
+test for a stalled chunk; 431 and 55 with a lower allowance. The others were not measured alone. On an idle machine, all twelve runs with every change met 300 ms,
+and ten had no 503. The old code also met it with seeds 3 to 5, but its slowest first query took 290 to 1,085 ms there instead of 277 to 312 ms.
+
+**The cost** falls on later queries, which wait for longer chunks. At production density on `brief`, the p99 of all queries rose from 373 to 576 ms to 568 to 639 ms.
+It was 640 to 739 ms, with other seeds, before a round that needs one chunk read it in two halves. Never reading ranges beside a *queued* chunk
+saves 57% of the GETs in the model, but raises that p99 from 926 to 2,426 ms on `tail`.
+
+## Fewer requests or more partitions
+
+The floor of 1.2 s at production density assumed 13 GETs in one partition. The model tested both assumptions: `production-throttled --restart`, with 3 seeds of 3 s
+for 50 namespaces and 10 seeds of 2 s for 20. A p99 is the second slowest query, so it moves in steps of about 0.5 s.
+
+| Design | First queries, p50 ms | p99, 20 namespaces | p99, 50 namespaces | GETs, 50 namespaces |
+|---|--:|--:|--:|--:|
+| **Current** | 290 | 1,403 | 2,192 | 1,354 |
+| Only first queries (`--floor`) | 270 | 1,188 | 1,221 | 766 |
+| A segment in another partition than its head | 286 | 1,888 | 2,241 | 1,305 |
+| Throttled from the start: reads 3 times as long | 318 | 1,167 | 1,905 | 1,010 |
+| 8 times | 415 | 520 | 1,058 | 707 |
+| 14 times | 521 | 621 | 704 | 599 |
+| Each 16 MiB of a segment in another partition | 280 | 889 | 1,046 | 1,354 |
+| The same, and throttled from the start | 317 | 350 | 360 | 888 |
+
+Longer reads alone do not reach 600 ms at 50 namespaces, and they must be chosen before the first 503. As a default they would break the 300 ms of every other case.
+Reacting to a 503 anywhere in the bucket cut the GETs at 20 namespaces from 1,097 to 742, and left the p99 at 1.7 to 1.8 s.
+
+The last row closes the gap. It needs a segment to be several objects, which changes upload, copy, garbage collection and the sweep, and a node that treats many
+cold segments at once as throttling. Neither is built. The patches are in `experiments/throttled-partitions/`.

@@ -71,7 +71,7 @@ failed on 200 different nodes. An entry node executes a query itself when the ow
 Such reads shrink the owner's window, so its cache does not fill, and further queries exceed 10 s. Only 306 of 12,392 failed queries were logged by two nodes,
 which points to the timeout rather than to the 503.
 
-The model had no routing. With it, `overloaded-300-fallback` reproduces the collapse: a lossy bucket of 186 MB/s, two namespaces of 1M rows with two replicas and
+The model had no routing. With it, in commit `7369873`, `overloaded-300-fallback` reproduces the collapse: a lossy bucket of 186 MB/s, two namespaces of 1M rows with two replicas and
 20 queries a second each, and the bucket's share of the other namespaces, for 100 s. Each row is one seed, and latencies are in ms.
 
 | A forwarded query that is slow | First queries: p50, p90, p99 | Errors | GETs | Hedged or timed out | Last query to a segment that fails or exceeds 1 s |
@@ -112,3 +112,40 @@ Still open:
 - A node short of CPU measures slow transfers, saves bytes and so sends more GETs. On `throttled` that is the wrong choice until the first 503.
 - Connections are opened at start-up and kept for 5 minutes. Keeping them alive with requests was rejected on paper: four to each of 48 buckets, every 15 s,
   would be 0.19 reads per query. The gain of opening them early was not measured, since a loopback handshake is free.
+
+## CPU contention is not congestion
+
+One slow sample of 20 ms counted as congestion, so a node that was short of CPU split its reads and exceeded the request budget of a cold query.
+The window still follows the raw rate, since less prefetch also helps such a node. Everything that spends requests now needs evidence: 4 MiB more must have arrived
+slowly than quickly, after subtracting the lateness of a 2 ms timer from each sample. A bottleneck slows every sample, whereas a pause is followed by a burst.
+
+Chunks are 16 MiB again (`cache-loss.md`). That failed the test of a query beside other nodes' prefetch, and led to two fixes:
+
+- A prefetch fixed the length of all its chunks at its start. It now queues one at a time, and shortens that one if congestion begins.
+- The window was the mean weight times the mean rate. After a burst, an old high weight met a new high rate and doubled it. It is now the mean of the products.
+
+Halving the initial window, doubling the weight of a long prefetch read and bounding the window's growth did not fix that test.
+Long chunks and the wait for evidence cost a restarted node on a slow link: `sharded-300-scaled --restart` rose from 377 to 430 ms.
+
+## More connections for first queries
+
+A bottleneck gives each connection the same rate, so a round ends with its longest GET. The rows are `sharded-12-dense` with 2 seeds of 1.5 s, one change at a time.
+
+| Change | First queries, p99 ms | All queries, p99 ms |
+|---|--:|--:|
+| None | 753 | 3,915 |
+| **GETs of at most 400 KB** | 627 | 3,646 |
+| Of 200 KB; of 135 KB | 629; 625 | 3,988; 4,416 |
+| An initial window of 2 MB | 686 | 4,040 |
+| A target of 0.7 of the nominal rate | 699 | 3,862 |
+| Later queries weigh four times as much | 694 | 4,798 |
+| Chunks of 1 MiB | 804 | 3,308 |
+| 64 instead of 256 pending ranges | 753 | 5,452 |
+| A simpler controller that remembers no capacity | 785; p90 629 instead of 534 | 4,726 |
+| Only first queries | 407 | |
+
+**Wrong guess:** that a second query within 10 ms need not count as first, since the model shows only its cost. Without that rule, real processes on a slow store had
+a p99 of 484, 1,585 and 1,158 ms. In alternating runs of debug builds on a busy machine, it gave 517, 640 and 644 ms instead of 946, 653 and 896.
+It now applies only while bandwidth is scarce, where requests matter less.
+
+Later queries still take seconds. The indexes of 200 namespaces are 2.2 GB, or 2.4 s of this store, and the rows of 800 queries a second take over half of it meanwhile.

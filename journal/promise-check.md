@@ -145,3 +145,13 @@ No check of the simulation or of the history checker changed. These tests did:
 | `repeated_hit_across_blocks_does_not_copy` | 1.5 MiB of cache for 1 MiB instead of 1.01 | Weaker; blocks are no longer coalesced |
 | Three counts of GETs for hot objects and prefetch | 20 to 24, 12 to 20 and 7 to 13 | Still exact; the product sends more GETs |
 | Handover and replica tests | A query before the handover; 40 rounds of load instead of 16 | The same assertions; the set-up follows the new policies |
+
+The weaker tests were then restored:
+
+| Test | Now | Change of the product |
+|---|---|---|
+| `disk_cache_survives_sigkill_and_its_damage_costs_only_requests` | The first scan must succeed while the store refuses the segment | A read that bypassed a slow disk returns to it if the store fails |
+| `first_queries_are_correct_and_within_their_storage_budget` | The original limit on GETs | A shortage of CPU no longer splits reads |
+| `cold_workload_counts_one_read_for_a_small_edited_namespace` | Exactly 1 GET for each query. It allows 2 only if the client measured over 140 ms, the earliest time of a hedge; the original failed on such a hedge | None |
+| `repeated_hit_across_blocks_does_not_copy` | The original 1.01 MiB | A copy includes the rest of an end block, up to a quarter of its length |
+| Three counts of GETs | 12, 12 and 7; originally 20, 12 and 7 | Chunks of 16 MiB, and objects become hot sooner |
