@@ -11,9 +11,9 @@ use super::pages::PAGE_SIZE;
 /// The longest GET is a third of its round's bytes, within this range: 15 to 19 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
 const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
-/// A medium round has this many GETs, until they take 28 ms.
+/// A medium round has this many GETs, until they take 22 ms.
 const MEDIUM_ROUND_REQUEST_COUNT: u64 = 7;
-const MEDIUM_READ_LENGTH_MAX: u64 = 2_500_000;
+const MEDIUM_READ_LENGTH_MAX: u64 = 2_000_000;
 /// A round that needs more GETs of that length than this lengthens them further, up to 70 ms.
 const LARGE_ROUND_REQUEST_COUNT: u64 = 20;
 const FOREGROUND_READ_LENGTH_MAX: u64 = 6 << 20;
