@@ -14,10 +14,7 @@ pub(super) struct Part {
 }
 
 /// The source of an upload whose length is not known in advance.
-pub struct PipeReader {
-    pub(super) receiver: mpsc::Receiver<Part>,
-    pub(super) length_max: u64,
-}
+pub struct PipeReader(pub(super) mpsc::Receiver<Part>);
 
 /// Writes the contents of an upload. It blocks while the upload is behind, and fails once that has
 /// failed. Dropping it before [`Self::finish`] aborts the upload.
@@ -35,10 +32,7 @@ pub struct PipeWriter {
 pub fn create_upload_pipe(length_max: u64) -> (PipeWriter, PipeReader) {
     let ((sender, receiver), part_length) = (mpsc::channel(1), compute_part_length(length_max));
     let (blocks, buffer) = Default::default();
-    (
-        PipeWriter { sender, part_length, blocks, buffer, offset: 0 },
-        PipeReader { receiver, length_max },
-    )
+    (PipeWriter { sender, part_length, blocks, buffer, offset: 0 }, PipeReader(receiver))
 }
 
 impl PipeWriter {

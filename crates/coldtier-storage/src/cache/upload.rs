@@ -20,10 +20,8 @@ use crate::{BackendError, ETag, RequestContext, StorageError};
 const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
 const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
-/// A part in flight gives 48 MB/s. Only a very large upload is worth the memory of the larger count.
-const CONCURRENT_PARTS_MIN: u64 = 7;
-const CONCURRENT_PARTS_MAX: u64 = 14;
-const LENGTH_PER_CONCURRENT_PART: u64 = 256 << 20;
+/// A part in flight gives 48 MB/s.
+const CONCURRENT_PARTS_MAX: usize = 14;
 
 enum Source {
     Local(UploadSource),
@@ -101,7 +99,7 @@ impl BlockCache {
             }
             Source::Local(UploadSource::Pipe(reader)) => {
                 create_upload(CacheFill::Move)
-                    .write_in_parts(reader.length_max, receive_parts(key, reader).boxed())
+                    .write_in_parts(receive_parts(key, reader).boxed())
                     .await
             }
             Source::Stored(source) => {
@@ -122,7 +120,7 @@ impl BlockCache {
 fn receive_parts(key: &str, reader: PipeReader) -> impl Stream<Item = Ready<PartResult>> {
     stream::unfold(Some(reader), move |reader| async move {
         let mut reader = reader?;
-        Some(match reader.receiver.recv().await {
+        Some(match reader.0.recv().await {
             Some(Part { blocks, is_last }) => (ready(Ok(blocks)), (!is_last).then_some(reader)),
             None => (ready(Err(StorageError::IncompleteSource { key: key.to_owned() })), None),
         })
@@ -166,7 +164,7 @@ impl Upload<'_> {
     ) -> Result<(), StorageError> {
         if length > SINGLE_PUT_LENGTH_MAX {
             let ranges = split_at_multiples(0..length, compute_part_length(length));
-            return self.write_in_parts(length, stream::iter(ranges).map(read_part).boxed()).await;
+            return self.write_in_parts(stream::iter(ranges).map(read_part).boxed()).await;
         }
         let blocks = read_part(0..length);
         let body = self.prepare_part(blocks.await?).await;
@@ -177,14 +175,13 @@ impl Upload<'_> {
 
     async fn write_in_parts(
         &self,
-        length_max: u64,
         parts: BoxStream<'_, impl Future<Output = PartResult>>,
     ) -> Result<(), StorageError> {
         let Response::UploadCreated(upload_id) = self.execute(Operation::CreateUpload).await?
         else {
             return Err(StorageError::from_unexpected_response(self.get_key()));
         };
-        let result = self.complete_upload(&upload_id, length_max, parts).await;
+        let result = self.complete_upload(&upload_id, parts).await;
         if result.is_err()
             && let Err(error) = self.execute(Operation::AbortUpload { upload_id }).await
         {
@@ -196,15 +193,12 @@ impl Upload<'_> {
     async fn complete_upload(
         &self,
         upload_id: &str,
-        length_max: u64,
         parts: BoxStream<'_, impl Future<Output = PartResult>>,
     ) -> Result<(), StorageError> {
         let writes = parts.enumerate().map(|(index, part)| self.write_part(upload_id, index, part));
-        let concurrency = (length_max / LENGTH_PER_CONCURRENT_PART)
-            .clamp(CONCURRENT_PARTS_MIN, CONCURRENT_PARTS_MAX);
         // A slow part does not hold up later ones.
         let etags_by_end: BTreeMap<u64, ETag> =
-            writes.buffer_unordered(concurrency as usize).try_collect().await?;
+            writes.buffer_unordered(CONCURRENT_PARTS_MAX).try_collect().await?;
         let length = etags_by_end.last_key_value().map_or(0, |(&end, _)| end);
         self.destination.object.set_length(length);
         let parts = etags_by_end.into_values().collect();
