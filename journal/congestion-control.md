@@ -83,12 +83,12 @@ The model had no routing. With it, in commit `7369873`, `overloaded-300-fallback
 The 429 has a cost where fallbacks were few enough to be harmless: `lossy-12-refusal` refuses 93 of about 24,000 queries, and `lossy-12-fallback` none. Their percentiles differ by under 1%.
 The scheduler and the cache are unchanged, so the scenarios without routing were not run again, except for `lossy-12-dense`.
 
-Waiting has the fewest errors, but an entry node cannot distinguish it from a broken connection. It needs a progress message from the owner, which is the next thing to try.
+Waiting has the fewest errors, but an entry node cannot distinguish it from a broken connection. [Probes and TCP keepalive](failover.md#fallbacks) now make that distinction, and waiting has replaced the 429.
 
 Still open:
 
 - The fix has not run on real machines. The model's links lose no goodput under load, and it has no writes.
-- An owner's 503 still causes a fallback, because that owner alone may have lost its connection to storage.
+- An owner's 503 still causes a fallback, because that owner alone may have lost its connection to storage. It goes to one node.
 - At 60 queries a second for each namespace, none of the three variants finished within 200 s of real time, so that rate is unmeasured. The runs above take up to 5 minutes and 13 GB each.
 
 ## What gained nothing
