@@ -18,7 +18,10 @@ Five nodes and 700 queries a second. The paused node was a replica of both names
 | Paced backlog; the replica with the fewest pending reads | 3,742 and 3,688 | 259 and 61 | The loss. After the return, the slowest took 521 and 770 ms. |
 | And placement by load; the owner relieves a backlog | 925 | 0 | The probe's timeout |
 
-**Both guesses were wrong.** The slow queries waited for a core. Clients had sent 1,400 queries to the paused node and still waited. It forwarded them all at once,
+At 1,400 queries a second, with the busiest node at about 80%, the final version gave 967 and 944 ms, and no query through a live node failed. The paused node
+was a replica of both namespaces. Kills cost 263 and 610 ms, and writes resumed within 4.0 s.
+
+**Both guesses were wrong here.** The slow queries waited for a core. Clients had sent 1,400 queries to the paused node and still waited. It forwarded them all at once,
 and they queued on the healthy nodes, ahead of everybody's queries. The 429s came exactly 5 s later, when those queues were old enough for a refusal. The benchmark
 stopped counting 5 s after the return, which is why nobody saw them in a window. It now counts 9 s and reports every second.
 
@@ -43,7 +46,7 @@ Four nodes and 1,000 queries a second. The busiest survivor was at 50 to 85% bef
 |---|--:|---|
 | As above | 3,667 | The cold successor executed queries beside a warm replica. A loading replica had resigned and forgotten the list. |
 | The successor inherits the list and relays to it | 4,491 | The 200 queries that had waited for the owner each read the changed head of 1.2 MB. |
-| Head reads without a lease start 25 ms apart, and are shared | OWNER_RESULT | |
+| Head reads without a lease start 25 ms apart, and are shared | 958 and 958 | The probe's timeout |
 
 A strong query may share only a read that is sent after its arrival. So a query that finds one in flight schedules the next, and later ones join that.
 

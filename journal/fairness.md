@@ -43,6 +43,24 @@ to 15 ms, in single runs on a busy machine. It was rejected, since the ordinary 
 same pool and would starve behind compaction. Between those two pairs of runs, the forwarder and the load generator stopped joining
 a response of 60 MB in one copy on a request thread, and a node began to bound the large results that it builds at once.
 
+## Long tasks outside the accounts
+
+The others' slowest queries, listed by the half second, showed two causes.
+
+- **Saturation:** they all entered one node in the half second in which it loaded a new replica, and took up to 143 ms. A replica now loads in steps of 8 MiB a core,
+  and at least 16. The slowest query of that phase fell to 20 ms. The price is a slower start of a large replica, which was not measured.
+- **Expensive queries:** spikes of 20 to 40 ms. Tokio's budget counts operations, so copying a response of 60 MB can hold a request thread. A connection now
+  yields after 256 KiB. The slowest query fell from 42 to 19 ms.
+
+Those are single runs. These are the others' p99 in ms, on pinned cores of a busy machine. The later runs of "after" include other changes, and the noise is as large as the gain.
+
+| | Idle | Saturate | Expensive |
+|---|---|---|---|
+| Before | 10.2, 9.1, 9.4, 11.1 | 38.0, 15.9, 14.5, 14.5 | 22.8, 19.9, 13.4, 16.3 |
+| After | 12.6, 7.7, 9.2 | 13.6, 15.3, 9.9 | 13.8, 16.2, 11.1 |
+| After, with a time slice of 3 ms for low priorities; rejected | 12.2 | 24.7 | 13.0 |
+| After, with nice 19 for heavy tenants; rejected | 11.5 | 24.1 | 19.3 |
+
 ## The forwarding hop
 
 With 200 namespaces of 100 rows, where the search is cheap, one node answered 6,850 queries a second per core and three
