@@ -112,6 +112,9 @@ and 0.966 and 0.990 with 11.8 and 8.7 after them.
 
 A rayon thread that waits for a parallel step runs other jobs of its pool. When that job was a whole other merge, the first stalled: of two equal merges, one took 0.9 s and the other 2.5 s.
 
+Overlapping the phases costs memory. The default cache yields it, but with a cache of 64 MiB, a load of 700,000 rows peaked at 608 MiB instead of 576, during merges of 160,000 rows.
+Halving the parts in flight of those merges did not help (659 MiB) and was reverted. The queue of the disk cache, of up to 192 MiB, is the next suspect.
+
 A shorter settle delay for every namespace was rejected. A client that pauses for 1 to 5 s between writes would have its base rewritten at each growth of 10%.
 
 ### Queries beside a load
@@ -129,7 +132,7 @@ the page faults of a large body and the id lookup of a bulk write to threads of 
 | The same with slices of 0.5 to 10 ms for request threads | 18 to 44 |
 | **And paced bodies, with the lookup at low priority** | 10.3, 12.1 |
 
-Half of the remaining stalls are page faults of the request thread that take 7 to 9 ms each, probably for a huge page that the virtual machine's host must supply first.
+The last version had 7.9 ms in two runs on a machine without other users. On the shared one, half of the remaining stalls are page faults of the request thread that take 7 to 9 ms each, probably for a huge page that the virtual machine's host must supply first.
 
 ## What would close the gaps
 
