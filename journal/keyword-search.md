@@ -93,6 +93,22 @@ reads, because exact live document frequencies need the whole list once a row is
 **Wrong guess:** that decoding would dominate. The profile had 37% in the scoring passes, at about 50 instructions per
 posting before the third step, and 5% in `decode_block`.
 
+### Between scanning and lookups
+
+Once the remaining weight is below the threshold, a scan first drops the postings of rows that cannot reach it. Variants took turns in one process, best of 6 passes:
+
+| Microseconds | Prose | Code | Prose, 10 segments |
+|---|--:|--:|--:|
+| Before | 174 | 433 | 859 |
+| A seek in two steps instead of a binary search; the rows below include it | 176 | 436 | 855 |
+| **Dropping those postings** | 167 | 407 | 778 |
+| Lookups start when a sample predicts 12 times fewer candidates than postings | 169 | 427 | 815 |
+| Both | 161 | 404 | 775 |
+| Scalar loads instead of the gather of lengths | 181 | 454 | 915 |
+
+Only the third row is in the product. The seek and the sampled switch are in `experiments/keyword-lookups.patch`.
+A first comparison ran all variants on one query in turn, and showed a false gain of 20% for the seek: the first variant paid the cache misses.
+
 ## Live document frequencies
 
 A term's frequency is its posting count minus the postings of deleted rows. Storing corrections at write time would

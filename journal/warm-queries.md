@@ -155,9 +155,51 @@ CPU milliseconds at 1M rows: one run before, and the median of three after. The 
 
 Positions in the index would make an exhaustive count of a sequence perhaps ten times faster again. They would also lengthen every posting list or add a section, for an operator that is rarely used without a ranking.
 
+## Several namespaces, and writes
+
+Alternating runs of one binary differed by up to 50%. **Two nodes that share one core at the same time** (`--cores-per-node 1` and a common `--start-at`)
+see the same contention, so the gains below are such pairs, of one or two runs each. Microseconds are profile shares of a mixed query on four namespaces.
+
+| Change | Gain |
+|---|---|
+| `sum_terms` accumulates with intrinsics, since its sums were still on an unaligned stack; centroids are prefetched within the scan instead of in a pass of their own | Centroid distances: 42 to 5 microseconds, but some of their cache misses move into the scan |
+| The ranking prefetches cluster boundaries | Selection: 12 to 5 |
+| A cache lookup of many ranges remembers their blocks | Tree searches: 13 to 5 |
+| Posting cursors on the stack, single frequencies extracted, a cheaper order check, and the largest segment first | Not isolated. With the three above, 1,620 to 1,820 queries a second |
+| Strings are escaped by `json-escape-simd` | 9 to 5 |
+| Query vectors bypass the JSON parser instead of passing it as base64 | About 6 |
+| Live rows and text totals are updated after a write, not recomputed; faster bit counting and insertion; one allocation for an encoded head | Not isolated |
+| Fat LTO with one code generation unit (`--profile dist`) | 9% at 100 rows, 3% at 50,000. The build took 12 minutes instead of 4, so `release` is unchanged |
+
+**The scan is at the limit of memory.** A standalone loop over 1.3 MB of scattered clusters took 44 microseconds within 2 MB, 63 within 24 MB and 93 within 200 MB.
+Other prefetch hints, distances of 12 and 24 blocks, and four interleaved clusters gained at most 3%. The roofline had assumed 40 GB/s; one core gets 14.
+**Wrong guess:** that non-temporal prefetches would keep the rest of the query in the cache. No other share of the profile fell.
+
+**The allocator.** mimalloc reuses a freed block only after the other free blocks of its page, so most of its time is cache misses: 12% of a query at 100 rows.
+
+| Against mimalloc | 200 namespaces of 100 rows | 4 of 50,000 | With writes |
+|---|--:|--:|--:|
+| A LIFO cache per request thread (`experiments/allocator-thread-cache.patch`) | +25% | +6% | not measured |
+| jemalloc with `thp:always` | +14% | -3% | -1% |
+
+The cache is 200 lines of hand-written `unsafe` allocator code, so it is not in the product. jemalloc gains nothing at 50,000 rows, and the governor of `memory.md` was not ported to it.
+It deserves a trial for memory: with 32 request threads and 43 MB of data, the peak resident size was 395 MB against 718.
+
+**With a write per 20 queries**, one profile of 1,220 microseconds a query had:
+
+| Part | Microseconds |
+|---|--:|
+| Builds, merges and id resolution | 275 |
+| Commits: encoding, signing and sending the head, and parsing writes | about 70 |
+| Scan of 1.5 to 2.7 MB of codes in up to five objects and the tail | 165 |
+| Term lookups and live document frequencies in every segment | 105 |
+| BM25 scoring | 145 |
+
+One write in 100 replaces 2,000 rows, which alone is a row per query. **Wrong guess:** that rotating the query for each segment mattered; it takes 5 microseconds in all.
+
 ## Open
 
-- The write path's share of the mix.
+- Reaching 2,000 with writes needs merges that reuse postings and codes, and fewer scanned bytes. One probe depth for all segments, or an early end for easy queries, would scan less at some loss of recall; neither was built.
 - A plain numeric column would make `Sum` and `Attribute` memory-bound.
 
 ## Against the baseline on an idle machine

@@ -34,6 +34,9 @@ What remains is about 28 ns an element. A branch-free parser for the form `-0.dd
 that was not tried. Neither were `simd-json` and `sonic-rs`: the first needs a mutable copy of the
 body, the second wants `target-cpu=native`, and both change the error wording.
 
+Later, the base64 string became a placeholder of one element, and the parsed array is put into the query afterwards. Encoding, scanning and decoding
+the string had taken about 6 µs. Finding the commas with `memchr` first, so that elements parse independently, gained nothing.
+
 `RawValue` stays for the `vector` attribute of writes. The SDKs send base64 there, and for number
 arrays it avoids a 32-byte value per element.
 
