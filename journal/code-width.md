@@ -81,3 +81,30 @@ saved only 0.08 MB more.
   nothing, because the threshold was not refuted. Bounds now widen to 1.6 from 10 candidates per neighbor.
 - **Fewer reads on uniformly random vectors.** With those bounds and the second pass, a query on 50,000 such vectors reads
   93 MB in 5 rounds, for recall 0.98. Dropping both gave 70 MB in 4 rounds, but recall 0.89, so both stay.
+
+## Shorter codes for large segments
+
+From 1M rows the codes are most of a cold query's bytes. The directory is outside the head there, so a matrix of 395 KB costs
+commits nothing. A NumPy model on 1M synthetic rows gave this recall for prose / code with 20 rows reranked:
+
+| Code | 768 bits | 512 bits | 384 bits | 256 bits |
+|---|---|---|---|---|
+| Noise-shaped, one bit for each leading component | 0.947 / 0.991 | 0.906 / 0.978 | 0.863 / 0.966 | 0.754 / 0.928 |
+| 1 to 4 bits a component, by its variance | 0.961 / 0.994 | 0.895 / 0.976 | 0.849 / 0.962 | 0.712 / 0.903 |
+| Noise-shaped, with 384 components spread over all bits | | 0.913 / 0.985 | | |
+
+**Wrong guess:** that 320 well-allocated bits would equal the 768 shaped ones, as rate-distortion arithmetic for independent vectors suggested.
+Annealing the signs for 30 iterations lowered the error by at most 7%. Spending 128 bits on a sketch of the omitted components
+was worse than spending them on the others.
+
+The product has 512 bits over 448 components, each with a gain of the eighth root of its variance. In process at 1M rows,
+without a filter, with GETs of up to 2.4 to 2.7 MB:
+
+| Code | Recall@10 | GETs | Of those, for codes; for rows | MB |
+|---|---|---|---|---|
+| 768 bits, bounds of 1.0 standard errors | 0.973 / 0.973 | 42 / 29 | 17; 21 / 11 | 38 / 30 |
+| **512 bits**, bounds of 1.2 | 0.972 / 0.975 | 45 / 28 | 13; 27 / 13 | 31 / 24 |
+
+The build took 22 to 24 s instead of 25 to 27 s, on six busy cores. Lengthening every code by the share of its norm that the components
+omit cost 1.5 GETs at equal recall, and sent up to 5% of the queries into a second pass. It now applies only to atypical rows.
+Five orthogonal iterations found components with 94.2% of the variance, and twelve 95.8%.

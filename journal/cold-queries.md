@@ -39,8 +39,8 @@ matches are spread, but the *nearest* ones are not. Recording the cluster rank o
 | 0.1% filter | 0.028 | 0.15 | 0.28 | 0.35 |
 | 10M rows, prose, unfiltered | 0.002 | 0.03 | 0.07 | 0.12 |
 
-The share beyond depth `r` is close to `exp(-4.5 * sqrt(r / D))`, where `D` is the calibrated depth. `NeighborModel` uses
-odds in place of depths, so that it flattens on data with little structure. A cluster's weight is its matches times
+The share beyond depth `r` is close to `exp(-4.5 * sqrt(r / D))`, where `D` is the calibrated depth. The first `NeighborModel` used
+odds in place of depths, so that it flattened on data with little structure. A cluster's weight is its matches times
 the weight of a row at its *unfiltered* depth. A replay of about 1,100 recorded queries at 1M rows compared the models.
 Cells are the recall of the probe, GETs and MB of the round that reads codes.
 
@@ -142,11 +142,66 @@ BM25 reads the whole length column: about 1 MB at 1M rows, and ten times that at
 lengths takes another round, in which 16 connections could transfer 115 MB. So columns are read whole, and the unused
 partial reads were removed.
 
+## A better order of the clusters: no gain
+
+The sections above left 59 GETs and 36 MB at 1M rows. A throwaway NumPy model took the product's 8,394 clusters and 1,000
+queries, reordered the clusters, and chose the best GETs of up to 2 MB for a probe recall of 0.98.
+
+| Order | GETs | MB |
+|---|--:|--:|
+| **The product's depth-first order** | 18.0 | 31.0 |
+| 64 or 128 groups by k-means on the centroids: plain, spherical or weighted by the covariance | 17.6 to 18.4 | 30.7 to 32.2 |
+| 72 groups, with a 2-opt path within each | 17.9 | 31.8 |
+| 72 groups, reassigned by the probes of 8,000 sample queries | 18.0 to 18.4 | 31.6 to 32.7 |
+
+**Wrong guess:** that a poor order scatters the ranges. The corpus has about 80 effective dimensions, and no line keeps that many
+kinds of neighbors adjacent. Variance weights of 0.25 to 0.75 in the ranking were within 4% of each other. A second copy of the codes
+and a refinement round were only calculated: the first would exceed the goal for stored bytes after churn, and the second
+reads about as many places as the rows that it saves.
+
+## A model fitted to the scores
+
+The Weibull model of ranks was replaced: a row's odds of being a neighbor are `exp(-score / T)`, for the score of its
+cluster. The build fits `T` so that the predicted last 5% of the neighbors are the true last 5%.
+
+| `T` for these queries | One row | Sum of 4 rows | Prose | Code |
+|---|--:|--:|--:|--:|
+| Django | 0.053 | 0.046 | 0.058 | 0.053 |
+| Synthetic, 1M rows | 0.039 | 0.035 | 0.040 | 0.040 |
+
+Fits at 2% and 10% differ from these by at most 6%. Rows, which need only a third of the *depth* of prose, predict its
+temperature within 8%. Without a filter this model reads no less than the old one. It also holds for 100 matches, where the old
+one had to keep every cluster: without that rule, ranks gave recall 0.88 there and 0.63 for Django's farthest files, and scores 0.94 and 0.92.
+
+An extent is now read if its expected neighbors are worth its bytes at a fixed rate, which rises only if 4% would be missed.
+That usually takes one pass of the dynamic program instead of eight.
+
+| Change | Its own effect |
+|---|---|
+| [Codes of 512 bits](code-width.md#shorter-codes-for-large-segments) | At 1M rows, 28 MB instead of 34 at equal recall, for 1 more GET |
+| Few matches are pruned by the model, and use their codes if over 50 clusters remain | 100 matches take 41 GETs instead of 70, at recall 0.98 instead of 1.00 |
+| The ranking ends at a bound of 10% of the weight instead of 3% | Scans 17 MB instead of 22, for 0.002 of recall |
+| [Longer GETs](read-planner.md#medium-and-large-rounds) | A 0.1% filter reads its codes in 21 GETs instead of 30, at 2.5 MB |
+| The worth grows with the square root of the codes beyond 100 MB | At 10M rows, about 137 MB instead of 175 without a filter |
+| The temperature behind a filter is 0.9 times the derived one | At 10M rows, a 1% filter reads 174 MB instead of 207, at recall 0.978 instead of 0.988 |
+| An opposing filter almost doubles the temperature, and gets 0.15 times the missed share | Django's farthest 1% of the files: 0.979 instead of 0.938 |
+
+Two attempts were dropped. Rerank bounds of 1.05 standard errors saved 3 GETs, but left prose a recall of 0.967. Scaling `T` by the
+query's distance from the center made prose read 15% more, so it now applies only beyond 1.15 times the typical distance.
+
+With the large-segment path and the short codes forced, Django has recall 0.965 or more in every class of `vector_benchmark`, and so
+has the second corpus, which was run once after all tuning. Uniformly random queries on Django have 0.967 on that path.
+They had only 0.89 on the path of small segments; a deeper probe for such queries raised that to 0.925.
+
 ## What would close the gap
 
-- **GETs and bytes from 1M rows.** About 25 GETs fetch codes and 20 fetch rerank candidates, and a keyword subquery adds 20 to 30.
-  Longer GETs would save 10 and cost 28 ms. Storing boundary rows in two clusters would shorten the probe, and a
-  second bit would save candidates; both cost storage, and neither was built. Real corpora of this size may need less depth: none was available.
+- **GETs from 1M rows.** At 1M rows, 14 to 21 GETs fetch codes and 13 to 32 fetch rerank candidates, and a keyword subquery adds 15 to 30.
+  The code width only moves GETs between the first two. The others cost latency or recall: GETs of 3 MB would save about 5 for 11 ms.
+  Real corpora of this size may need less depth: none was available.
+- **Bytes behind a selective filter at 10M rows.** A 0.1% filter reads a fifth of all codes for a few thousand matches. Only a second
+  copy of the codes, in the order of the filtered attribute, would avoid that.
+- **CPU time at 10M rows.** Ranking, scanning and scoring are a tenth of a node's CPU time in these queries. The rest receives, copies, verifies and
+  caches bytes. Verifying pages as they arrive would save one copy and hide the checksums behind the transfer; it was not built.
 - **Top 50 and 100** return rows from 25 or more separate places. Text stored apart from the vectors would make the
   keyword rows a fifth as far apart, but vector queries would then read two ranges for each row.
 - **Filtered hybrid search with pasted code** reads all codes (5.8 MB) and 44 posting lists spread over 4 MB.

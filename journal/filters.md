@@ -101,8 +101,11 @@ or more, and for none of the directory or farthest-files queries with 40 or more
 | | 99% | 0.962 → 0.985 | 0.969 → 0.989 | 2.1 → 3.5 | 1.1 → 5.7 |
 
 With a second pass, the megabytes include the rows of the first, which used to be the last round. Without forcing, Django's
-prose recall rose from 0.936 to 0.966 at 0.1%, and from 0.924 to 0.959 at 1%. **Excluding the nearest half still misses the
-goal of 0.95**; bounds of 3 standard errors gave only 0.919. None of this was measured at 1M rows or more.
+prose recall rose from 0.936 to 0.966 at 0.1%, and from 0.924 to 0.959 at 1%. None of this was measured at 1M rows or more.
+
+**Wrong guess:** that the search misses neighbors when the nearest half is excluded; bounds of 3 standard errors gave only 0.919.
+The benchmark computed its expected rows from `f32` vectors, but stored `f16` ones. At the median distance ten neighbors span about
+5e-5, so the rounding reorders them. Against the stored vectors, recall is 0.992 to 0.997 on both corpora.
 
 ## Tests
 

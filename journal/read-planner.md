@@ -63,6 +63,12 @@ Ranges are now joined first and split afterwards, so a filter's postings share a
 The bound on a GET is a third of the round's bytes, from 1.35 to 1.75 MB. A bound of 1.0 MB for rows saved 4 ms and cost
 about one GET.
 
+## Medium and large rounds
+
+A filter leaves many short gaps between the clusters of a probe. They are read anyway, so gaps up to 256 KiB now count toward a round's bytes.
+From 12 MB the bound grows to 2 MB. A bound of 2.5 MB took about 3 fewer GETs at 1M rows, but the slowest queries then
+transferred for 49 to 52 ms, and the p99 on a busy machine was 399 ms at best. The goal for latency took precedence.
+
 ## Other rules
 
 These follow from arithmetic and were not varied.
@@ -71,7 +77,7 @@ These follow from arithmetic and were not varied.
 |---|---|---|
 | Object up to 1.35 MB | A miss reads all of it | It is one GET in any case |
 | All segments together up to 8 MiB | The query reads them whole | It saves a round. Beside a large segment it would save none |
-| A round needs over 35 MB | The bound grows to a twentieth of the round, up to 4 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows. A sixth [missed the latency goal](cold-queries.md#where-the-time-goes) at 1M |
+| A round needs over 40 MB | The bound grows to a twentieth of the round, up to 6 MiB | 128 MB in GETs of 1.35 MB would use the whole budget of 96 GETs at 10M rows. A sixth [missed the latency goal](cold-queries.md#where-the-time-goes) at 1M |
 | The partition throttles, or queries fill half of the request limit | Cost and bound triple | 12.5 GETs become 8.4, for up to 30 ms more a round; a 503 costs 80 ms |
 | Prefetch and compaction | 8 MiB GETs | See `cache.md` |
 

@@ -140,8 +140,6 @@ repeating on an idle machine.
   first KiB of the next cluster was the best of five prefetch patterns, within the noise. Reductions first kept their
   accumulators in memory, because the remainder loop indexed them. Fixing that changed 81, 83 and 173
   microseconds to 82, 74 and 143.
-- **1M rows.** The synthetic corpus needs 16% of its rows scanned for prose, and the calibration chooses 25%. With 62
-  scattered rows, that exceeds 32 MB and 36 requests. A finer second code, read beside the first, would cut the rows;
-  cutting the scan needs better centroids than one bit, or boundary rows stored in two clusters.
+- **1M rows and more.** See [cold-queries.md](cold-queries.md).
 - A further vector column reads all its ordinals, 4 bytes a row, and permutes the filter for each query.
 - An exact search keeps the bytes of the rows that it read until the plan ends.
