@@ -193,6 +193,10 @@ With the large-segment path and the short codes forced, Django has recall 0.965 
 has the second corpus, which was run once after all tuning. Uniformly random queries on Django have 0.967 on that path.
 They had only 0.89 on the path of small segments; a deeper probe for such queries raised that to 0.925.
 
+On an idle machine, 1M rows alternated between 392, 387 and 384 ms before (56 GETs, 33 MB) and 390, 393 and 390 ms after (45 GETs, 27 MB).
+At 10M rows the means fell from 149 GETs and 165 MB to 100 and 130, but **the p99 rose** from 530 to 600 ms to 643 and 726, on two fewer busy cores.
+The slowest queries have a fifth wave of GETs. The likely cause is that the model lets a hard query read more than the node allows in flight.
+
 ## What would close the gap
 
 - **GETs from 1M rows.** At 1M rows, 14 to 21 GETs fetch codes and 13 to 32 fetch rerank candidates, and a keyword subquery adds 15 to 30.
