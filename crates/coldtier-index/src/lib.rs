@@ -4,5 +4,6 @@ pub mod model;
 pub mod plan;
 pub mod query;
 pub mod segment;
+mod size_threshold;
 pub mod text;
 pub mod vector;

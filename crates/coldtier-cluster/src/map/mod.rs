@@ -4,6 +4,8 @@ mod codec;
 mod edit;
 mod placement;
 #[cfg(test)]
+mod stored_format_tests;
+#[cfg(test)]
 pub(crate) mod tests;
 mod transfer;
 

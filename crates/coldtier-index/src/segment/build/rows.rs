@@ -15,6 +15,7 @@ use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, write_offset};
 use crate::segment::row::RowEncoder;
 use crate::segment::row_block::{BlockOffsets, RowLayout};
+use crate::size_threshold::resolve_threshold;
 
 /// Smaller blocks waste fewer bytes per row read, and enlarge the root by 3.5 bytes each.
 const TARGET_BLOCK_SIZE: u64 = 32 << 10;
@@ -22,7 +23,7 @@ const ROWS_PER_BLOCK_MIN: u64 = 4;
 const ROWS_PER_BLOCK_MAX: u64 = 32;
 
 /// Above this row count, block offsets are in the data, to keep the root small.
-const ROWS_WITH_ROOT_OFFSETS_MAX: u32 = 250_000;
+const ROWS_WITH_ROOT_OFFSETS_MAX: usize = 250_000;
 
 /// A batch ends at the first block that reaches its size or row count. The size is the square root
 /// of this times the size of all rows: small batches let more threads run within the memory, and
@@ -101,7 +102,7 @@ impl<'a> RowWriter<'a> {
 
     fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
         let (row_count, size) = (self.staged.get_row_count(), output.get_offset());
-        let offsets = if row_count <= ROWS_WITH_ROOT_OFFSETS_MAX {
+        let offsets = if row_count as usize <= resolve_threshold(ROWS_WITH_ROOT_OFFSETS_MAX) {
             BlockOffsets::Root(PackedArray::pack(block_offsets))
         } else {
             BlockOffsets::Data(output.write_array(block_offsets)?)

@@ -9,6 +9,7 @@ use super::matrix::PointMatrix;
 use super::points::Points;
 use super::temperature::{ScoreHistogram, fit_temperature};
 use crate::model::Result;
+use crate::size_threshold::resolve_threshold;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{Directory, pack_key};
 use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel};
@@ -77,7 +78,8 @@ impl Calibrator {
         center: &[f32],
     ) -> Result<Self> {
         let sum_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
-        let is_modeled = clustered.len() * loader.bit_count / 8 >= MODELED_CODES_LENGTH_MIN;
+        let is_modeled =
+            clustered.len() * loader.bit_count / 8 >= resolve_threshold(MODELED_CODES_LENGTH_MIN);
         let query_count = if is_modeled { 2 * sum_count } else { sum_count };
         let all_positions = Vec::from_iter(0..clustered.len() as u32);
         let positions = select_sample(&all_positions, sum_count * TERMS_PER_QUERY);

@@ -4,6 +4,7 @@ use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
 use super::subspace::SubspaceEncoder;
 use crate::model::Result;
+use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::encode_cluster;
 use crate::vector::projection::{CodeSize, project_vector};
@@ -46,11 +47,12 @@ impl Encoder {
     ) -> Result<Self> {
         let dimension_count = loader.bit_count;
         let (mut projection, mut bit_count) = (Vec::new(), dimension_count);
-        let quantizer = if indexes.len() < SHAPED_VECTOR_COUNT_MIN
+        let quantizer = if indexes.len() < resolve_threshold(SHAPED_VECTOR_COUNT_MIN)
             || dimension_count > SHAPED_DIMENSION_COUNT_MAX
         {
             Quantizer::Signs
-        } else if indexes.len() * dimension_count / 8 >= PROJECTED_CODES_LENGTH_MIN
+        } else if indexes.len() * dimension_count / 8
+            >= resolve_threshold(PROJECTED_CODES_LENGTH_MIN)
             && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center)?
         {
             (projection, bit_count) = (encoder.encode_projection(), encoder.bit_count);

@@ -22,6 +22,7 @@ use super::distance::get_stored_length;
 use super::index::Header;
 use super::space::VectorClass;
 use crate::model::{IndexError, Result, VectorType};
+use crate::size_threshold::resolve_threshold;
 
 /// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
@@ -157,7 +158,7 @@ impl VectorLayout {
             block_count,
             bit_count: encoder.size.bit_count as u32,
             has_ordinals: false,
-            is_directory_in_root: directory.len() <= ROOT_DIRECTORY_LENGTH_MAX,
+            is_directory_in_root: directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX),
             depths,
             neighbor_model,
             center,

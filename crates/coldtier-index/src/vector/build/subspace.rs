@@ -10,6 +10,7 @@ use super::matrix::PointMatrix;
 use super::points::Points;
 use super::shaping::{NoiseShaper, compute_covariance, compute_direction_weight};
 use crate::model::Result;
+use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{ShapedCode, compute_sign_magnitude};
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
@@ -55,7 +56,7 @@ impl SubspaceEncoder {
     ) -> Result<Option<Self>> {
         let dimension_count = loader.bit_count;
         let bit_count = (2 * dimension_count / 3).next_multiple_of(64);
-        if bit_count == dimension_count || indexes.len() < SAMPLE_COUNT {
+        if bit_count == dimension_count || indexes.len() < resolve_threshold(SAMPLE_COUNT) {
             return Ok(None);
         }
         let covariance = compute_covariance(loader, &select_sample(indexes, SAMPLE_COUNT), center)?;

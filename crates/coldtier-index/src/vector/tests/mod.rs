@@ -4,6 +4,7 @@ mod build;
 mod exact;
 mod reads;
 mod recall;
+mod stored_format;
 
 use std::sync::Arc;
 

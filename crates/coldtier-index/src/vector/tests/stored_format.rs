@@ -1,0 +1,115 @@
+//! The structures of large segments stay readable. A fixture is the root and the data of one
+//! segment, as a gzip-compressed postcard tuple.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::*;
+use crate::size_threshold::run_with_zero_thresholds;
+
+/// Enough for a neighbor model, and a multiple of 64, as the sample of a projection must be.
+const ROW_COUNT: usize = 3072;
+const DISTINCT_ELEMENT_COUNT: usize = 24;
+const VECTOR_TYPE: VectorType =
+    VectorType { dimension_count: 144, element_type: ElementType::I8, metric: CosineDistance };
+
+fn get_fixtures_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// Uses a hash because `rand` may change its output. The repeated elements compress well.
+fn generate_vector(row: usize) -> Vec<f32> {
+    let hash_key = |key: String| (xxh3_64(key.as_bytes()) % 63) as f32 - 31.0;
+    let generate_element = |axis| {
+        2.0 * hash_key(format!("topic {} {axis}", row % TOPIC_COUNT))
+            + hash_key(format!("row {row} {axis}"))
+    };
+    let elements = (0..DISTINCT_ELEMENT_COUNT).map(generate_element);
+    elements.cycle().take(VECTOR_TYPE.dimension_count as usize).collect()
+}
+
+/// Opens the fixture at `path`, and checks every row through the row index.
+fn load_fixture(path: &Path) -> Fixture {
+    let mut bytes = Vec::new();
+    GzDecoder::new(File::open(path).unwrap()).read_to_end(&mut bytes).unwrap();
+    let (root, data): (Bytes, Bytes) = postcard::from_bytes(&bytes).unwrap();
+    let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+    let segment = &Arc::new(Segment::open(root, location).unwrap());
+    let schema = &Arc::new(create_schema(VECTOR_TYPE, 1));
+    assert_eq!(segment.get_row_count() as usize, ROW_COUNT);
+
+    let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+        segment.read_documents(&reader, schema, &Vec::from_iter(0..ROW_COUNT as u32)).await
+    });
+    let (documents, rounds) =
+        plan.run(|_, range| data.slice(range.start as usize..range.end as usize));
+    assert_eq!(rounds.len(), 2, "the row index is in the data");
+    let vectors = Vec::from_iter((0..ROW_COUNT).map(generate_vector));
+    let check_document = |document: Document| {
+        let Id::Uint(id) = document.id else { panic!("id {} is not a uint", document.id) };
+        let expected = convert_vector(VECTOR_TYPE.element_type, &vectors[id as usize]);
+        assert_eq!(document.attributes, [(FIRST_COLUMN, Value::Vector(expected))]);
+        id as usize
+    };
+    let segments = vec![LiveSegment::new(segment.clone(), Arc::default())];
+    Fixture {
+        snapshot: Snapshot { schema: schema.clone(), segments },
+        rows: vec![documents.unwrap().into_iter().map(check_document).collect()],
+        data: vec![data],
+        attribute_id: FIRST_COLUMN,
+        metric: VECTOR_TYPE.metric,
+        vectors,
+    }
+}
+
+fn check_header(segment: &Segment) {
+    let header = &segment.get_vector_index(FIRST_COLUMN).unwrap().header;
+    assert!(!header.is_directory_in_root);
+    assert_eq!(header.bit_count, 128, "the codes are projected from 192 dimensions");
+    // A search uses the model only above 12 MiB of codes.
+    let model = header.neighbor_model.unwrap();
+    assert!((0.05..0.07).contains(&model.temperature), "{model:?}");
+    assert!((0.9..1.1).contains(&model.query_norm), "{model:?}");
+}
+
+#[test]
+fn every_fixture_can_be_read_and_searched() {
+    let entries = Vec::from_iter(fs::read_dir(get_fixtures_directory()).unwrap());
+    assert!(!entries.is_empty());
+    for entry in entries {
+        let path = entry.unwrap().path();
+        println!("checking {}", path.display());
+        let fixture = load_fixture(&path);
+        check_header(&fixture.snapshot.segments[0].segment);
+        let (query_count, top_k, mut found_count) = (100, 10, 0);
+        for query in (ROW_COUNT..).take(query_count).map(generate_vector) {
+            let search = fixture.create_search(&query, top_k);
+            let expected = &fixture.rank_rows(&search, |_| true)[..top_k];
+            let rows = fixture.search_rows(&search, None);
+            found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        }
+        let recall = found_count as f64 / (query_count * top_k) as f64;
+        assert!(recall >= 0.95, "recall {recall}");
+    }
+}
+
+#[test]
+#[ignore = "replaces the fixture of the current version"]
+fn write_fixture() {
+    let VectorType { metric, element_type, .. } = VECTOR_TYPE;
+    let vectors = (0..ROW_COUNT).map(generate_vector).collect();
+    let fixture = run_with_zero_thresholds(|| {
+        Fixture::build_with(metric, element_type, FIRST_COLUMN, vectors, &[ROW_COUNT])
+    });
+    let contents = (fixture.snapshot.segments[0].segment.get_root(), &fixture.data[0]);
+    let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".segment.gz"));
+    let mut encoder = GzEncoder::new(File::create(path).unwrap(), Compression::best());
+    encoder.write_all(&postcard::to_stdvec(&contents).unwrap()).unwrap();
+    encoder.finish().unwrap();
+}
