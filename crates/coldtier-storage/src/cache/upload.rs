@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::{BlockingClass, TaskClass};
@@ -22,6 +23,8 @@ const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
 /// A part in flight gives 48 MB/s.
 const CONCURRENT_PARTS_MAX: usize = 14;
+/// The least time for aborting an upload, which may have failed because its deadline passed.
+const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 enum Source {
     Local(UploadSource),
@@ -183,11 +186,17 @@ impl Upload<'_> {
         };
         let result = self.complete_upload(&upload_id, parts).await;
         if result.is_err()
-            && let Err(error) = self.execute(Operation::AbortUpload { upload_id }).await
+            && let Err(error) = self.abort_upload(upload_id).await
         {
             tracing::warn!(%error, "cannot abort a multipart upload");
         }
         result
+    }
+
+    async fn abort_upload(&self, upload_id: String) -> Result<Response, StorageError> {
+        let (storage, mut context) = (&self.destination.tiers.storage, self.context.clone());
+        context.deadline = context.deadline.max(storage.get_runtime().now() + ABORT_TIMEOUT_MIN);
+        storage.execute(self.get_key(), Operation::AbortUpload { upload_id }, &context).await
     }
 
     async fn complete_upload(

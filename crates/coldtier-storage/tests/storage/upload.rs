@@ -49,6 +49,21 @@ async fn failed_upload_is_aborted_and_uncached() {
     assert!(store.memory.list_keys().is_empty());
 }
 
+#[tokio::test(start_paused = true)]
+async fn upload_is_aborted_after_its_deadline() {
+    let store = ModelStore::new();
+    store.set_script(|request| match request.operation {
+        Operation::UploadPart { .. } => Behavior::HANG,
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store.clone());
+    let (cache, context) = (client.create_cache(0, None), client.create_context(Priority::Commit));
+    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap_err();
+    assert!(client.runtime.now() >= context.deadline);
+    let last_operation = store.take_requests().pop().unwrap().operation;
+    assert!(matches!(last_operation, Operation::AbortUpload { .. }));
+}
+
 #[tokio::test]
 async fn upload_is_aborted_if_its_writer_does_not_finish() {
     let store = ModelStore::new();
