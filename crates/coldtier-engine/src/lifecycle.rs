@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::Segment;
-use coldtier_storage::{GetOutcome, Priority, RequestContext};
+use coldtier_storage::{GetOutcome, Priority, RequestContext, StorageError};
 use futures::future::{ready, try_join, try_join_all};
 
 use crate::commit::{
@@ -96,6 +96,7 @@ impl Engine {
         loop {
             let stored = self.load_current_head(source, context).await?;
             let source_contents = stored.head.get_contents(&source.name)?;
+            self.check_copy_size(&source.name, source_contents)?;
             let copies = (source_contents.segments.iter())
                 .map(|segment| self.copy_segment(&source.name, destination, segment, context));
             let marker = self.store_marker(&destination.name, head, context);
@@ -108,10 +109,30 @@ impl Engine {
                     };
                     return Ok(PreparedCopy { contents, incarnation: head.log.incarnation });
                 }
+                Err(EngineError::Storage(
+                    cause @ (StorageError::Unavailable { .. } | StorageError::Overloaded { .. }),
+                )) if self.runtime.now() >= context.deadline => {
+                    let sizes = source_contents.segments.iter().map(HeadSegment::get_stored_bytes);
+                    let (namespace, byte_count) = (source.name.clone(), sizes.sum());
+                    return Err(EngineError::CopyTimeout { namespace, byte_count, cause });
+                }
                 Err(error)
                     if self.reload_if_collected(source, &stored, &error, context).await? => {}
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    fn check_copy_size(&self, source: &NamespaceName, contents: &Contents) -> Result<()> {
+        let bytes_max = self.config.copied_segment_bytes_max;
+        match contents.segments.iter().map(HeadSegment::get_stored_bytes).max() {
+            Some(byte_count) if byte_count > bytes_max => {
+                Err(EngineError::InvalidRequest(format!(
+                    "source namespace '{source}' has a segment of {byte_count} bytes, and a copy allows \
+                 at most {bytes_max}; use `coldtier export` and `coldtier import`"
+                )))
+            }
+            _ => Ok(()),
         }
     }
 

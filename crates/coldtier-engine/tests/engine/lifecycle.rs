@@ -1,6 +1,8 @@
 //! Deleting, copying and listing namespaces.
 
-use coldtier_engine::{Consistency, EngineError};
+use std::time::Duration;
+
+use coldtier_engine::{Consistency, EngineConfig, EngineError};
 use coldtier_storage::keys;
 
 use crate::harness::*;
@@ -37,6 +39,38 @@ async fn copy_outlives_its_source() {
     source.delete_namespace().await.unwrap();
     sleep_seconds(200).await;
     copy.fail_over().await.select_namespace("copy").assert_ids(0..305).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_an_oversized_segment_is_refused_before_it_stores_an_object() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    source.revoke_lease();
+    let config = EngineConfig { copied_segment_bytes_max: 1000, ..create_config() };
+    let copy = source.start_peer(config).activate().await.select_namespace("copy");
+    let expected_keys = copy.store.objects.list_keys();
+
+    let result = copy.engine.copy_namespace(&source.name, &copy.name, copy.create_options()).await;
+    let Err(EngineError::InvalidRequest(message)) = result else { panic!("{result:?}") };
+    assert!(message.contains("a copy allows at most 1000;"), "{message}");
+    assert_eq!(copy.store.objects.list_keys(), expected_keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_misses_its_deadline_is_not_applied() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let copy = source.select_namespace("copy");
+    let run_copy = || copy.engine.copy_namespace(&source.name, &copy.name, copy.create_options());
+    *copy.store.copy_duration.lock() = Duration::from_secs(11);
+    let result = run_copy().await;
+    assert!(matches!(result, Err(EngineError::CopyTimeout { byte_count: 1.., .. })), "{result:?}");
+    let result = copy.query_ids(Consistency::default()).await;
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+
+    *copy.store.copy_duration.lock() = Duration::from_secs(8);
+    run_copy().await.unwrap();
+    copy.assert_ids(0..300).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,6 +29,8 @@ pub(crate) struct TestStore {
     pub(crate) swap_faults: Mutex<VecDeque<SwapFault>>,
     /// Added to the response time of the next request, after it has been evaluated.
     pub(crate) next_response_delay: Mutex<Duration>,
+    /// The time that the store needs to copy an object.
+    pub(crate) copy_duration: Mutex<Duration>,
     pub(crate) is_unreachable: Mutex<bool>,
     requests: Mutex<Vec<Request>>,
 }
@@ -64,6 +66,10 @@ impl Backend for TestStore {
         let response_delay = std::mem::take(&mut *self.next_response_delay.lock());
         let broken_connection = Err(BackendError::Unknown("connection reset".into()));
         sleep(ONE_WAY_LATENCY).await;
+        if let Operation::Copy { .. } = request.operation {
+            let duration = *self.copy_duration.lock();
+            sleep(duration).await;
+        }
         match fault {
             Some(SwapFault::DroppedResponse(delay)) => {
                 let _ = self.objects.apply_request(request);
