@@ -64,6 +64,15 @@ impl SystemPlatform {
     /// Starts the control thread and pools of up to `thread_count` threads. Normal tasks run on the
     /// current Tokio runtime.
     pub fn start(thread_count: usize) -> io::Result<Self> {
+        Self::start_with_build_threads(thread_count, thread_count)
+    }
+
+    /// Like [`Self::start`], with at most `build_thread_count` threads in each pool of low priority
+    /// that builds segments.
+    pub fn start_with_build_threads(
+        thread_count: usize,
+        build_thread_count: usize,
+    ) -> io::Result<Self> {
         let mut bulk_builder = Builder::new_multi_thread();
         bulk_builder
             .worker_threads(thread_count.min(UPLOAD_THREAD_COUNT_MAX))
@@ -73,7 +82,8 @@ impl SystemPlatform {
             ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.into())
         };
         let create_low_priority_pool = |name, nice_value| {
-            let pool = configure_pool(name).num_threads(thread_count.min(BUILD_THREAD_COUNT_MAX));
+            let pool =
+                configure_pool(name).num_threads(build_thread_count.min(BUILD_THREAD_COUNT_MAX));
             let pool = pool.start_handler(move |_| lower_thread_priority(nice_value));
             pool.build().map_err(io::Error::other)
         };

@@ -20,6 +20,16 @@ const LOW_WATERMARK_BYTES: u64 = 256 << 20;
 const CACHE_BYTES_MIN: u64 = 64 << 20;
 /// The next poll precedes the time at which this rate of allocation would reach the bound.
 const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
+/// The resident memory of one more thread in each concurrent build.
+const BYTES_PER_BUILD_THREAD: u64 = 20 << 20;
+/// Builds with this many threads fit in the overhead, so the caches need not shrink for them.
+const BUILD_THREAD_LIMIT_MIN: usize = 4;
+
+/// Returns how many of `thread_count` threads a build may use beside a cache of `configured_bytes`.
+pub(crate) fn limit_build_threads(thread_count: usize, configured_bytes: u64) -> usize {
+    let limit = (configured_bytes / BYTES_PER_BUILD_THREAD) as usize;
+    thread_count.min(limit.max(BUILD_THREAD_LIMIT_MIN))
+}
 
 /// Starts a thread that runs until `engine` is dropped, or not at all on a system without `/proc`.
 pub(crate) fn start_governor(
@@ -29,9 +39,9 @@ pub(crate) fn start_governor(
 ) -> io::Result<()> {
     let run_governor = move || {
         let mut limit = CacheLimit { configured_bytes, current_bytes: configured_bytes };
+        let mut was_constrained = false;
         loop {
             let (engine, mut resident_bytes) = (engine.upgrade()?, read_resident_bytes()?);
-            let was_constrained = limit.is_constrained();
             if limit.is_above_high_watermark(resident_bytes) {
                 purge_freed_memory();
                 resident_bytes = read_resident_bytes()?;
@@ -43,6 +53,7 @@ pub(crate) fn start_governor(
                 engine.resize_caches(limit.current_bytes);
             }
             if limit.is_constrained() != was_constrained {
+                was_constrained = limit.is_constrained();
                 // The kernel refills the purged parts of huge pages, which the allocator does not
                 // notice. That would displace the caches without limit.
                 #[cfg(target_os = "linux")]
@@ -80,8 +91,9 @@ impl CacheLimit {
         Duration::from_millis(milliseconds.clamp(10, 100))
     }
 
+    /// Returns whether the caches have shrunk by a quarter, or cannot shrink.
     fn is_constrained(&self) -> bool {
-        self.current_bytes < self.configured_bytes / 4 * 3
+        self.current_bytes < self.configured_bytes / 4 * 3 || self.current_bytes <= CACHE_BYTES_MIN
     }
 
     /// Sets the limit at which full caches bring resident memory to the low watermark.
@@ -104,6 +116,19 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn only_a_small_cache_limits_build_threads_and_starts_constrained() {
+        for (cache_mib, thread_count, is_constrained) in
+            [(0, 4, true), (64, 4, true), (128, 6, false), (512, 12, false)]
+        {
+            let configured_bytes = cache_mib * MIB;
+            let limit = CacheLimit { configured_bytes, current_bytes: configured_bytes };
+            assert_eq!(limit.is_constrained(), is_constrained);
+            assert_eq!(limit_build_threads(12, configured_bytes), thread_count);
+            assert_eq!(limit_build_threads(1, configured_bytes), 1);
+        }
+    }
 
     #[test]
     fn limit_follows_the_memory_outside_the_caches() {

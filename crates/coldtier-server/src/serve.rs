@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
-use crate::memory_governor::start_governor;
+use crate::memory_governor::{limit_build_threads, start_governor};
 use crate::routing::build_control_router;
 use crate::socket::ConnectionLimits;
 use crate::transport::HttpTransport;
@@ -106,7 +106,9 @@ pub enum ServeError {
 /// Runs a node on the current Tokio runtime until SIGTERM or SIGINT, and then drains it.
 /// `purge_freed_memory` makes the global allocator return freed memory to the system.
 pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), ServeError> {
-    let platform = SystemPlatform::start(args.get_thread_count());
+    let thread_count = args.get_thread_count();
+    let build_thread_count = limit_build_threads(thread_count, args.memory_cache_size.as_u64());
+    let platform = SystemPlatform::start_with_build_threads(thread_count, build_thread_count);
     let runtime = Runtime::new(platform.map_err(ServeError::Process)?);
     let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
     let socket = bind_socket(&args.listen).await.map_err(convert_error)?;
