@@ -113,7 +113,7 @@ and 0.966 and 0.990 with 11.8 and 8.7 after them.
 A rayon thread that waits for a parallel step runs other jobs of its pool. When that job was a whole other merge, the first stalled: of two equal merges, one took 0.9 s and the other 2.5 s.
 
 Overlapping the phases costs memory. The default cache yields it, but with a cache of 64 MiB, a load of 700,000 rows peaked at 608 MiB instead of 576, during merges of 160,000 rows.
-Halving the parts in flight of those merges did not help (659 MiB) and was reverted. The queue of the disk cache, of up to 192 MiB, is the next suspect.
+Halving the parts in flight of those merges did not help (659 MiB) and was reverted. [The cause](memory.md#bulk-loads-with-a-small-cache) was the build threads and huge pages.
 
 A shorter settle delay for every namespace was rejected. A client that pauses for 1 to 5 s between writes would have its base rewritten at each growth of 10%.
 

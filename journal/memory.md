@@ -117,6 +117,28 @@ first rounds, a quarter for later rounds, and two permits to exceed a reservatio
 **A defect of the first version:** later rounds took their memory from the same fair semaphores as first rounds, where a queue of new queries left none. A hot namespace's
 first query could then wait for a permit that a further query held during a slow shared read. The reproduction did not show it, since rows rarely need over 1 MiB there.
 
+## Bulk loads with a small cache
+
+With a cache of 64 MiB the bound is 576 MiB, and a load of 700,000 rows exceeded it since [merges are pipelined](bulk-ingest.md#pipelined-merges). The peak comes when a large merge runs beside two
+medium ones and the builds of writes, each on up to 12 threads. At 775 MiB resident, the profiler showed at most 346 MiB of live allocations.
+
+Such a cache is at its minimum from the start. So it never fell below three quarters, and the governor never disabled huge pages.
+
+| Single runs of 300,000 rows, 12 threads on 4 pinned cores of a shared machine | Peak MiB | Rows per CPU second |
+|---|--:|--:|
+| Before merges were pipelined | 622 | 4,445 |
+| Pipelined, with the profiler on | 775 | 4,194 |
+| No disk cache | 654 | 3,509 |
+| No huge pages, as in all further rows | 625 | 3,847 |
+| Purging at once | 482 | 2,555 |
+| A disk write backlog of 24 instead of 192 MiB, as in all further rows | 632 | 3,364 |
+| Purging at once after the first purge | 495 | 3,113 |
+| A `compaction_concurrency` of 1 | 568 | 3,942 |
+| **4 threads for each build** | 501 | 3,866 |
+
+The backlog was a **wrong guess**, and is unchanged. Purging at once would slow queries too. So a small cache limits the threads of builds, and one at its minimum disables huge pages.
+The load of 700,000 rows went from 761 to 536 MiB, at 11,100 rows/s both times; a build of the `dev` profile peaked at 550 MiB. With more than 4 cores, the limit will cost throughput, which was not measured.
+
 ## What is still unbounded
 
 Encoded responses that clients or forwarders have not read, and client connections, have no budget; the caches yield to them. With a cache of 64 MiB there is nothing
