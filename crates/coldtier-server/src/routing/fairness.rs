@@ -88,6 +88,11 @@ impl Fairness {
         table.accounts.get(name).is_some_and(|account| account.get_queue_delay(now) > BACKLOG_DELAY)
     }
 
+    /// Returns whether the reads of namespace `name` use many cores, or would if they got them.
+    pub(super) fn is_namespace_hot(&self, name: &NamespaceName) -> bool {
+        self.get_read_load(name) > self.config.get_heavy_load() || self.has_read_backlog(name)
+    }
+
     /// Returns whether the reads of all namespaces leave too few cores for another replica.
     pub(super) fn is_node_busy(&self) -> bool {
         self.sum_read_loads() > self.config.get_busy_load()

@@ -260,7 +260,7 @@ impl Routing {
         }
         let handler = self.serve_locally(parts, body);
         let mut response = self.fairness.run_read(&name, handler).await.into_response();
-        if self.fairness.get_read_load(&name) > self.fairness.config.get_heavy_load() {
+        if self.fairness.is_namespace_hot(&name) {
             self.start_leader(&name);
         }
         if header.is_some() {

@@ -131,8 +131,10 @@ impl Routing {
             let previous_time =
                 std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
             process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
+            let has_backlog = self.fairness.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
                 set.is_owner_loaded |= is_loaded;
+                set.has_owner_backlog = has_backlog;
                 let is_needed = set.update_load(load, process_load.get_rate(now), now);
                 let list = set.list_servers(self.cluster.get_incarnation(), now);
                 is_needed.then(|| (list, set.should_grow(now)))

@@ -58,6 +58,8 @@ pub(super) struct ReplicaSet {
     other_load: f64,
     /// The owner has loaded the namespace. It caches the objects of its own commits.
     pub(super) is_owner_loaded: bool,
+    /// The namespace's reads wait long for a core on the owner.
+    pub(super) has_owner_backlog: bool,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (Report, Instant)>,
     /// The list of the previous owner, and when all its replicas have had time to report.
@@ -80,6 +82,7 @@ impl ReplicaSet {
             other_load: 0.0,
             owner_load: 0.0,
             is_owner_loaded: false,
+            has_owner_backlog: false,
             reports: BTreeMap::new(),
             inherited_list: inherited_list.map(|list| (list, now + 2 * REPORT_LIFETIME)),
             backlog_expires_at: now,
@@ -100,7 +103,9 @@ impl ReplicaSet {
         if self.count_required(SHRINK_RATIO) >= self.reports.len() {
             self.may_shrink_at = now + SHRINK_DELAY;
         }
-        !self.reports.is_empty() || owner_load > SHRINK_RATIO * self.config.get_heavy_load()
+        !self.reports.is_empty()
+            || self.has_owner_backlog
+            || owner_load > SHRINK_RATIO * self.config.get_heavy_load()
     }
 
     /// Records the `report` of `replica`, and returns `false` if that node is no longer needed. An
@@ -178,21 +183,52 @@ impl ReplicaSet {
         self.owner_load + self.reports.values().map(|(report, _)| report.load).sum::<f64>()
     }
 
+    /// A backlog requires one more replica than are loaded, since the load counts only the reads
+    /// that got a core.
+    fn count_required(&self, ratio: f64) -> usize {
+        let has_backlog =
+            self.has_owner_backlog || self.iter_loaded().any(|(_, report)| report.has_backlog);
+        let count_for_backlog = if has_backlog { self.iter_loaded().count() + 1 } else { 0 };
+        self.count_for_load(ratio).max(count_for_backlog).min(REPLICA_COUNT_MAX)
+    }
+
     /// Returns the number of replicas at which none exceeds `ratio` times the target load, or zero
     /// if the owner alone has that much to spare.
-    fn count_required(&self, ratio: f64) -> usize {
+    fn count_for_load(&self, ratio: f64) -> usize {
         let (config, load) = (&self.config, self.sum_loads() / ratio);
         let spare_load = config.get_busy_load() - self.other_load;
         if load <= spare_load.clamp(config.get_heavy_load(), config.target_load) {
             return 0;
         }
-        ((load / config.target_load).ceil() as usize).min(REPLICA_COUNT_MAX)
+        (load / config.target_load).ceil() as usize
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lasting_backlog_adds_one_replica_at_a_time_although_the_load_is_low() {
+        let replica = serde_json::from_str::<Incarnation>("2").unwrap();
+        let mut now = Instant::default();
+        let mut set = ReplicaSet::new(FairnessConfig::new(3), None, now);
+        (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
+        assert!(set.update_load(0.1, 3.0, now));
+        assert!(!set.should_grow(now));
+        now = now + GROWTH_DELAY;
+        assert!(set.should_grow(now));
+        set.add_replica(replica, now);
+        assert!(!set.should_grow(now));
+
+        set.has_owner_backlog = false;
+        for has_backlog in [false, true] {
+            let report = Report { load: 0.1, is_loaded: true, has_backlog, ..Report::default() };
+            set.accept_report(replica, report, now);
+            set.update_load(0.1, 3.0, now);
+            assert_eq!(set.should_grow(now + GROWTH_DELAY), has_backlog);
+        }
+    }
 
     #[test]
     fn owner_takes_queries_only_while_it_is_loaded_and_a_replica_has_a_backlog() {
