@@ -9,7 +9,7 @@ use coldtier_simulation::run_seeds;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Simulates a cluster under faults. Each seed is one run, and replays exactly.
 #[derive(Parser)]

@@ -1,18 +1,14 @@
-//! The global allocator.
+//! The global allocator. `journal/memory.md` compares it with mimalloc.
 
-use std::ffi::c_long;
-
-use mimalloc::sys::mi_option_arena_purge_min_size;
+use std::ptr::null_mut;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Returns freed memory to the system. The allocator keeps it for seconds otherwise, which saves a
-/// fifth of the processor time of bulk ingest. See `journal/memory.md`.
+/// Returns freed memory to the system. The allocator keeps it for up to 10 s otherwise.
 pub(crate) fn purge_freed_memory() {
-    const PURGE_KIB_MIN: c_long = 64;
-    // With the default of 0, a purge returns only whole huge pages.
-    mimalloc::option_set(mi_option_arena_purge_min_size, PURGE_KIB_MIN);
-    mimalloc::collect(true);
-    mimalloc::option_set(mi_option_arena_purge_min_size, 0);
+    // Index 4096 is `MALLCTL_ARENAS_ALL`.
+    let name = c"arena.4096.purge";
+    // SAFETY: `name` ends with a null byte, and this control neither reads nor writes a value.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
