@@ -53,6 +53,8 @@ enum Class {
     /// The fraction of the rows that is farthest from the query. Thousands of rows may be within
     /// the error of a code from the nearest of them.
     FarthestRows(f64),
+    /// The same, and this many of the nearest rows.
+    FarthestAndNearestRows(f64, usize),
 }
 
 impl Class {
@@ -78,6 +80,13 @@ impl Class {
                 select_farthest(&file_distances, fraction)
             }
             Self::FarthestRows(fraction) => select_farthest(distances, fraction),
+            Self::FarthestAndNearestRows(fraction, nearest_count) => {
+                let mut is_match = select_farthest(distances, fraction);
+                let mut rows: Vec<_> = (0..distances.len()).collect();
+                rows.sort_unstable_by(|&a, &b| distances[a].total_cmp(&distances[b]));
+                rows.iter().take(nearest_count).for_each(|&row| is_match[row] = true);
+                is_match
+            }
         }
     }
 }
@@ -99,6 +108,10 @@ fn list_classes() -> Vec<(String, Class)> {
     }
     for percent in [1.0, 50.0, 99.0, 99.9] {
         classes.push((format!("far-rows-{percent}%"), Class::FarthestRows(percent / 100.0)));
+    }
+    for percent in [1.0, 90.0, 99.0, 99.9] {
+        let class = Class::FarthestAndNearestRows(percent / 100.0, 3);
+        classes.push((format!("3+far-{percent}%"), class));
     }
     classes
 }

@@ -105,6 +105,11 @@ impl ProbeProgress {
         self.excluded_count > 0.0
     }
 
+    /// Returns the number of leading rows whose lack of matches chance does not explain.
+    pub(super) fn get_excluded_count(&self) -> f32 {
+        self.excluded_count
+    }
+
     /// Returns the share of matches in the recorded clusters, relative to that in the segment.
     pub(super) fn compute_relative_density(&self) -> f32 {
         self.match_count / (self.visited_count * self.selectivity)

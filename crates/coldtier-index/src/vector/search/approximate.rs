@@ -3,8 +3,9 @@
 use super::candidates::CandidateCollector;
 use super::column::MatchingRows;
 use super::probe::probe_clusters;
+use super::truncation::{EXTRA_DISTANCE_COUNT, are_distances_truncated};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
-use crate::model::{DistanceMetric, Result};
+use crate::model::Result;
 use crate::plan::try_join_all;
 use crate::vector::depth::NEIGHBOR_COUNTS;
 use crate::vector::space::convert_to_squared_distance;
@@ -29,10 +30,11 @@ const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
 const SECOND_PASS_ERROR_COUNT: f32 = 2.3;
 const SECOND_PASS_NEIGHBOR_COUNT: usize = 4096;
 
-/// Above this ratio of the first to the tenth squared distance, an opposing filter has truncated the
-/// distribution of distances. The neighbors then lie in any cluster that reaches the cutoff, so a
-/// second pass probes for a multiple of their count. See `journal/filters.md`.
-const TRUNCATED_DISTANCE_RATIO_MIN: f32 = 0.98;
+/// The temperature without a neighbor model, relative to the squared distance of the last neighbor.
+const DEFAULT_TEMPERATURE_RATIO: f32 = 0.05;
+
+/// Behind a cutoff on the distance, the neighbors lie in any cluster that reaches it, so a second
+/// pass probes for this multiple of their count. See `journal/filters.md`.
 const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
 
 /// The parameters of one selection of candidates.
@@ -57,6 +59,8 @@ struct Candidates {
     threshold: f32,
     /// Whether the filter excludes rows near the query in particular.
     is_opposed: bool,
+    /// The highest temperature of the neighbor models that selected clusters.
+    temperature: Option<f32>,
 }
 
 /// Returns the nearest rows to the normalized `query`, zero vectors excepted.
@@ -89,21 +93,25 @@ pub(super) async fn search_approximately(
         let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
         candidates = select_candidates(rows, query, &pass).await?;
     }
-    let Candidates { positions, candidate_count, threshold, is_opposed } = candidates;
-    let planned_search = VectorSearch { top_k: neighbor_count, ..*search };
-    let mut neighbors = score_positions(rows, positions, &planned_search).await?;
-    let is_truncated = is_opposed && are_distances_truncated(&neighbors, search.metric);
+    let Candidates { positions, candidate_count, threshold, is_opposed, temperature } = candidates;
+    let extended_search = VectorSearch { top_k: neighbor_count + EXTRA_DISTANCE_COUNT, ..*search };
+    let mut neighbors = score_positions(rows, positions, &extended_search).await?;
+    let squared_distances: Vec<_> =
+        neighbors.iter().map(|n| convert_to_squared_distance(search.metric, n.distance)).collect();
     retain_nearest(&mut neighbors, search.top_k);
-    let get_squared_distance = |rank: usize| {
-        neighbors.get(rank).map_or(0.0, |n| convert_to_squared_distance(search.metric, n.distance))
-    };
+    let get_squared_distance = |rank: usize| squared_distances.get(rank).copied().unwrap_or(0.0);
+    let has_many_candidates = candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN >= neighbor_count;
     // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
     let last_rank = neighbors.len().saturating_sub(1);
     let tested_rank = if is_opposed { last_rank } else { last_rank / 2 };
-    let is_refuted = get_squared_distance(tested_rank) > threshold;
-    if !(is_refuted || is_truncated)
-        || candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN < neighbor_count
-    {
+    let is_refuted = has_many_candidates && get_squared_distance(tested_rank) > threshold;
+    let default_temperature = DEFAULT_TEMPERATURE_RATIO * get_squared_distance(last_rank);
+    let temperature = temperature.or(has_many_candidates.then_some(default_temperature));
+    let is_truncated = is_opposed
+        && temperature.is_some_and(|temperature| {
+            are_distances_truncated(&squared_distances, search.top_k, temperature)
+        });
+    if !(is_refuted || is_truncated) {
         return Ok(neighbors);
     }
 
@@ -127,13 +135,6 @@ pub(super) async fn search_approximately(
     Ok(merged)
 }
 
-/// Reports whether the first of the sorted `neighbors` are almost equidistant, but not duplicates.
-fn are_distances_truncated(neighbors: &[Neighbor], metric: DistanceMetric) -> bool {
-    let Some([first, .., last]) = neighbors.get(..PLANNED_NEIGHBOR_COUNT_MIN) else { return false };
-    let [first, last] = [first, last].map(|n| convert_to_squared_distance(metric, n.distance));
-    (TRUNCATED_DISTANCE_RATIO_MIN * last..last).contains(&first)
-}
-
 /// Scans all segments against one threshold.
 async fn select_candidates(
     rows: &[MatchingRows<'_>],
@@ -149,6 +150,8 @@ async fn select_candidates(
     .await?;
 
     let is_opposed = probes.iter().flatten().any(|probe| probe.is_opposed);
+    let temperature =
+        probes.iter().flatten().filter_map(|probe| probe.temperature).reduce(f32::max);
     let mut collector = CandidateCollector::new(pass.neighbor_count, pass.threshold);
     let mut positions = Vec::with_capacity(rows.len());
     for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
@@ -164,5 +167,6 @@ async fn select_candidates(
     for candidate in candidates {
         positions[candidate.column_index as usize].push(candidate.position);
     }
-    Ok(Candidates { positions, candidate_count, threshold: collector.get_threshold(), is_opposed })
+    let threshold = collector.get_threshold();
+    Ok(Candidates { positions, candidate_count, threshold, is_opposed, temperature })
 }

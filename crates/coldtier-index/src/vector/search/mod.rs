@@ -13,6 +13,7 @@ mod extents;
 mod mask;
 mod probe;
 mod selection;
+mod truncation;
 
 use std::future::Future;
 use std::pin::pin;

@@ -34,6 +34,8 @@ pub(super) struct Probe {
     pub(super) direct_positions: Vec<u32>,
     /// Whether the filter excludes rows near the query in particular.
     pub(super) is_opposed: bool,
+    /// The temperature of the neighbor model, if that selected the clusters.
+    pub(super) temperature: Option<f32>,
 }
 
 /// Reads the clusters that hold the `neighbor_count` matches nearest to the normalized `query`.
@@ -59,12 +61,14 @@ pub(super) async fn probe_clusters(
     let depths = index.header.depths.adjust_to_query(error_factor);
     let ranking = directory.rank_clusters(&tables);
     let mut selector = ClusterSelector::new(rows, &directory, ranking, depths, neighbor_count);
-    let selection = match index.header.neighbor_model {
-        Some(model) if may_drop_clusters && rows.column.is_in_large_snapshot => {
-            let query_norm = Simd::detect().compute_dot_product(&rotated, &rotated).sqrt();
-            selector.select_by_model(model, query_norm)?
-        }
-        _ => selector.select_by_depth()?,
+    let is_modeled = may_drop_clusters && rows.column.is_in_large_snapshot;
+    let temperature = index.header.neighbor_model.filter(|_| is_modeled).map(|model| {
+        let query_norm = Simd::detect().compute_dot_product(&rotated, &rotated).sqrt();
+        selector.compute_temperature(model, query_norm)
+    });
+    let selection = match temperature {
+        Some(temperature) => selector.select_by_model(temperature)?,
+        None => selector.select_by_depth()?,
     };
     let is_opposed = selector.is_opposed();
     let (selected, direct) = match selection {
@@ -76,7 +80,15 @@ pub(super) async fn probe_clusters(
     let (positions, ranges): (_, Vec<_>) =
         selected.into_iter().map(|cluster| (cluster.positions, cluster.bytes)).unzip();
     let clusters = data.read_preliminary_ranges(&ranges).await?;
-    Ok(Probe { query: rotated, tables, positions, clusters, direct_positions, is_opposed })
+    Ok(Probe {
+        query: rotated,
+        tables,
+        positions,
+        clusters,
+        direct_positions,
+        is_opposed,
+        temperature,
+    })
 }
 
 impl Probe {

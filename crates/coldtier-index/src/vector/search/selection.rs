@@ -26,6 +26,10 @@ const DIRECT_MISSED_SHARE: f32 = 0.02;
 /// and unranked shares then fall by up to this factor, and the temperature almost doubles.
 const OPPOSED_SHARE_FACTOR_MIN: f32 = 0.15;
 
+/// The factor also reaches its minimum before a filter removes this leading share of the segment's
+/// rows. The density misses that if the matches are so few that the required ones span the segment.
+const OPPOSED_EXCLUDED_SHARE: f32 = 0.125;
+
 /// The ranking ends when the other matches would have this share of the weight if they all had the
 /// current score. Their true share is about a twentieth of that.
 const UNRANKED_SHARE_MAX: f32 = 0.1;
@@ -33,6 +37,10 @@ const UNRANKED_SHARE_MAX: f32 = 0.1;
 /// This many leading matches per neighbor, but at most a third of all, are kept whatever the model
 /// predicts. It was fitted without a filter, which on separated topics says little about the others.
 const REQUIRED_MATCHES_PER_NEIGHBOR: usize = 10;
+
+/// This many more are kept for each match that the leading clusters lack. They cover a cutoff on the
+/// distance that removes too few matches for [`truncation`](super::truncation) to detect it.
+const EXTRA_MATCHES_PER_MISSING_MATCH: usize = 20;
 
 /// The requests that the codes of a few scattered matches take, with their surplus candidates and
 /// a few for the round that they add.
@@ -82,6 +90,13 @@ impl<'a> ClusterSelector<'a> {
         self.progress.is_opposed()
     }
 
+    /// Returns the temperature of `model` for a query at `query_norm` from the center.
+    pub(super) fn compute_temperature(&self, model: NeighborModel, query_norm: f32) -> f32 {
+        let row_count = self.rows.column.index.header.clustered_count;
+        let matches_per_neighbor = self.match_count as f32 / self.neighbor_count as f32;
+        model.compute_temperature(query_norm, matches_per_neighbor, row_count)
+    }
+
     /// Returns the next cluster that has a match, with its score and its number of matches.
     #[inline(always)]
     fn take_cluster(&mut self) -> Result<Option<(RankedCluster, f32, usize)>> {
@@ -121,22 +136,16 @@ impl<'a> ClusterSelector<'a> {
     }
 
     /// Takes the clusters that are cheapest to read among those that hold nearly all of the neighbors
-    /// that `model` predicts for a query at `query_norm` from the center.
-    pub(super) fn select_by_model(
-        &mut self,
-        model: NeighborModel,
-        query_norm: f32,
-    ) -> Result<Selection> {
+    /// that the neighbor model predicts at `temperature`.
+    pub(super) fn select_by_model(&mut self, temperature: f32) -> Result<Selection> {
         let Self { neighbor_count, match_count: total_count, .. } = *self;
         let row_count = self.rows.column.index.header.clustered_count;
-        let matches_per_neighbor = total_count as f32 / neighbor_count as f32;
-        let temperature = model.compute_temperature(query_norm, matches_per_neighbor, row_count);
         let required_count = (total_count / 3)
             .min(neighbor_count.saturating_mul(REQUIRED_MATCHES_PER_NEIGHBOR))
             .max(neighbor_count);
 
         let mut clusters = Vec::with_capacity(2048);
-        let (mut found_count, mut total_weight) = (0, 0.0);
+        let (mut found_count, mut extra_count, mut total_weight) = (0, 0, 0.0);
         // A row at the score of the k-th match is a neighbor with a probability of at most a half.
         let (mut pivot_score, mut share_factor) = (0.0, 1.0);
         while let Some((mut cluster, score, match_count)) = self.take_cluster()? {
@@ -148,12 +157,18 @@ impl<'a> ClusterSelector<'a> {
             if found_count < required_count {
                 // Half of the mean density is within the variation of a directory.
                 let density = self.progress.compute_relative_density();
-                share_factor = (2.0 * density).clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
-            } else if (total_count - found_count) as f32 * odds
-                <= UNRANKED_SHARE_MAX * share_factor * total_weight
-            {
-                break;
-            } else {
+                let excluded_share = self.progress.get_excluded_count() / row_count as f32;
+                share_factor = (2.0 * density)
+                    .min(1.0 - excluded_share / OPPOSED_EXCLUDED_SHARE)
+                    .clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
+                let missing_count = (excluded_share * total_count as f32) as usize;
+                extra_count =
+                    EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2 * neighbor_count);
+            } else if found_count >= required_count + extra_count {
+                let unranked_weight = (total_count - found_count) as f32 * odds;
+                if unranked_weight <= UNRANKED_SHARE_MAX * share_factor * total_weight {
+                    break;
+                }
                 cluster.weight = weight;
             }
             // The clusters of a corrupt directory may overlap.
