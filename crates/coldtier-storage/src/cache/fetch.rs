@@ -334,9 +334,12 @@ fn plan_round(
     let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
     let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
     let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
+    // A round that exceeds the limits on what is in flight waits for a second round trip.
+    let round_requests_max = if is_request_limited { 0 } else { pressure.round_requests_max };
     let create_model = |cost| {
         CostModel::for_foreground(ranges, cost, is_request_limited)
             .allow_length(context.read_length_min)
+            .limit_bytes(ranges, pressure.round_bytes_max, round_requests_max)
     };
     let merged_reads = create_model(context.request_cost).plan_reads(ranges);
     // All of a hot object is being read, and one query must not use up its partition's requests.

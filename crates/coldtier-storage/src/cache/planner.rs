@@ -72,6 +72,32 @@ impl CostModel {
         Self { max_length: self.max_length.max(length), ..self }
     }
 
+    /// Lowers the request cost until the GETs of `ranges` total at most `max_bytes`, unless that
+    /// takes more than `max_count` of them.
+    pub(super) fn limit_bytes(self, ranges: &[Range<u64>], max_bytes: u64, max_count: u64) -> Self {
+        let Some(mut spare_bytes) = max_bytes.checked_sub(ranges.iter().map(get_length).sum())
+        else {
+            return self;
+        };
+        // Reading a gap saves at most one GET, so no plan reads one above the request cost.
+        let mut gaps: Vec<_> = ranges.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
+        gaps.sort_unstable();
+        for &gap in &gaps {
+            if gap > spare_bytes {
+                let request_cost = self.request_cost.min(gap - 1);
+                let extent_count = 1 + gaps.iter().filter(|&&other| other >= gap).count() as u64;
+                let request_count = extent_count + max_bytes / self.max_length;
+                return if request_count <= max_count {
+                    Self { request_cost, ..self }
+                } else {
+                    self
+                };
+            }
+            spare_bytes -= gap;
+        }
+        self
+    }
+
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         // `best[n]` is the least cost of the first `n` ranges, and the first range of its last extent.
@@ -139,7 +165,24 @@ mod tests {
         plans.map(|reads| compute_cost(&reads)).min().unwrap()
     }
 
+    #[test]
+    fn byte_limit_is_ignored_if_it_takes_too_many_requests() {
+        let ranges: Vec<_> =
+            (0..10).map(|index| 4 * index * PAGE_SIZE..(4 * index + 1) * PAGE_SIZE).collect();
+        let count_reads = |max_count| {
+            MODEL.limit_bytes(&ranges, 10 * PAGE_SIZE, max_count).plan_reads(&ranges).len()
+        };
+        assert_eq!([count_reads(10), count_reads(9)], [10, 1]);
+    }
+
     proptest! {
+        #[test]
+        fn plan_is_within_a_feasible_byte_limit(ranges in generate_ranges(4), spare_pages in 0..40u64) {
+            let max_bytes = ranges.iter().map(get_length).sum::<u64>() + spare_pages * PAGE_SIZE;
+            let reads = MODEL.limit_bytes(&ranges, max_bytes, u64::MAX).plan_reads(&ranges);
+            prop_assert!(reads.iter().map(get_length).sum::<u64>() <= max_bytes);
+        }
+
         #[test]
         fn plan_has_the_least_cost(ranges in generate_ranges(4)) {
             prop_assert_eq!(compute_cost(&MODEL.plan_reads(&ranges)), find_least_cost(&ranges));

@@ -44,7 +44,7 @@ impl Partition {
 }
 
 pub(super) struct Admission {
-    config: StorageConfig,
+    pub(super) config: StorageConfig,
     /// By bucket index.
     partitions: Vec<[[Gate; 2]; PARTITION_GROUP_COUNT]>,
     pub(super) bandwidth: BandwidthLimiter,

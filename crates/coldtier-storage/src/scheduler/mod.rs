@@ -71,6 +71,9 @@ pub(crate) struct Pressure {
     pub(crate) is_bucket_throttled: bool,
     /// Queries use over half of the connections.
     pub(crate) is_connection_limited: bool,
+    /// The shares of the limits on bytes and requests in flight that one object's round aims for.
+    pub(crate) round_bytes_max: u64,
+    pub(crate) round_requests_max: u64,
     pub(crate) bandwidth: BandwidthEstimate,
 }
 
@@ -187,6 +190,8 @@ impl Scheduler {
         Pressure {
             is_throttled: throttling == Throttling::Active,
             is_bucket_throttled: throttling != Throttling::None,
+            round_bytes_max: self.admission.config.max_in_flight_bytes / 8 * 7,
+            round_requests_max: self.admission.config.max_in_flight_requests / 2,
             is_connection_limited: self.admission.is_request_limited(),
             bandwidth: self.admission.bandwidth.estimate_bandwidth(partition.bucket_index),
         }
