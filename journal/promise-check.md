@@ -38,11 +38,17 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 | 3: release build with handover, replicas and outage detection; the faults of run 2 | 118 | 1,426,135 | 8,556 (697) | 0 |
 | 4: release build of `a6f72c7`; the faults of run 2, repeated independently | 118 | 1,422,389 | 9,467 (865) | 0 |
 | 5: release build of `f239bf7`, with replicas of the corpus | 2 | 1,230,072 | 221 (39) | 0 |
+| 6: release build of `b2afb86`; new random faults of every kind | 129 | 2,038,897 | 5,610 (665) | 0 |
+| 7: `b2afb86` with eager replicas | 40 | 569,974 | 1,969 (209) | 0 |
 
 Run 5 was meant to repeat run 4, but its traffic ended before the random faults were injected, so it has only the single kill and the single pause.
 It sent 2,200 queries/s to two namespaces of 50,000 rows. Five replicas started and answered about 825,000 queries; 849,793 versions and 8,463 writes
-of the corpus were right. Partitions, packet loss and power loss remain to be repeated on this code.
+of the corpus were right.
 A local run with random faults and 3,000 queries/s gave no verdict: the benchmark process exited with "Too many open files" before its read-back.
+
+Run 6 lasted 680 s. The store lost power 12 times and all nodes together once, and two machines were replaced. No node panicked or exited by itself.
+Its first fault destroyed a machine. None of 143,884 queries through the others failed, but the slowest, a corpus query, took 1,611 ms; it was not traced.
+Run 7 started 1,688 replicas, on all 64 recorded namespaces.
 
 ## Finding: an abandoned write overwrote a newer one
 
@@ -105,8 +111,40 @@ in 182,313 operations. The table excludes queries through the faulted node: just
 Run 5 had 6.6 times the corpus rate of the table above, and its busiest node used 80% of its cores. The kill cost at most 331 ms. The paused node was a replica of both namespaces,
 and the slowest query through the others took 3,175 ms. The slow-query log again points to the return: 4.4 s after it resumed, that node finished a
 cold query of two round trips in 2,870 ms. The run also had 12,277 answers of 429 (a namespace's queries waited over 500 ms for a core), none of them
-through a live node within the measured windows. The report has no time series, so their time and cause are not established. Neither is fixed.
+through a live node within the measured windows. The report has no time series, so their time and cause are not established. The next finding repeats this load.
 A local rehearsal on a shared machine, before the fix for loading replicas below, also missed with 1,585 ms.
+
+## Finding: the memory governor amplified an overload
+
+Each run has the load of run 5 for 110 s, on a new store. The busiest owner is killed for 10 s. Then, 20 s after its restart, a node that was a busy replica
+before the kill is paused for 10 s; in some runs it had become the owner meanwhile. The windows now end 9 s after the return. No run had a violation in its
+335,000 or more operations, and writes resumed after 3.7 to 4.3 s.
+
+| Run | Kill: failed queries, slowest | Pause: failed queries, slowest | 429s for a backlog, whole run | Peak resident memory |
+|---|---|---|--:|--:|
+| A: `07823f4`, a rehearsal on other machines | 0, 1,085 ms | 0, 904 ms | 3,376 | not sampled |
+| B: `b2afb86` | 5,279 | 2,774 | 25,615 | 1,199 MiB |
+| C: `b2afb86` | 0, 1,744 ms | 331 | 911 | 1,046 MiB |
+| D: `b2afb86` | 0, 1,668 ms | 31 | 12,657 | 1,695 MiB |
+| E: `b2afb86` with `--memory-cache-size 4GiB` | 0, 546 ms | 0, 922 ms | 0 | 1,834 MiB |
+| F: `b2afb86`, and a backlog adds a replica | 0, 1,630 ms | 0, 874 ms | 0 | 832 MiB |
+
+The 429s need no fault. Those of A came 13 to 30 s after the pause had ended, and B and D had thousands before the kill. The first guess was that the
+replica set grows too slowly. Sampling every node's metrics each second showed a second cause. In B, one node owned both namespaces:
+
+| Seconds of traffic | Resident MB | Block cache, MB | Unfinished merges | Storage MB/s | Executed queries/s |
+|--:|--:|--:|--:|--:|--:|
+| 3 | 663 | 265 | 1 | 18 | 2,705 |
+| 6 | 850 | 323 | 3 | 24 | 2,194 |
+| 12 | 942 | 63 | 3 | 72 | 825 |
+| 18 | 1,098 | 63 | 4 | 162 | 676 |
+
+The governor keeps the process within the cache size plus 512 MiB by shrinking the cache. A busy owner held about 800 MB outside the cache, so the cache fell to
+its minimum, below one namespace. Queries then read the disk and the store, cost more, and queued in memory. The bound of 1,024 MiB was exceeded anyway.
+In C the owner's cache stayed at the minimum for the last 50 s, while it read about 170 MB/s from disk.
+
+E tested this cause: no cache was cut and no query got a 429. E and F are single runs whose two namespaces had different owners, so only C is comparable.
+In B and D they began on one node. Before its first fault, F still had queries of 4 s while its replicas loaded.
 
 ## Finding: the record does not reach the replicas
 
@@ -155,3 +193,23 @@ The weaker tests were then restored:
 | `cold_workload_counts_one_read_for_a_small_edited_namespace` | Exactly 1 GET for each query. It allows 2 only if the client measured over 140 ms, the earliest time of a hedge; the original failed on such a hedge | None |
 | `repeated_hit_across_blocks_does_not_copy` | The original 1.01 MiB | A copy includes the rest of an end block, up to a quarter of its length |
 | Three counts of GETs | 12, 12 and 7; originally 20, 12 and 7 | Chunks of 16 MiB, and objects become hot sooner |
+
+An independent review confirmed this table. One allowance remains: the second GET is attributed to a hedge by the latency, not by the hedge count.
+
+## Test changes up to `b2afb86`, reviewed
+
+No check of the simulation or of the history checker is weaker. These assertions changed:
+
+| Test | Change | Verdict |
+|---|---|---|
+| The failover window of `node-loss` | 9 s after the return instead of 5 | Stricter |
+| `entry_node_does_not_repeat_a_query_that_waits_for_a_congested_bucket` | A transfer of 15 s must succeed; it expected a 429 | Stricter on the result. It no longer reaches the forwarder's timeout, now 55 s. |
+| `dropped_weight_is_bounded` | 65 to 74 clusters instead of 60 to 74, from given weights instead of the model's | Equal |
+| `few_near_matches_do_not_displace_the_far_ones` | Deleted with its model; `recall_holds_when_isolated_clusters_are_dropped` measures recall in that case | Equal |
+| The query reference | `last_as_prefix` applies to the last word | Equal; it follows a fix of the semantics |
+| `piped_upload_fills_both_tiers_despite_a_lost_completion` | A pipe instead of a file | Equal |
+| The format fixture, and invalid dates | More cases | Stricter |
+
+A review of the changes to membership, routing, uploads, compaction and BM25 from `24c5207` to `b2afb86` found nothing that loses data or gives a wrong or stale answer.
+Page checksums no longer include the object's length, but every GET now compares that length. The SIMD string escaping equaled `serde_json` on 60,320 inputs
+that adjoined unreadable pages.
