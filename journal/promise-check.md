@@ -40,6 +40,7 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 | 5: release build of `f239bf7`, with replicas of the corpus | 2 | 1,230,072 | 221 (39) | 0 |
 | 6: release build of `b2afb86`; new random faults of every kind | 129 | 2,038,897 | 5,610 (665) | 0 |
 | 7: `b2afb86` with eager replicas | 40 | 569,974 | 1,969 (209) | 0 |
+| 8: `b2afb86` with the changes of `5795014` and `e5e4908` (jemalloc) | 47 | 1,194,343 | 2,865 (242) | 0 |
 
 Run 5 was meant to repeat run 4, but its traffic ended before the random faults were injected, so it has only the single kill and the single pause.
 It sent 2,200 queries/s to two namespaces of 50,000 rows. Five replicas started and answered about 825,000 queries; 849,793 versions and 8,463 writes
@@ -49,6 +50,7 @@ A local run with random faults and 3,000 queries/s gave no verdict: the benchmar
 Run 6 lasted 680 s. The store lost power 12 times and all nodes together once, and two machines were replaced. No node panicked or exited by itself.
 Its first fault destroyed a machine. None of 143,884 queries through the others failed, but the slowest, a corpus query, took 1,611 ms; it was not traced.
 Run 7 started 1,688 replicas, on all 64 recorded namespaces.
+Run 8 was meant to have 100 faults, but an invalid fault schedule left 180 s without any. Its destroyed machine failed no query, and the slowest took 871 ms.
 
 ## Finding: an abandoned write overwrote a newer one
 
@@ -128,6 +130,7 @@ before the kill is paused for 10 s; in some runs it had become the owner meanwhi
 | D: `b2afb86` | 0, 1,668 ms | 31 | 12,657 | 1,695 MiB |
 | E: `b2afb86` with `--memory-cache-size 4GiB` | 0, 546 ms | 0, 922 ms | 0 | 1,834 MiB |
 | F: `b2afb86`, and a backlog adds a replica | 0, 1,630 ms | 0, 874 ms | 0 | 832 MiB |
+| G: the same with jemalloc | 0, 892 ms | 0, 954 ms | 0 | 831 MiB |
 
 The 429s need no fault. Those of A came 13 to 30 s after the pause had ended, and B and D had thousands before the kill. The first guess was that the
 replica set grows too slowly. Sampling every node's metrics each second showed a second cause. In B, one node owned both namespaces:
@@ -143,7 +146,7 @@ The governor keeps the process within the cache size plus 512 MiB by shrinking t
 its minimum, below one namespace. Queries then read the disk and the store, cost more, and queued in memory. The bound of 1,024 MiB was exceeded anyway.
 In C the owner's cache stayed at the minimum for the last 50 s, while it read about 170 MB/s from disk.
 
-E tested this cause: no cache was cut and no query got a 429. E and F are single runs whose two namespaces had different owners, so only C is comparable.
+E tested this cause: no cache was cut and no query got a 429. With jemalloc, G kept its default caches. E, F and G are single runs whose two namespaces had different owners, so only C is comparable.
 In B and D they began on one node. Before its first fault, F still had queries of 4 s while its replicas loaded.
 
 ## Finding: the record does not reach the replicas
