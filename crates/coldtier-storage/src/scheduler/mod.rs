@@ -190,8 +190,8 @@ impl Scheduler {
         Pressure {
             is_throttled: throttling == Throttling::Active,
             is_bucket_throttled: throttling != Throttling::None,
-            round_bytes_max: self.admission.config.max_in_flight_bytes / 8 * 7,
-            round_requests_max: self.admission.config.max_in_flight_requests / 2,
+            round_bytes_max: self.admission.config.max_in_flight_bytes / 16 * 15,
+            round_requests_max: self.admission.config.max_in_flight_requests / 8 * 7,
             is_connection_limited: self.admission.is_request_limited(),
             bandwidth: self.admission.bandwidth.estimate_bandwidth(partition.bucket_index),
         }
