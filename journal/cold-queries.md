@@ -197,6 +197,22 @@ On an idle machine, 1M rows alternated between 392, 387 and 384 ms before (56 GE
 At 10M rows the means fell from 149 GETs and 165 MB to 100 and 130, but **the p99 rose** from 530 to 600 ms to 643 and 726, on two fewer busy cores.
 The slowest queries have a fifth wave of GETs. The likely cause is that the model lets a hard query read more than the node allows in flight.
 
+## The fifth wave at 10M rows
+
+The nodes reported 4 rounds for every query, and the store's log 5 or 6 for some. In 60 filtered queries, the selected clusters were at most 154 MiB,
+but 4 exceeded the 256 MiB in flight once gaps of up to 400 KB were included. The planner now lowers the request cost of such a round until it fits.
+The limit, and so the bound on memory, is unchanged. Each row is one run of the same 104 queries, on 10 pinned cores of a busy machine.
+
+| A round's limits | Classes with a fifth wave | p50 ms | p99 ms | Mean ms between rounds | GETs | MB |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 4 | 464 | 808 | 59 | 100 | 134 |
+| 224 MiB in 256 GETs | 3 | 433 | 604 | 38 | 102 | 135 |
+| **240 MiB in 448 GETs** | 2 | 454 | 612 | 54 | 109 | 133 |
+
+The times do not isolate this change: a compiler shared the cores during part of the first run, and only the last had jemalloc.
+The gaps are short, so one query needed about 300 more GETs to fit, and then took 536 ms instead of 594. One that needs more than 448 is planned as before.
+A higher limit on bytes was not tried, since concurrent queries would use it too.
+
 ## What would close the gap
 
 - **GETs from 1M rows.** At 1M rows, 14 to 21 GETs fetch codes and 13 to 32 fetch rerank candidates, and a keyword subquery adds 15 to 30.

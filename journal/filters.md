@@ -107,6 +107,33 @@ prose recall rose from 0.936 to 0.966 at 0.1%, and from 0.924 to 0.959 at 1%. No
 The benchmark computed its expected rows from `f32` vectors, but stored `f16` ones. At the median distance ten neighbors span about
 5e-5, so the rounding reorders them. Against the stored vectors, recall is 0.992 to 0.997 on both corpora.
 
+## Near matches ahead of the cutoff
+
+One match near the query defeated the ratio of the first to the tenth distance. A grid of cutoffs, selectivities and near matches showed
+two more failures: the ratio of 0.98 depends on the data's dimension, and precise codes or few matches never gave the 40 candidates that a second pass required.
+
+`truncation.rs` now tests every run of 5 to 12 gaps that starts among the neighbors, against the spacing that the neighbor model predicts.
+Two rules deepen the first pass where too few gaps remain for that test. Cells are recall on 20,000 rows of 12 dimensions with the large-segment path, 20 queries each:
+
+| Near matches; the others | Before | Runs below a probability of 1e-4 | Below 1e-3, and less is dropped if a large share is excluded | **And up to 400 more matches are required** |
+|---|--:|--:|--:|--:|
+| 3; all from rank 1,000 | 0.875 | 0.990 | 0.990 | 0.990 |
+| 3; a tenth from rank 10,000 | 0.815 | 0.980 | 0.980 | 0.980 |
+| 1; all from rank 19,800 | 0.740 | 1.000 | 1.000 | 1.000 |
+| 30; all from rank 18,000, top 100 | 0.819 | 0.999 | 0.998 | 0.998 |
+| None; a tenth from rank 1,000 | 0.820 | 1.000 | 1.000 | 1.000 |
+| None; 1% from rank 10,000 | 0.805 | 0.805 | 1.000 | 1.000 |
+| 7, evenly spaced; a tenth from rank 700 | | 0.870 | 0.895 | 0.925 |
+| 3, evenly spaced; a tenth from rank 400 | | 0.895 | 0.900 | 0.910 |
+
+Of 144 cells, four remain below 0.95, and the last row is the lowest. Their cutoff removes 40 to 70 matches, and its gaps are within chance.
+
+Without a model, the temperature is a share of the last neighbor's squared distance. On Django, 0.05 added up to 0.03 rounds a query to the farthest files.
+**0.025** adds none, and raises prose with 3 near matches from 0.948 to 0.973 without the nearest 1%, and to 0.956 without the nearest 0.1%.
+With the model forced, those are 0.982 and 0.974, and the farthest files take 2.00 to 2.03 rounds.
+
+**Wrong guess:** that the density of matches up to the tenth would reveal the weak cutoffs. It raised the seventh row only to 0.875.
+
 ## Tests
 
 Random requests run on random layouts with deletions, against a linear scan: 40 seeds of 100 requests in the suite,

@@ -31,7 +31,7 @@ const SECOND_PASS_ERROR_COUNT: f32 = 2.3;
 const SECOND_PASS_NEIGHBOR_COUNT: usize = 4096;
 
 /// The temperature without a neighbor model, relative to the squared distance of the last neighbor.
-const DEFAULT_TEMPERATURE_RATIO: f32 = 0.05;
+const DEFAULT_TEMPERATURE_RATIO: f32 = 0.025;
 
 /// Behind a cutoff on the distance, the neighbors lie in any cluster that reaches it, so a second
 /// pass probes for this multiple of their count. See `journal/filters.md`.
