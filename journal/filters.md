@@ -112,7 +112,7 @@ The benchmark computed its expected rows from `f32` vectors, but stored `f16` on
 One match near the query defeated the ratio of the first to the tenth distance. A grid of cutoffs, selectivities and near matches showed
 two more failures: the ratio of 0.98 depends on the data's dimension, and precise codes or few matches never gave the 40 candidates that a second pass required.
 
-`truncation.rs` now tests every run of 5 to 12 gaps that starts among the neighbors, against the spacing that the neighbor model predicts.
+`truncation.rs` now tests every run of up to 12 gaps that starts among the neighbors, against the spacing that the neighbor model predicts.
 Two rules deepen the first pass where too few gaps remain for that test. Cells are recall on 20,000 rows of 12 dimensions with the large-segment path, 20 queries each:
 
 | Near matches; the others | Before | Runs below a probability of 1e-4 | Below 1e-3, and less is dropped if a large share is excluded | **And up to 400 more matches are required** |
@@ -127,6 +127,10 @@ Two rules deepen the first pass where too few gaps remain for that test. Cells a
 | 3, evenly spaced; a tenth from rank 400 | | 0.895 | 0.900 | 0.910 |
 
 Of 144 cells, four remain below 0.95, and the last row is the lowest. Their cutoff removes 40 to 70 matches, and its gaps are within chance.
+
+Those figures are for runs of at least 5 gaps. At 1M rows, one of 52 ordinary queries had such a run by chance, and took 6 rounds and 609 ms.
+Runs now have at least 7 gaps, which that query's distances pass, and the model's temperature applies only if 5 matches are missing for 10 neighbors.
+Five cells are then below 0.95, and the lowest is still 0.910. The Django figures below were not repeated.
 
 Without a model, the temperature is a share of the last neighbor's squared distance. On Django, 0.05 added up to 0.03 rounds a query to the farthest files.
 **0.025** adds none, and raises prose with 3 near matches from 0.948 to 0.973 without the nearest 1%, and to 0.956 without the nearest 0.1%.

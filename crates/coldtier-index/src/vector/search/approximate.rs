@@ -59,7 +59,7 @@ struct Candidates {
     threshold: f32,
     /// Whether the filter excludes rows near the query in particular.
     is_opposed: bool,
-    /// The highest temperature of the neighbor models that selected clusters.
+    /// The highest temperature that a probe reports.
     temperature: Option<f32>,
 }
 

@@ -34,7 +34,8 @@ pub(super) struct Probe {
     pub(super) direct_positions: Vec<u32>,
     /// Whether the filter excludes rows near the query in particular.
     pub(super) is_opposed: bool,
-    /// The temperature of the neighbor model, if that selected the clusters.
+    /// The temperature of the neighbor model, if that selected the clusters, and if they lack
+    /// enough matches for a cutoff on the distance to matter.
     pub(super) temperature: Option<f32>,
 }
 
@@ -71,6 +72,8 @@ pub(super) async fn probe_clusters(
         None => selector.select_by_depth()?,
     };
     let is_opposed = selector.is_opposed();
+    let temperature =
+        temperature.filter(|_| selector.count_missing_matches() >= neighbor_count / 2);
     let (selected, direct) = match selection {
         Selection::Codes(clusters) => (clusters, Vec::new()),
         Selection::Rows(clusters) => (Vec::new(), clusters),

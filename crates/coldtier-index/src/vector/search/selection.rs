@@ -90,6 +90,12 @@ impl<'a> ClusterSelector<'a> {
         self.progress.is_opposed()
     }
 
+    /// Returns the number of matches that the leading clusters lack beyond chance.
+    pub(super) fn count_missing_matches(&self) -> usize {
+        let row_count = self.rows.column.index.header.clustered_count;
+        (self.progress.get_excluded_count() / row_count as f32 * self.match_count as f32) as usize
+    }
+
     /// Returns the temperature of `model` for a query at `query_norm` from the center.
     pub(super) fn compute_temperature(&self, model: NeighborModel, query_norm: f32) -> f32 {
         let row_count = self.rows.column.index.header.clustered_count;
@@ -161,7 +167,7 @@ impl<'a> ClusterSelector<'a> {
                 share_factor = (2.0 * density)
                     .min(1.0 - excluded_share / OPPOSED_EXCLUDED_SHARE)
                     .clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
-                let missing_count = (excluded_share * total_count as f32) as usize;
+                let missing_count = self.count_missing_matches();
                 extra_count =
                     EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2 * neighbor_count);
             } else if found_count >= required_count + extra_count {

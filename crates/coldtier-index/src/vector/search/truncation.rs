@@ -7,8 +7,8 @@
 
 use std::ops::RangeInclusive;
 
-/// The lengths of the tested runs of gaps. Shorter runs occur among almost equal vectors.
-const GAP_COUNTS: RangeInclusive<usize> = 5..=12;
+/// The lengths of the tested runs of gaps. Shorter runs occur too often by chance.
+const GAP_COUNTS: RangeInclusive<usize> = 7..=12;
 
 /// The number of distances beyond the last neighbor that the test uses, with a margin for duplicates.
 pub(super) const EXTRA_DISTANCE_COUNT: usize = 2 * *GAP_COUNTS.end();
