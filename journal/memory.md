@@ -139,6 +139,42 @@ Such a cache is at its minimum from the start. So it never fell below three quar
 The backlog was a **wrong guess**, and is unchanged. Purging at once would slow queries too. So a small cache limits the threads of builds, and one at its minimum disables huge pages.
 The load of 700,000 rows went from 761 to 536 MiB, at 11,100 rows/s both times; a build of the `dev` profile peaked at 550 MiB. With more than 4 cores, the limit will cost throughput, which was not measured.
 
+## jemalloc instead of mimalloc
+
+Failover at peak load [missed its targets in three of three runs](promise-check.md#finding-the-memory-governor-amplified-an-overload), with 429s even
+without a fault. The governor had cut the owners' caches to 63 MB, so their queries read the disk or the store. One machine reproduces the shrinking:
+
+```sh
+coldtier bench run node-loss --nodes 5 --cores-per-node 2 --node-arg=--threads=4 --namespaces 2 \
+  --rate 2200 --record-rate 3000 --warmup 15s --duration 1ms
+```
+
+After that load, a node with 6 MiB cached still had 803 MiB resident. Each row is one run, and no query through a live node failed.
+
+| Build | Smallest cache of an owner under load | Slowest query: kill, pause |
+|---|--:|--:|
+| mimalloc | 90 MiB | 2,497 ms, 5,842 ms |
+| mimalloc, with a purge every second while the caches are reduced | 61 MiB | 16,552 ms, 6,569 ms |
+| jemalloc, with the same purges | 445 MiB | 1,245 ms, 891 ms |
+
+The second row was a wrong guess: that the governor mistook unpurged memory for used memory. Purges did not release it, so it is probably in
+partly used pages of other threads' heaps. The product has jemalloc with its background threads, and no periodic purge.
+
+This is a trade-off. Three alternating runs each, on 18 quiet cores:
+
+| | mimalloc | jemalloc |
+|---|---|---|
+| Mixed queries/s per core, 4 namespaces of 50,000 rows | 3,767, 2,698, 3,545 | **2,028, 2,298, 1,897** |
+| The same through three nodes | 2,130, 1,752, 1,855 | **1,504, 1,551, 1,424** |
+| The same on one node with writes | 1,344, 1,172, 935 | 1,106, 1,207, 942 |
+| 200 namespaces of 100 rows | 8,046, 7,348, 9,216 | 6,702, 8,279, 7,950 |
+| Warm p99 with writes, ms | 3.4, 5.3, 4.0 | 3.9, 3.5, 4.0 |
+| Rows/s into one namespace | 24,331, 22,204, 21,842 | 23,729, 24,062, 22,176 |
+| Its peak resident memory, MiB | 962, 975, 876 | 907, 906, 907 |
+
+Read-only throughput on large namespaces falls by 20% to 40%. With writes, which real traffic has, there is no difference, and a node that collapses at
+its peak load is worse than a slower one.
+
 ## What is still unbounded
 
 Encoded responses that clients or forwarders have not read, and client connections, have no budget; the caches yield to them. With a cache of 64 MiB there is nothing

@@ -79,6 +79,15 @@ cluster had no round trips but a p99 of 69 ms to 2 s, and failed requests in two
 
 A namespace that is not hot has no entry. It pays a few lookups in tables that are usually empty.
 
+## A backlog adds a replica
+
+On real machines, two nodes refused queries of a hot namespace for 30 s while a third used 0.6 of its 4 cores. The number of replicas followed the CPU time
+that reads had received. A node that spends its cores on the network, writes and compaction gives reads less than the target load, so the more overloaded it was, the
+fewer replicas it asked for. Now a wait of over 50 ms for a core that lasts 500 ms, on the owner or a loaded replica, requires one more replica than are loaded.
+
+By itself, in one run, this took failover from 31 to 5,279 failed queries to none, but the slowest query still took 1,630 ms. That run does not separate the
+gain from the variation between runs. It was the first guess at the cause; the overload itself came from [the allocator](memory.md#jemalloc-instead-of-mimalloc).
+
 ## A warm standby is not worth its disk
 
 `experiments/warm-standby/run.sh` kills one of three nodes under 200 queries a second on 12 namespaces
