@@ -117,3 +117,19 @@ also needed the collapsed shard was not isolated.
   or `throttled`. The two generators that finished still read back every acknowledged write.
 - The fleet was stopped before ten generators had finished. A generator writes its report only after the
   read-back, so eight left only their printed table, without a verdict, and two nothing.
+
+## 300 nodes on one machine, with every phase
+
+The `scenario` workload now kills, restarts and deploys local nodes itself, so the run is one command. It has no partition, since local processes share one
+network. It took three attempts:
+
+1. Without `--shared-cores`, on a busy machine, the store got no more CPU time than any one node. Leases expired, nodes were evicted 1,373 times, and loading 2M rows took over 6 minutes.
+2. With the store on cores of its own, the traffic completed, but the machine ran short of memory during the final check, and the run was stopped without a report.
+3. With [jemalloc](memory.md#jemalloc-instead-of-mimalloc) and more free memory, it completed. The figures are in `docs/performance.md`.
+
+A ramp before the second attempt chose the rate. On 22 cores, the nodes answered 10,000 queries a second without a failure, and refused 8% at 15,000.
+
+Nothing collapsed after either cache loss: the store's traffic was back to normal after 12 s and 8 s. This store is faster than the shards of the second run, so that does
+not prove the fix of the fallbacks. First queries were slow only in the first 5 s. In the first second, 853 of them had a median of 299 ms, although most need one round trip.
+The nodes used 24 of 26 cores and the store and generator 5 of 6, while up to 1.9 GB/s was reloaded. So CPU time is the likely limit, with a twelfth of a core for each
+node. That was not confirmed by a profile.
