@@ -164,7 +164,7 @@ impl ReplicaSet {
             return Some(list.clone());
         }
         let is_owner_needed = now < self.backlog_expires_at
-            || servers.len() < self.count_required(1.0)
+            || servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
                 && self.other_load * servers.len() as f64 <= self.sum_loads();
         if servers.is_empty() || self.is_owner_loaded && is_owner_needed {
             servers.push(owner);
