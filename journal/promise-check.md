@@ -41,6 +41,7 @@ with empty disks, one-way and two-way partitions between nodes and from the stor
 | 6: release build of `b2afb86`; new random faults of every kind | 129 | 2,038,897 | 5,610 (665) | 0 |
 | 7: `b2afb86` with eager replicas | 40 | 569,974 | 1,969 (209) | 0 |
 | 8: `b2afb86` with the changes of `5795014` and `e5e4908` (jemalloc) | 47 | 1,194,343 | 2,865 (242) | 0 |
+| 9: release build of `4eabab1`; new random faults of every kind | 108 | 1,444,570 | 6,876 (826) | 0 |
 
 Run 5 was meant to repeat run 4, but its traffic ended before the random faults were injected, so it has only the single kill and the single pause.
 It sent 2,200 queries/s to two namespaces of 50,000 rows. Five replicas started and answered about 825,000 queries; 849,793 versions and 8,463 writes
@@ -51,6 +52,7 @@ Run 6 lasted 680 s. The store lost power 12 times and all nodes together once, a
 Its first fault destroyed a machine. None of 143,884 queries through the others failed, but the slowest, a corpus query, took 1,611 ms; it was not traced.
 Run 7 started 1,688 replicas, on all 64 recorded namespaces.
 Run 8 was meant to have 100 faults, but an invalid fault schedule left 180 s without any. Its destroyed machine failed no query, and the slowest took 871 ms.
+Run 9 lasted 490 s. The store lost power 11 times and all nodes together 3 times, and one machine was replaced. No node panicked or exited by itself.
 
 ## Finding: an abandoned write overwrote a newer one
 
@@ -148,6 +150,23 @@ In C the owner's cache stayed at the minimum for the last 50 s, while it read ab
 
 E tested this cause: no cache was cut and no query got a 429. With jemalloc, G kept its default caches. E, F and G are single runs whose two namespaces had different owners, so only C is comparable.
 In B and D they began on one node. Before its first fault, F still had queries of 4 s while its replicas loaded.
+
+## Finding: an overloaded owner does not recover its writes
+
+Two more runs of that load used `4eabab1` with default caches. Neither had a violation in its 339,000 operations, and recorded writes resumed after 3.9 to 4.0 s.
+
+| Run | Kill: failed queries, slowest | Pause: failed queries, slowest | 429s for a backlog, whole run | Peak resident memory |
+|---|---|---|--:|--:|
+| H: the owner of the busier namespace is killed | 0, 413 ms | 0, 885 ms | 0 | 830 MiB |
+| I: the owner of the other namespace is killed | 420, p99 of 4,564 ms | 0, 1,038 ms | 921 | 836 MiB |
+
+The killed node was the one with the most CPU use over 4 s. In I, unintentionally, that was the owner of the less busy namespace. By its slow-query log,
+the other owner then served both namespaces: the case of B and D, which E to H lack. It averaged at most 2.5 of its 4 cores after the kill, and its cache stayed above 230 MB,
+so this is not the collapse of the cache described above. About 10 s before any fault, corpus queries had already taken up to 3.6 s.
+
+The writes of I did not recover. From second 60, which is 12 s after the restart and 8 s before the pause, until the end at second 110, about 70 of 110 corpus writes
+failed each second. That owner refused 2,393 with "the write was not committed before its deadline", while it used about 1.7 cores. Near the end, the median write took over 15 s.
+In H, writes failed only during the faults. The cause is not established, and no profile was taken. To repeat the case, put both namespaces on one owner under this load.
 
 ## Finding: the record does not reach the replicas
 
