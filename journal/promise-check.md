@@ -168,6 +168,9 @@ The writes of I did not recover. From second 60, which is 12 s after the restart
 failed each second. That owner refused 2,393 with "the write was not committed before its deadline", while it used about 1.7 cores. Near the end, the median write took over 15 s.
 In H, writes failed only during the faults. The cause is not established, and no profile was taken. To repeat the case, put both namespaces on one owner under this load.
 
+During the stall, that node's compaction fell from about 14 MB/s to under 1 MB/s, and for most of it no merge was waiting. So the writes probably did not wait for
+compaction. One untested suspect is the commit queue: if it serves the oldest writes first, each may expire after its preparation has been paid for.
+
 ## Finding: the record does not reach the replicas
 
 The busiest recorded namespace gets about 5% of the events, far too few for a replica. A high `--rate` starts replicas only for the corpus,
