@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::placement::compute_moves;
-use super::{Incarnation, JOIN_EPOCH_COUNT, Member, RoutingMap, Slot, Takeover, Tombstone};
+use super::{Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone, is_join_expired};
 
 /// One change of the map. Applying a change twice has the effect of applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ impl RoutingMap {
         for change in changes {
             next.apply_change(change);
         }
-        next.tombstones.retain(|removed| removed.created_epoch + JOIN_EPOCH_COUNT >= next.epoch);
+        next.tombstones.retain(|removed| !is_join_expired(removed.created_epoch, next.epoch));
         for (slot_index, owner) in compute_moves(&next, is_movable) {
             next.slots[slot_index].assign(owner, next.epoch);
         }

@@ -25,6 +25,11 @@ const OBSERVER_COUNT: usize = 4;
 /// map remembers a removed member.
 pub(crate) const JOIN_EPOCH_COUNT: u64 = 64;
 
+/// Returns whether an incarnation from `created_epoch` can no longer join at `epoch`.
+fn is_join_expired(created_epoch: u64, epoch: u64) -> bool {
+    created_epoch + JOIN_EPOCH_COUNT < epoch
+}
+
 /// Identifies one period of membership of one process. A restart or an eviction ends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(NonZeroU64);
@@ -152,7 +157,7 @@ impl RoutingMap {
     /// A removal is final, so a node that skips versions still notices its eviction, and the
     /// eviction fences the writes that it holds.
     pub(crate) fn is_retired(&self, member: &Member) -> bool {
-        let is_expired = member.created_epoch + JOIN_EPOCH_COUNT < self.epoch;
+        let is_expired = is_join_expired(member.created_epoch, self.epoch);
         !self.has_member(member.incarnation) && (is_expired || self.has_tombstone(member))
     }
 
