@@ -12,9 +12,9 @@ use crate::{
     Backend, BucketRouter, S3Backend, S3Config, S3Credentials, StorageError, verify_store,
 };
 
-/// The buckets share these. An idle connection keeps a read buffer of up to 408 KiB.
-const IDLE_CONNECTIONS_MAX: usize = 256;
-const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 24;
+/// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
+const IDLE_CONNECTIONS_MAX: usize = 768;
+const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 32;
 /// The buckets share these. They cover the first rounds of six cold queries.
 const INITIAL_CONNECTIONS: usize = 48;
 const INITIAL_CONNECTIONS_PER_BUCKET_MIN: usize = 3;

@@ -154,18 +154,20 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<Vec<ObjectEntry>, StorageError> {
         let mut listed: Vec<ObjectEntry> = Vec::new();
+        let mut page_token = None;
         while listed.len() < limit {
-            let last_key = listed.last().map(|entry| entry.key.as_str()).or(start_after);
             let operation = Operation::List {
-                start_after: last_key.map(str::to_owned),
+                start_after: start_after.map(str::to_owned),
+                page_token,
                 limit: limit - listed.len(),
             };
             let response = self.execute(prefix, operation, context).await?;
-            let Response::Listing { entries, is_truncated } = response else {
+            let Response::Listing { entries, next_page_token } = response else {
                 return Err(StorageError::from_unexpected_response(prefix));
             };
             listed.extend(entries);
-            if !is_truncated {
+            page_token = next_page_token;
+            if page_token.is_none() {
                 break;
             }
         }

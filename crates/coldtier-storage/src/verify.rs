@@ -157,7 +157,19 @@ impl Bucket {
         }
     }
 
+    /// Reads a record until two reads agree, since it has no checksum. A damaged copy would end the
+    /// start-up, or be written to the other buckets.
     async fn read_text(&self, key: &str) -> Result<Option<String>, SetupError> {
+        loop {
+            let (first, second) =
+                try_join(self.read_text_once(key), self.read_text_once(key)).await?;
+            if first == second {
+                return Ok(first);
+            }
+        }
+    }
+
+    async fn read_text_once(&self, key: &str) -> Result<Option<String>, SetupError> {
         match self.storage.get(key, None, &self.context).await {
             Ok(GetOutcome::Found { bytes, .. }) => Ok(Some(String::from_utf8_lossy(&bytes).into())),
             Ok(_) => Ok(None),

@@ -57,8 +57,8 @@ impl MemoryBackend {
                 state.check_condition(&key, &condition)?;
                 return Ok(Response::Stored(state.insert_object(key, body)));
             }
-            Operation::List { start_after, limit } => {
-                return Ok(state.list_objects(&key, start_after.as_deref(), limit));
+            Operation::List { start_after, page_token, limit } => {
+                return Ok(state.list_objects(&key, page_token.or(start_after).as_deref(), limit));
             }
             Operation::CreateUpload => {
                 state.upload_count += 1;
@@ -147,8 +147,9 @@ impl State {
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
             .map(|(key, (bytes, _))| ObjectEntry { key: key.clone(), length: bytes.len() as u64 });
-        let entries = matches.by_ref().take(limit).collect();
-        Response::Listing { entries, is_truncated: matches.next().is_some() }
+        let entries: Vec<_> = matches.by_ref().take(limit).collect();
+        let next_page_token = matches.next().and(entries.last()).map(|entry| entry.key.clone());
+        Response::Listing { entries, next_page_token }
     }
 }
 

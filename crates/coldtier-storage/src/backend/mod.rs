@@ -5,7 +5,6 @@
 mod memory;
 mod router;
 mod s3;
-mod s3_transport;
 
 use std::fmt;
 use std::ops::Range;
@@ -107,6 +106,8 @@ pub enum Operation {
     List {
         /// The exclusive lower bound, as a whole key.
         start_after: Option<String>,
+        /// The previous page's `next_page_token`.
+        page_token: Option<String>,
         /// The maximum number of entries.
         limit: usize,
     },
@@ -181,8 +182,8 @@ pub enum Response {
     Listing {
         /// The objects, in ascending key order.
         entries: Vec<ObjectEntry>,
-        /// Whether more keys follow. A store may return fewer entries than the limit.
-        is_truncated: bool,
+        /// Present if more keys may follow. A page may have fewer entries than the limit, or none.
+        next_page_token: Option<String>,
     },
     /// The id of a new multipart upload.
     UploadCreated(String),
@@ -214,7 +215,7 @@ pub enum BackendError {
     /// Status 416: the object ends before the requested range starts.
     #[error("the object ends before the requested range")]
     RangeNotSatisfiable,
-    /// Status 503 `SlowDown`, or 429.
+    /// Status 503 `SlowDown` or `ServiceUnavailable`, or 429.
     #[error("the store throttled the request")]
     Throttled,
     /// A client error that a retry would repeat, such as invalid credentials.

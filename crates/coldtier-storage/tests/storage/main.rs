@@ -7,6 +7,7 @@ mod congestion;
 mod disk_cache;
 mod fetch;
 mod keys;
+mod mock_server;
 mod model_store;
 mod outage;
 mod prefetch;

@@ -1,9 +1,16 @@
 //! The S3 backend's classification of real HTTP failures.
 
-use coldtier_simstore::{Fault, FaultKind, Profile, SimulatedStore};
-use coldtier_storage::{GetOutcome, Priority, SwapOutcome};
+use std::sync::Arc;
 
-use crate::support::{Client, KEY, create_s3_backend, generate_bytes};
+use coldtier_simstore::{Fault, FaultKind, Profile, SimulatedStore};
+use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
+use coldtier_storage::{
+    BackendError, GetOutcome, ObjectEntry, Priority, S3Backend, S3Config, SwapOutcome,
+};
+use http::StatusCode;
+
+use crate::mock_server::start_mock_server;
+use crate::support::{Client, KEY, create_s3_backend, create_s3_config, generate_bytes};
 
 #[tokio::test]
 async fn swap_is_resent_only_after_a_definite_failure() {
@@ -54,4 +61,50 @@ async fn refused_connection_is_a_definite_failure() {
     let context = client.create_context(Priority::Commit);
     let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::NotApplied(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn connect_timeout_is_a_definite_failure() {
+    // The listener never answers the TLS handshake.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let result = send_swap(&format!("https://{}", listener.local_addr().unwrap())).await;
+    assert!(matches!(result, Err(BackendError::NotSent(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn service_unavailable_is_throttling() {
+    let endpoint = start_mock_server(|_| {
+        (StatusCode::SERVICE_UNAVAILABLE, "<Error><Code>ServiceUnavailable</Code></Error>".into())
+    });
+    assert_eq!(send_swap(&endpoint.await).await, Err(BackendError::Throttled));
+}
+
+/// S3 returns such pages while it skips delete markers.
+#[tokio::test]
+async fn listing_continues_after_empty_truncated_pages() {
+    let endpoint = start_mock_server(|uri| {
+        let token = uri.split(['?', '&']).find_map(|pair| pair.strip_prefix("continuation-token="));
+        let page = match token {
+            None => "<NextContinuationToken>second</NextContinuationToken>",
+            Some("second") => "<NextContinuationToken>third</NextContinuationToken>",
+            Some(_) => {
+                "<Contents><Key>x0/a</Key><Size>0</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+            }
+        };
+        (StatusCode::OK, format!("<ListBucketResult>{page}</ListBucketResult>"))
+    });
+    let config = create_s3_config(&endpoint.await, "bucket", "secret");
+    let backend = S3Backend::new(&S3Config { prefix: String::new(), ..config }).unwrap();
+    let client = Client::new(Arc::new(backend));
+    let entries =
+        client.storage.list("x0/", None, 10, &client.create_context(Priority::Query)).await;
+    assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0 }]));
+}
+
+async fn send_swap(endpoint: &str) -> Result<Response, BackendError> {
+    let operation = Operation::Put { body: "head".into(), condition: PutCondition::IfAbsent };
+    let request =
+        Request { key: KEY.into(), operation, priority: Priority::Commit, observer: None };
+    create_s3_backend(endpoint, "bucket", "secret").execute(request).await
 }

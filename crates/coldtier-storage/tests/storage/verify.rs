@@ -66,3 +66,14 @@ async fn tells_an_unreachable_store_from_a_refusing_one() {
     failing.set_behaviors([(); 8].map(|()| Behavior::LoseResponse));
     verify_buckets(&[healthy, failing]).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_corrupt_read_does_not_end_the_verification() {
+    let store = ModelStore::new();
+    verify_buckets(&[&store]).await.unwrap();
+    let mut fault = Some(Behavior::CorruptBody);
+    store.set_script(move |request| {
+        fault.take_if(|_| request.key == "store/identity").unwrap_or(Behavior::NORMAL)
+    });
+    assert_eq!(verify_buckets(&[&store]).await, Ok(()));
+}

@@ -1,59 +1,42 @@
 //! One bucket of an S3-compatible store.
 
+mod connector;
+mod credentials;
+mod transport;
+
 use std::ops::Range;
-use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{FutureExt, join_all, poll_fn};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, AwsCredentialProvider};
+use http::Uri;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-    StaticCredentialProvider, UpdateVersion,
+    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::block_in_place;
+use tower::BoxError;
 
-use super::s3_transport::{ClassifyingConnector, convert_error};
+use self::connector::create_connector;
+pub use self::credentials::S3Credentials;
+use self::credentials::create_provider;
+use self::transport::{Transport, convert_error};
 use super::{
     BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver,
     PutCondition, Request, Response,
 };
 use crate::{Priority, SetupError};
 
-/// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Below the 350 s after which an AWS NAT gateway forgets a connection.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
-/// A few rows or posting lists. Under congestion, one query sends dozens of such reads at once.
-const SHORT_READ_LENGTH_MAX: u64 = 64 << 10;
-const SHORT_READ_POOL_FACTOR: usize = 6;
 /// No object has this key.
 const WARM_UP_KEY: &str = "warm-up";
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
-
-/// The source of the keys that sign requests.
-#[derive(Clone)]
-pub enum S3Credentials {
-    /// Fixed keys.
-    Static {
-        /// The access key id.
-        access_key_id: String,
-        /// The secret access key.
-        secret_access_key: String,
-        /// The token of temporary keys.
-        session_token: Option<String>,
-    },
-    /// The role of the web identity, container or instance. Contacts the metadata service.
-    Instance,
-}
 
 /// The location of a bucket and the settings of its client.
 #[derive(Clone)]
@@ -77,8 +60,6 @@ pub struct S3Config {
 /// A [`Backend`] for one S3 bucket.
 pub struct S3Backend {
     data_client: AmazonS3,
-    /// A connection keeps a read buffer as large as its responses, so this pool can be larger.
-    short_read_client: AmazonS3,
     /// A connection's I/O runs on the executor that opened it. Lease requests come from the control
     /// thread, so a pool of their own keeps them off the loaded executor.
     lease_client: AmazonS3,
@@ -91,21 +72,35 @@ pub struct S3Backend {
 impl S3Backend {
     /// Creates a backend without sending a request.
     pub fn new(config: &S3Config) -> Result<Self, SetupError> {
-        let convert = |error: object_store::Error| SetupError::InvalidStore {
+        Self::create_clients(config).map_err(|error| SetupError::InvalidStore {
             store: format!("s3://{}/{}", config.bucket, config.prefix),
             reason: error.to_string(),
-        };
-        let prefix = Path::parse(&config.prefix).map_err(|error| convert(error.into()))?;
-        let credentials = build_credentials(config).map_err(convert)?;
-        let create_client = |factor| {
-            build_client(config, credentials.clone(), factor * config.max_idle_connections)
-                .map_err(convert)
+        })
+    }
+
+    fn create_clients(config: &S3Config) -> Result<Self, BoxError> {
+        let prefix = Path::parse(&config.prefix)?;
+        let endpoint = (config.endpoint.clone())
+            .unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", config.region));
+        let uri: Uri = endpoint.parse()?;
+        let connector = create_connector(&uri)?;
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_allow_http(config.allow_http)
+            .with_bucket_name(&config.bucket)
+            .with_region(&config.region)
+            .with_credentials(create_provider(config)?)
+            .with_disable_bulk_delete(true)
+            // The library would resend a conditional write that may have applied.
+            .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
+        let create_client = |connector| {
+            let transport = Transport::new(connector, config.max_idle_connections);
+            builder.clone().with_http_connector(transport).build()
         };
         Ok(Self {
-            data_client: create_client(1)?,
-            short_read_client: create_client(SHORT_READ_POOL_FACTOR)?,
-            lease_client: create_client(1)?,
-            bulk_client: create_client(1)?,
+            data_client: create_client(connector.clone())?,
+            lease_client: create_client(connector.clone())?,
+            bulk_client: create_client(connector)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })
     }
@@ -113,9 +108,7 @@ impl S3Backend {
     /// Opens about `connection_count` connections, so that the first queries need no handshake.
     pub async fn open_connections(&self, connection_count: usize) {
         let Ok(path) = self.resolve_path(WARM_UP_KEY) else { return };
-        let clients = [&self.data_client, &self.data_client, &self.short_read_client];
-        let requests = clients.iter().cycle().map(|client| client.get(&path));
-        join_all(requests.take(connection_count)).await;
+        join_all((0..connection_count).map(|_| self.data_client.get(&path))).await;
     }
 
     fn resolve_path(&self, key: &str) -> Result<Path, BackendError> {
@@ -127,11 +120,13 @@ impl S3Backend {
         &self,
         prefix: &str,
         start_after: Option<String>,
+        page_token: Option<String>,
         limit: usize,
     ) -> object_store::Result<Response> {
         let options = PaginatedListOptions {
             offset: start_after.map(|key| format!("{}{key}", self.prefix)),
             max_keys: Some(limit.min(LIST_LIMIT_MAX)),
+            page_token,
             ..Default::default()
         };
         let prefix = format!("{}{prefix}", self.prefix);
@@ -140,10 +135,7 @@ impl S3Backend {
             let key = object.location.as_ref().strip_prefix(&self.prefix)?;
             Some(ObjectEntry { key: key.to_owned(), length: object.size })
         });
-        Ok(Response::Listing {
-            entries: entries.collect(),
-            is_truncated: page.page_token.is_some(),
-        })
+        Ok(Response::Listing { entries: entries.collect(), next_page_token: page.page_token })
     }
 }
 
@@ -154,11 +146,6 @@ impl Backend for S3Backend {
         let client = match &operation {
             _ if priority == Priority::Lease => &self.lease_client,
             _ if operation.is_bulk_upload() => &self.bulk_client,
-            Operation::Get { range: Some(range), .. }
-                if range.end - range.start <= SHORT_READ_LENGTH_MAX =>
-            {
-                &self.short_read_client
-            }
             _ => &self.data_client,
         };
         let path = &self.resolve_path(&key)?;
@@ -167,8 +154,8 @@ impl Backend for S3Backend {
                 get_object(client, path, range, if_none_match, priority, observer.as_deref()).await
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
-            Operation::List { start_after, limit } => {
-                self.list_objects(&key, start_after, limit).await
+            Operation::List { start_after, page_token, limit } => {
+                self.list_objects(&key, start_after, page_token, limit).await
             }
             Operation::Delete => client.delete(path).await.map(|()| Response::Empty),
             Operation::Copy { source_key } => {
@@ -194,51 +181,6 @@ impl Backend for S3Backend {
         };
         result.map_err(convert_error)
     }
-}
-
-fn build_credentials(config: &S3Config) -> object_store::Result<AwsCredentialProvider> {
-    match config.credentials.clone() {
-        S3Credentials::Static { access_key_id, secret_access_key, session_token } => {
-            Ok(Arc::new(StaticCredentialProvider::new(AwsCredential {
-                key_id: access_key_id,
-                secret_key: secret_access_key,
-                token: session_token,
-            })))
-        }
-        // A separate client, so that the metadata service's statuses are not taken for the store's.
-        S3Credentials::Instance => {
-            let builder = AmazonS3Builder::from_env().with_region(&config.region);
-            Ok(builder.with_bucket_name(&config.bucket).build()?.credentials().clone())
-        }
-    }
-}
-
-fn build_client(
-    config: &S3Config,
-    credentials: AwsCredentialProvider,
-    max_idle_connections: usize,
-) -> object_store::Result<AmazonS3> {
-    let is_plain_http = config.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
-    let options = ClientOptions::new()
-        .with_allow_http(config.allow_http)
-        .with_no_system_certificates(is_plain_http)
-        .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_pool_max_idle_per_host(max_idle_connections)
-        .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-        .with_timeout_disabled();
-    let mut builder = AmazonS3Builder::new()
-        .with_bucket_name(&config.bucket)
-        .with_region(&config.region)
-        .with_credentials(credentials)
-        .with_client_options(options)
-        .with_http_connector(ClassifyingConnector)
-        .with_disable_bulk_delete(true)
-        // The library would resend a conditional write that may have applied.
-        .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
-    if let Some(endpoint) = &config.endpoint {
-        builder = builder.with_endpoint(endpoint);
-    }
-    builder.build()
 }
 
 async fn get_object(

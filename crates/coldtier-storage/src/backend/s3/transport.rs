@@ -5,57 +5,77 @@
 //! recovered from the source chain of its error.
 
 use std::error::Error;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use http::{HeaderValue, StatusCode};
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpResponseBody, HttpService,
 };
 
-use super::BackendError;
-use crate::Priority;
+use super::connector::Connector;
+use crate::{BackendError, Priority};
 
 /// Lets a store's request log tell query reads from prefetch. S3 ignores it.
 const PRIORITY_HEADER: &str = "x-coldtier-priority";
 /// The number of characters of an error response that a message quotes.
 const QUOTED_BODY_LENGTH: usize = 300;
+/// An idle connection keeps its read buffer, which the library would let grow to 408 KiB.
+const CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
+/// Frees the connections of a past burst on stores that never close one.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
 
-#[derive(Debug)]
-pub(super) struct ClassifyingConnector;
+/// A pool of connections. It resends only requests of which it has written no byte.
+#[derive(Clone, Debug)]
+pub(super) struct Transport(Client<Connector, HttpRequestBody>);
 
-impl HttpConnector for ClassifyingConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ClassifyingService(ReqwestConnector::default().connect(options)?)))
+impl Transport {
+    pub(super) fn new(connector: Connector, max_idle_connections: usize) -> Self {
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(max_idle_connections)
+            .http1_max_buf_size(CONNECTION_BUFFER_LENGTH)
+            .build(connector);
+        Self(client)
     }
 }
 
-#[derive(Debug)]
-struct ClassifyingService(HttpClient);
+impl HttpConnector for Transport {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
 
 #[async_trait]
-impl HttpService for ClassifyingService {
+impl HttpService for Transport {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if let Some(&priority) = request.extensions().get::<Priority>() {
             request
                 .headers_mut()
                 .insert(PRIORITY_HEADER, HeaderValue::from_static(priority.get_name()));
         }
-        let error = match self.0.execute(request).await {
-            Ok(response) if response.status().as_u16() < 400 => return Ok(response),
-            Ok(response) => {
-                let status = response.status();
-                let body = response.into_body().bytes().await?;
-                classify_status(status, &String::from_utf8_lossy(&body))
-            }
-            Err(error) if error.kind() == HttpErrorKind::Connect => {
-                BackendError::NotSent(describe_root_cause(&error))
-            }
-            Err(error) => return Err(error),
-        };
-        Err(HttpError::new(HttpErrorKind::Unknown, error))
+        let response = self.0.request(request).await.map_err(|error| match error.is_connect() {
+            true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
+            false => wrap_error(error),
+        })?;
+        let status = response.status();
+        let response = response.map(|body| HttpResponseBody::new(body.map_err(wrap_error)));
+        if status.is_success() || status == StatusCode::NOT_MODIFIED {
+            return Ok(response);
+        }
+        let body = response.into_body().bytes().await?;
+        Err(wrap_error(classify_status(status, &String::from_utf8_lossy(&body))))
     }
+}
+
+fn wrap_error(error: impl Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error)
 }
 
 fn classify_status(status: StatusCode, body: &str) -> BackendError {
@@ -69,9 +89,12 @@ fn classify_status(status: StatusCode, body: &str) -> BackendError {
         412 => BackendError::PreconditionFailed,
         416 => BackendError::RangeNotSatisfiable,
         429 => BackendError::Throttled,
-        503 if body.contains("SlowDown") => BackendError::Throttled,
+        // A 503 without an S3 code may come from a proxy that has forwarded the request.
+        503 if body.contains("SlowDown") || body.contains("<Code>ServiceUnavailable<") => {
+            BackendError::Throttled
+        }
         400 if body.contains("RequestTimeout") => BackendError::Unknown(describe()),
-        400..=407 | 410..=431 | 501 => BackendError::Refused(describe()),
+        300..=407 | 410..=431 | 501 => BackendError::Refused(describe()),
         _ => BackendError::Unknown(describe()),
     }
 }
@@ -106,7 +129,8 @@ mod tests {
         assert_eq!(classify(503, "SlowDown"), BackendError::Throttled);
         assert_eq!(classify(409, "ConditionalRequestConflict"), BackendError::Conflict);
         assert!(matches!(classify(404, "NoSuchBucket"), BackendError::Refused(_)));
-        assert!(matches!(classify(503, "ServiceUnavailable"), BackendError::Unknown(_)));
+        assert!(matches!(classify(301, "PermanentRedirect"), BackendError::Refused(_)));
+        assert!(matches!(classify(503, ""), BackendError::Unknown(_)));
         assert!(matches!(classify(500, "InternalError"), BackendError::Unknown(_)));
     }
 }

@@ -1,0 +1,61 @@
+//! Opens connections to the store.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::Uri;
+use http::uri::Scheme;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::TokioIo;
+use rand::seq::SliceRandom;
+use rustls_platform_verifier::BuilderVerifierExt;
+use tokio::net::{TcpStream, lookup_host};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::{self, ClientConfig};
+use tower::timeout::Timeout;
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, ServiceExt, service_fn};
+
+/// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Below the 350 s after which an AWS NAT gateway forgets a silent connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
+pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
+
+/// Creates a connector for `endpoint`. With TLS, it obeys `HTTPS_PROXY` and `NO_PROXY`.
+pub(super) fn create_connector(endpoint: &Uri) -> Result<Connector, rustls::Error> {
+    let mut tcp = HttpConnector::new_with_resolver(service_fn(resolve_host));
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    let mut tcp = Connector::new(tcp.map_err(BoxError::from));
+    if endpoint.scheme() == Some(&Scheme::HTTP) {
+        let plaintext = tcp.map_response(MaybeHttpsStream::Http);
+        return Ok(Connector::new(Timeout::new(plaintext, CONNECT_TIMEOUT)));
+    }
+    if let Some(proxy) = Matcher::from_env().intercept(endpoint) {
+        let tunnel = Tunnel::new(proxy.uri().clone(), tcp);
+        let tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
+        tcp = Connector::new(tunnel.map_err(BoxError::from));
+    }
+    let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_platform_verifier()?
+        .with_no_client_auth();
+    Ok(Connector::new(Timeout::new(HttpsConnector::from((tcp, tls)), CONNECT_TIMEOUT)))
+}
+
+/// Returns the addresses in random order, which spreads connections over the store's servers.
+async fn resolve_host(name: Name) -> io::Result<std::vec::IntoIter<SocketAddr>> {
+    let mut addresses: Vec<_> = lookup_host((name.as_str(), 0)).await?.collect();
+    addresses.shuffle(&mut rand::rng());
+    Ok(addresses.into_iter())
+}

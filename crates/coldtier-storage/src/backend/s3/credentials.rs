@@ -1,0 +1,160 @@
+//! The keys that sign requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
+use object_store::{CredentialProvider, StaticCredentialProvider};
+use tokio::sync::watch;
+
+use super::S3Config;
+use crate::BackendError;
+
+/// The library fetches new keys only in the last 5 minutes of the old ones, which leaves time for
+/// at least 15 attempts. It is also the timeout of an attempt.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The source of the keys that sign requests.
+#[derive(Clone)]
+pub enum S3Credentials {
+    /// Fixed keys.
+    Static {
+        /// The access key id.
+        access_key_id: String,
+        /// The secret access key.
+        secret_access_key: String,
+        /// The token of temporary keys.
+        session_token: Option<String>,
+    },
+    /// The role of the web identity, container or instance. Contacts the metadata service.
+    Instance,
+}
+
+pub(super) fn create_provider(config: &S3Config) -> object_store::Result<AwsCredentialProvider> {
+    match config.credentials.clone() {
+        S3Credentials::Static { access_key_id, secret_access_key, session_token } => {
+            Ok(Arc::new(StaticCredentialProvider::new(AwsCredential {
+                key_id: access_key_id,
+                secret_key: secret_access_key,
+                token: session_token,
+            })))
+        }
+        // A separate client, so that the metadata service's statuses are not taken for the store's.
+        S3Credentials::Instance => {
+            let builder = AmazonS3Builder::from_env().with_region(&config.region);
+            let client = builder.with_bucket_name(&config.bucket).build()?;
+            Ok(Arc::new(BackgroundProvider::start(client.credentials().clone())))
+        }
+    }
+}
+
+/// Holds the latest keys of a provider that a background task polls. The library's own providers
+/// refresh inside a request, block all other requests meanwhile, and fail while the old keys are
+/// still valid.
+#[derive(Debug)]
+struct BackgroundProvider(watch::Receiver<Option<Result<Arc<AwsCredential>, BackendError>>>);
+
+impl BackgroundProvider {
+    fn start(source: AwsCredentialProvider) -> Self {
+        let (sender, receiver) = watch::channel(None);
+        tokio::spawn(async move {
+            while !sender.is_closed() {
+                let result = fetch_keys(&source).await;
+                if let Err(error) = &result {
+                    tracing::warn!(%error, "cannot refresh the storage credentials");
+                }
+                if result.is_ok() || !matches!(*sender.borrow(), Some(Ok(_))) {
+                    sender.send_replace(Some(result));
+                }
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+            }
+        });
+        Self(receiver)
+    }
+}
+
+async fn fetch_keys(source: &AwsCredentialProvider) -> Result<Arc<AwsCredential>, BackendError> {
+    let cause = match tokio::time::timeout(REFRESH_INTERVAL, source.get_credential()).await {
+        Ok(Ok(keys)) => return Ok(keys),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no answer within {REFRESH_INTERVAL:?}"),
+    };
+    Err(BackendError::NotSent(format!("cannot get instance credentials: {cause}")))
+}
+
+#[async_trait]
+impl CredentialProvider for BackgroundProvider {
+    type Credential = AwsCredential;
+
+    /// Waits only for the first attempt of the background task.
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let wrap_error = |source| object_store::Error::Generic { store: "S3", source };
+        let mut receiver = self.0.clone();
+        loop {
+            if let Some(result) = receiver.borrow_and_update().clone() {
+                return result.map_err(|error| wrap_error(error.into()));
+            }
+            receiver.changed().await.map_err(|error| wrap_error(error.into()))?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use parking_lot::Mutex;
+    use tokio::time::sleep;
+
+    use super::super::transport::convert_error;
+    use super::*;
+
+    #[derive(Clone, Copy, Debug)]
+    enum Behavior {
+        ReturnKey(&'static str),
+        Fail,
+        Hang,
+    }
+
+    #[derive(Debug)]
+    struct MockProvider(Mutex<Behavior>);
+
+    #[async_trait]
+    impl CredentialProvider for MockProvider {
+        type Credential = AwsCredential;
+
+        async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+            let behavior = *self.0.lock();
+            match behavior {
+                Behavior::ReturnKey(id) => Ok(Arc::new(AwsCredential {
+                    key_id: id.into(),
+                    secret_key: String::new(),
+                    token: None,
+                })),
+                Behavior::Fail => {
+                    Err(object_store::Error::Generic { store: "S3", source: "status 500".into() })
+                }
+                Behavior::Hang => std::future::pending().await,
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_use_the_last_keys_while_the_source_fails_or_hangs() {
+        let source = Arc::new(MockProvider(Mutex::new(Behavior::Fail)));
+        let provider = BackgroundProvider::start(source.clone());
+        let error = convert_error(provider.get_credential().await.unwrap_err());
+        assert!(matches!(&error, BackendError::NotSent(cause) if cause.contains("status 500")));
+        for (behavior, expected_id) in [
+            (Behavior::ReturnKey("first"), "first"),
+            (Behavior::Fail, "first"),
+            (Behavior::Hang, "first"),
+            (Behavior::ReturnKey("second"), "second"),
+        ] {
+            *source.0.lock() = behavior;
+            sleep(REFRESH_INTERVAL * 5 / 2).await;
+            let keys = provider.get_credential().now_or_never().unwrap().unwrap();
+            assert_eq!(keys.key_id, expected_id);
+        }
+    }
+}
