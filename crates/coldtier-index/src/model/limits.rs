@@ -10,8 +10,6 @@ pub const ID_BYTES_MAX: usize = 64;
 pub const DOCUMENT_BYTES_MAX: usize = 64 << 20;
 /// Logical bytes in an attribute value.
 pub const VALUE_BYTES_MAX: usize = 8 << 20;
-/// Bytes in a string or array element of a filterable attribute, which becomes an index term.
-pub const FILTERABLE_VALUE_BYTES_MAX: usize = 4 << 10;
 
 /// Vector columns in a schema.
 pub const VECTOR_COLUMN_COUNT_MAX: usize = 8;

@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 
 use super::vector::coerce_vector;
 use super::{add_context, check_limit};
-use crate::model::limits::{FILTERABLE_VALUE_BYTES_MAX, ID_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::model::limits::{ID_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::model::{
     Attribute, Id, Result, ScalarType, Value, ValueType, parse_datetime, parse_uuid,
 };
@@ -69,22 +69,12 @@ fn read_integer(value: &Value) -> Option<i128> {
 
 /// Converts `value` to the type of `attribute` and checks its size. Null stays null.
 pub(super) fn coerce_attribute_value(value: &Value, attribute: &Attribute) -> Result<Value> {
-    let coerce_element = |element, scalar_type| {
-        let element = coerce_scalar(element, scalar_type)?;
-        if attribute.filterable && element.get_logical_size() > FILTERABLE_VALUE_BYTES_MAX {
-            reject!(
-                "value {element} exceeds the {FILTERABLE_VALUE_BYTES_MAX} bytes of a filterable \
-                 value; set \"filterable\": false in the schema"
-            );
-        }
-        Ok(element)
-    };
     let coerced = match (attribute.value_type, value) {
         (_, Value::Null) => Value::Null,
-        (ValueType::Scalar(scalar_type), _) => coerce_element(value, scalar_type)?,
+        (ValueType::Scalar(scalar_type), _) => coerce_scalar(value, scalar_type)?,
         (ValueType::Array(scalar_type), Value::Array(elements)) => {
             let elements = elements.iter().enumerate().map(|(index, element)| {
-                coerce_element(element, scalar_type)
+                coerce_scalar(element, scalar_type)
                     .map_err(|error| add_context(error, format_args!("element {index}")))
             });
             Value::Array(elements.collect::<Result<_>>()?)

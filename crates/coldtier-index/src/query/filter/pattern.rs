@@ -50,6 +50,7 @@ impl Pattern {
         }
         let parsed = GlobBuilder::new(glob)
             .case_insensitive(case_insensitive)
+            .empty_alternates(true)
             .build()
             .map_err(|error| create_pattern_error(attribute, glob, error.kind()))?;
         // A pattern of bytes compiles faster, and differs only for these globs.

@@ -204,6 +204,21 @@ fn globs_match_characters_instead_of_bytes() {
 }
 
 #[test]
+fn glob_alternatives_can_be_empty() {
+    let paths = ["app.ts", "app.tsx", "src/app.ts", "app.t"].map(|path| Value::String(path.into()));
+    let namespace = create_namespace(&create_documents("path", paths), &[]);
+    for (pattern, expected) in [
+        ("*.ts{,x}", &[0, 1, 2][..]),
+        ("{src/,}app.ts", &[0, 2]),
+        ("app.t{,s{x,}}", &[0, 1, 3]),
+        ("app{}.t{,}", &[3]),
+    ] {
+        let query = create_query(create_ordering("id"), Some(create_glob(pattern)));
+        assert_ids(&namespace, query, expected);
+    }
+}
+
+#[test]
 fn token_sequence_spans_the_elements_of_a_pre_tokenized_array() {
     let mut schema = create_schema(ScalarType::Uint);
     let options = FullTextOptions::new(TokenizerKind::PreTokenizedArray);

@@ -39,7 +39,7 @@ async fn rejects_invalid_rows_and_applies_nothing() {
         ("tags", json!(["a", null]), 400, "element 1: value is null"),
         ("tags", json!("a"), 400, "expected type []string"),
         ("edited_at", json!("2024-13-01"), 400, "expected type datetime"),
-        ("path", json!("x".repeat(4097)), 400, "filterable"),
+        ("path", json!("x".repeat((8 << 20) + 1)), 400, "size in bytes is 8388609"),
         ("text", json!("x".repeat((8 << 20) + 1)), 400, "expected at most 8388608"),
         ("$name", json!(1), 400, "invalid name \"$name\""),
         ("nested", json!([[1]]), 400, "expected a scalar"),

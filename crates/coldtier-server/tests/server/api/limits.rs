@@ -74,3 +74,19 @@ async fn patches_are_bounded_by_the_size_of_their_results() {
     let reply = node.post(NAMESPACE_PATH, json!({"patch_rows": [{"id": 0, "a0": "x"}]})).await;
     reply.assert_error(400, "patch of id 0: the document's size in bytes is 67108865");
 }
+
+#[tokio::test(start_paused = true)]
+async fn filterable_values_have_the_size_limit_of_other_values() {
+    let node = TestNode::start().await;
+    let values = [6000, 6001, 8 << 20].map(|length| "x".repeat(length));
+    let tags = [[&values[1]], [&values[0]], [&values[0]]];
+    node.write(json!({"upsert_columns": {"id": [0, 1, 2], "body": values, "tags": tags}})).await;
+    for (filter, expected_id) in [
+        (json!(["body", "Eq", values[1]]), 1),
+        (json!(["body", "Gt", values[1]]), 2),
+        (json!(["tags", "Contains", values[0]]), 1),
+    ] {
+        let response = node.query(build_filtered_query(filter)).await;
+        assert_eq!(response["rows"], json!([{"id": expected_id}]));
+    }
+}

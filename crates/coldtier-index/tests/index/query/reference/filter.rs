@@ -47,8 +47,8 @@ impl Reference<'_> {
             }
             Predicate::Glob { pattern, case_insensitive } => {
                 let mut builder = globset::GlobBuilder::new(pattern);
-                let glob = builder.case_insensitive(*case_insensitive).build().unwrap();
-                let matcher = glob.compile_matcher();
+                builder.case_insensitive(*case_insensitive).empty_alternates(true);
+                let matcher = builder.build().unwrap().compile_matcher();
                 match_elements(&|e| matches!(e, Value::String(text) if matcher.is_match(text)))
             }
             Predicate::Regex(pattern) => {
