@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use async_trait::async_trait;
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 
 use crate::{NamespaceName, SegmentObject};
@@ -37,6 +38,11 @@ pub trait Ownership: Send + Sync {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+
+    /// Returns the newest format version that every member of the cluster reads.
+    fn get_write_version(&self) -> FormatVersion {
+        FormatVersion::LATEST
+    }
 
     /// Gives the read replicas of a namespace a bounded time to load an object before its commit.
     async fn stage_object(&self, _name: &NamespaceName, _object: SegmentObject) {}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_index::model::{Document, IndexError, Schema};
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{BuiltSegment, Segment, SegmentBuilder};
+use coldtier_index::segment::{BuiltSegment, FormatVersion, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
 
@@ -51,12 +51,13 @@ impl SegmentOutput {
     /// Builds a segment of `documents` in memory.
     pub(crate) fn build(
         schema: Arc<Schema>,
+        version: FormatVersion,
         documents: Vec<Document>,
         uncompressed_bytes_max: u64,
     ) -> Result<Self, IndexError> {
         let values = documents.iter().flat_map(|document| &document.attributes);
         let byte_count = values.map(|(_, value)| value.get_logical_size() + VALUE_OVERHEAD_BYTES);
-        let mut builder = SegmentBuilder::with_capacity(schema, byte_count.sum());
+        let mut builder = SegmentBuilder::with_capacity(schema, version, byte_count.sum());
         builder.skip_compression_up_to(uncompressed_bytes_max);
         documents.into_iter().try_for_each(|document| builder.add(&document))?;
         Self::finish(builder)
@@ -91,7 +92,9 @@ impl Engine {
         }
         let pool = select_build_pool(documents.len());
         let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
-        let build = move || SegmentOutput::build(schema, documents, uncompressed_bytes_max);
+        let version = self.ownership.get_write_version();
+        let build =
+            move || SegmentOutput::build(schema, version, documents, uncompressed_bytes_max);
         let output = self.runtime.run_blocking(pool, build).await?;
         Ok(Some(self.store_segment(namespace, output, context).await?))
     }

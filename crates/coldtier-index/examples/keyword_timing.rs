@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
 use rand::prelude::*;
 use roaring::RoaringBitmap;
 use serde::Deserialize;
@@ -121,7 +121,7 @@ fn build_segment(schema: &Arc<Schema>, directory: &Path) -> Result<Segment> {
     let array = std::fs::read(directory.join("vectors.npy")).context("cannot read vectors.npy")?;
     // The elements follow the header.
     let vectors = array.rchunks_exact(4 * DIMENSION_COUNT).rev();
-    let mut builder = SegmentBuilder::new(schema.clone(), None);
+    let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
     for ((record, bytes), id) in records.into_iter().zip(vectors).zip(0..) {
         let vector = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
         let values = [

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use coldtier_index::model::{self, ElementType, Id, Schema};
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, SegmentName};
-use coldtier_index::segment::{Segment, SegmentBuilder};
+use coldtier_index::segment::{FormatVersion, Segment, SegmentBuilder};
 use coldtier_index::text::Tokenizer;
 
 use crate::corpus::{Corpus, create_schema};
@@ -48,7 +48,7 @@ fn build_segment(
     std::fs::write("/proc/self/clear_refs", "5")?;
     let baseline_kib = read_peak_memory_kib()?;
     let start = Instant::now();
-    let mut builder = SegmentBuilder::new(schema.clone(), Some(std::env::temp_dir()));
+    let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, Some(std::env::temp_dir()));
     for (id, index) in corpus.select_chunks(row_count).enumerate() {
         builder.add(&corpus.create_document(id, index, element_type))?;
     }

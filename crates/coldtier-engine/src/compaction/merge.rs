@@ -77,7 +77,10 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<NewSegment> {
         let started_at = self.runtime.now();
-        let mut builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
+        let version = self.ownership.get_write_version();
+        let create_builder =
+            || SegmentBuilder::new(schema.clone(), version, scratch_directory.clone());
+        let mut builder = create_builder();
         builder.skip_compression_up_to(self.get_uncompressed_bytes_max(namespace));
 
         let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
@@ -87,9 +90,8 @@ impl Engine {
         // The tasks take turns, so that they share any range that is not cached.
         let list_batch_indexes = |task_index| (task_index..batches.len()).step_by(task_count);
         let start_task = |task_index| {
-            let builder = SegmentBuilder::new(schema.clone(), scratch_directory.clone());
             let batches = list_batch_indexes(task_index).map(|index| batches[index].clone());
-            let stage = stage_batches(executor.clone(), builder, batches.collect());
+            let stage = stage_batches(executor.clone(), create_builder(), batches.collect());
             self.runtime.spawn_scoped(TaskClass::Normal, stage)
         };
         let tasks = Vec::from_iter((0..task_count.min(batches.len())).map(start_task));

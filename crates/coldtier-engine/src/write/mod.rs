@@ -9,6 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coldtier_index::model::bind::bind_write;
 use coldtier_index::model::{IndexError, Schema, WriteRequest};
+use coldtier_index::segment::FormatVersion;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{Priority, RequestContext};
@@ -91,9 +92,10 @@ impl Engine {
         let build = {
             let base_schema = base_schema.clone();
             let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
+            let version = self.ownership.get_write_version();
             move || {
                 let _reservation = reservation;
-                build_write(base_schema.as_deref(), request, uncompressed_bytes_max)
+                build_write(base_schema.as_deref(), request, version, uncompressed_bytes_max)
             }
         };
         let (schema, operations, output) = self.runtime.run_blocking(pool, build).await?;
@@ -112,6 +114,7 @@ impl Engine {
 fn build_write(
     base_schema: Option<&Schema>,
     request: WriteRequest,
+    version: FormatVersion,
     uncompressed_bytes_max: u64,
 ) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
     let (schema, mut bound) = bind_write(base_schema, &request)?;
@@ -119,7 +122,7 @@ fn build_write(
     let operations = RowOperations::new(bound, &documents, &request);
     drop(request);
     let output = (!documents.is_empty())
-        .then(|| SegmentOutput::build(schema.clone(), documents, uncompressed_bytes_max));
+        .then(|| SegmentOutput::build(schema.clone(), version, documents, uncompressed_bytes_max));
     Ok((schema, operations, output.transpose()?))
 }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Round, SegmentCache, SegmentName};
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
 use coldtier_index::vector::{Neighbor, VectorSearch, search_vectors};
 use fixedbitset::FixedBitSet;
 use half::f16;
@@ -42,7 +42,7 @@ impl Namespace {
         let schema = Arc::new(create_schema(corpus.vectors[0].len() as u32));
         let (mut segments, mut all_data, mut all_rows) = (Vec::new(), Vec::new(), Vec::new());
         for (range, nonce) in ranges.iter().zip(0..) {
-            let mut builder = SegmentBuilder::new(schema.clone(), None);
+            let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
             for row in range.clone() {
                 let vector = corpus.vectors[row].iter().copied().map(f16::from_f32).collect();
                 let attributes = vec![

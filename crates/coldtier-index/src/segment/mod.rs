@@ -29,6 +29,7 @@ mod term_block;
 #[cfg(test)]
 mod tests;
 mod unpack;
+mod version;
 
 pub use build::{BuiltSegment, SegmentBuilder};
 pub use column::Column;
@@ -44,3 +45,4 @@ pub use reader::Segment;
 pub use row::Row;
 pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
+pub use version::FormatVersion;

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::FormatVersion;
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout};
 use super::key::{convert_to_id, decode_key, encode_id_key};
@@ -59,6 +60,11 @@ impl Segment {
             )));
         }
         Ok(segment)
+    }
+
+    /// Returns the version of the format in which the segment is stored.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.root.version
     }
 
     /// Returns the number of rows, deleted ones included.

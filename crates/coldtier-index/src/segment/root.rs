@@ -6,16 +6,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
 use super::row_block::RowLayout;
 use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
 
-const FORMAT_VERSION: u8 = 1;
-
 /// The root is stored as the format version, a checksum and this structure in postcard encoding.
+/// From version 2 on, the [`AttributeExtensions`] of each attribute follow.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Root {
+    #[serde(skip)]
+    pub(super) version: FormatVersion,
     pub(super) data_length: u64,
     pub(super) rows: RowLayout,
     pub(super) id_type: ScalarType,
@@ -30,7 +32,13 @@ pub(super) struct AttributeLayout {
     pub(super) values: Option<FieldLayout>,
     pub(super) text: Option<(FullTextOptions, FieldLayout)>,
     pub(super) vector: Option<VectorSection>,
+    #[serde(skip)]
+    pub(super) extensions: AttributeExtensions,
 }
+
+/// The optional indexes that version 2 adds to an attribute. Version 1 implies the defaults.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct AttributeExtensions {}
 
 /// The index of a vector column.
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,24 +70,47 @@ impl AttributeLayout {
 
 impl Root {
     pub(super) fn encode(&self) -> Result<Bytes> {
-        let body = postcard::to_stdvec(self).map_err(|error| IndexError::Io(error.to_string()))?;
-        Ok([&[FORMAT_VERSION][..], &xxh3_64(&body).to_le_bytes(), &body].concat().into())
+        let body = self.encode_body().map_err(|error| IndexError::Io(error.to_string()))?;
+        let checksum = xxh3_64(&body).to_le_bytes();
+        Ok([&[self.version.get_number()][..], &checksum, &body].concat().into())
+    }
+
+    fn encode_body(&self) -> postcard::Result<Vec<u8>> {
+        let mut body = postcard::to_stdvec(self)?;
+        if self.version >= FormatVersion::V2 {
+            for attribute in self.attributes.values() {
+                body = postcard::to_extend(&attribute.extensions, body)?;
+            }
+        }
+        Ok(body)
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut decoder = Decoder::new(bytes);
-        let [version] = decoder.read_array()?;
-        if version != FORMAT_VERSION {
-            return Err(create_corruption_error(format!(
-                "format version is {version}, expected {FORMAT_VERSION}"
-            )));
-        }
+        let [number] = decoder.read_array()?;
+        let version = FormatVersion::from_number(number).ok_or_else(|| {
+            create_corruption_error(format!(
+                "format version is {number}, expected 1 to {}",
+                FormatVersion::LATEST
+            ))
+        })?;
         if u64::from_le_bytes(decoder.read_array()?) != xxh3_64(decoder.remaining) {
             return Err(create_corruption_error("the root does not match its checksum"));
         }
-        let root: Self = postcard::from_bytes(decoder.remaining)
+        let root = Self::decode_body(version, decoder.remaining)
             .map_err(|error| create_corruption_error(format!("cannot decode the root: {error}")))?;
         root.validate()?;
+        Ok(root)
+    }
+
+    fn decode_body(version: FormatVersion, body: &[u8]) -> postcard::Result<Self> {
+        let (mut root, mut remaining): (Self, _) = postcard::take_from_bytes(body)?;
+        root.version = version;
+        if version >= FormatVersion::V2 {
+            for attribute in root.attributes.values_mut() {
+                (attribute.extensions, remaining) = postcard::take_from_bytes(remaining)?;
+            }
+        }
         Ok(root)
     }
 

@@ -33,6 +33,7 @@ use self::spill::SpillBuffer;
 use self::staging::StagedRows;
 use self::threads::run_on_private_pool;
 use self::vectors::{ClusteredColumn, VectorColumn};
+use super::FormatVersion;
 use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
@@ -58,10 +59,11 @@ pub struct BuiltSegment {
     pub ordinals: Vec<u32>,
 }
 
-/// Builds a segment from documents with distinct ids. The output depends only on the schema and
-/// the sequence of documents.
+/// Builds a segment from documents with distinct ids. The output depends only on the schema, the
+/// format version and the sequence of documents.
 pub struct SegmentBuilder {
     schema: Arc<Schema>,
+    version: FormatVersion,
     scratch_directory: Option<PathBuf>,
     /// For each attribute of the schema, whether some document has it.
     has_values: BTreeMap<AttributeId, bool>,
@@ -74,7 +76,11 @@ pub struct SegmentBuilder {
 
 impl SegmentBuilder {
     /// Creates a builder. Without a `scratch_directory`, it keeps all documents in memory.
-    pub fn new(schema: Arc<Schema>, scratch_directory: Option<PathBuf>) -> Self {
+    pub fn new(
+        schema: Arc<Schema>,
+        version: FormatVersion,
+        scratch_directory: Option<PathBuf>,
+    ) -> Self {
         let create_column = |attribute: &Attribute| match attribute.value_type {
             ValueType::Vector(vector_type) => Some(VectorColumn::new(attribute.id, vector_type)),
             _ => None,
@@ -89,13 +95,14 @@ impl SegmentBuilder {
             encoder: RowEncoder::default(),
             vector_columns,
             schema,
+            version,
             scratch_directory,
         }
     }
 
     /// Creates a builder in memory, with room for documents of about `byte_count` bytes.
-    pub fn with_capacity(schema: Arc<Schema>, byte_count: usize) -> Self {
-        let mut builder = Self::new(schema, None);
+    pub fn with_capacity(schema: Arc<Schema>, version: FormatVersion, byte_count: usize) -> Self {
+        let mut builder = Self::new(schema, version, None);
         builder.rows.reserve_bytes(byte_count);
         builder
     }
@@ -245,6 +252,7 @@ impl SegmentBuilder {
             RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
         let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
         let mut root = Root {
+            version: self.version,
             data_length: 0,
             rows,
             id_type: self.id_type.unwrap_or(ScalarType::Uint),

@@ -6,6 +6,7 @@ mod postings;
 mod read_rounds;
 mod round_trip;
 mod vectors;
+mod versions;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use half::f16;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Segment, SegmentBuilder};
+use super::{FormatVersion, Segment, SegmentBuilder};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 
@@ -31,8 +32,12 @@ struct Fixture {
 
 impl Fixture {
     fn build(schema: Schema, documents: Vec<Document>) -> Self {
+        Self::build_version(FormatVersion::LATEST, schema, documents)
+    }
+
+    fn build_version(version: FormatVersion, schema: Schema, documents: Vec<Document>) -> Self {
         let schema = Arc::new(schema);
-        let mut builder = SegmentBuilder::new(schema.clone(), None);
+        let mut builder = SegmentBuilder::new(schema.clone(), version, None);
         documents.iter().for_each(|document| builder.add(document).unwrap());
         let mut data = Vec::new();
         let built = builder.finish(&mut data).unwrap();

@@ -5,7 +5,7 @@ use roaring::RoaringBitmap;
 use super::*;
 use crate::segment::{FieldTotals, LiveSegment};
 
-fn assert_round_trip(fixture: &Fixture) {
+pub(super) fn assert_round_trip(fixture: &Fixture) {
     let (segment, ordinals) = (&fixture.segment, &fixture.list_ordinals());
     let ids: &Vec<_> = &fixture.documents.iter().map(|document| document.id.clone()).collect();
     fixture.run_plan(|reader| async move {
@@ -61,8 +61,11 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
         document.set_value(bytes_id, Value::Bytes(vec![index as u8; 60_000]));
     }
     let scratch_directory = tempfile::tempdir().unwrap();
-    let mut builder =
-        SegmentBuilder::new(create_schema().into(), Some(scratch_directory.path().to_owned()));
+    let mut builder = SegmentBuilder::new(
+        create_schema().into(),
+        FormatVersion::LATEST,
+        Some(scratch_directory.path().to_owned()),
+    );
     documents.iter().for_each(|document| builder.add(document).unwrap());
     let mut data = Vec::new();
     let built = builder.finish(&mut data).unwrap();
@@ -76,7 +79,7 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
 
 #[test]
 fn rejects_duplicate_ids_and_mixed_id_types() {
-    let mut builder = SegmentBuilder::new(Arc::default(), None);
+    let mut builder = SegmentBuilder::new(Arc::default(), FormatVersion::LATEST, None);
     let create_document = |id| Document { id, attributes: Vec::new() };
     builder.add(&create_document(Id::Uint(7))).unwrap();
     assert!(builder.add(&create_document(Id::Uuid(7))).is_err());

@@ -18,7 +18,7 @@ use super::{Neighbor, VectorSearch, search_vectors};
 use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
-use crate::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use crate::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
 
 /// Holds the vectors, and determines the order of the rows.
 const FIRST_COLUMN: AttributeId = AttributeId(0);
@@ -63,7 +63,8 @@ impl Fixture {
     fn add_segment(&mut self, element_type: ElementType, size: usize) {
         let first_row = self.rows.iter().map(Vec::len).sum();
         let mut rows: Vec<usize> = (first_row..first_row + size).collect();
-        let mut builder = SegmentBuilder::new(self.snapshot.schema.clone(), None);
+        let mut builder =
+            SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
         for &row in &rows {
             let create_attribute = |id| {
                 let is_searched = id == self.attribute_id.0;

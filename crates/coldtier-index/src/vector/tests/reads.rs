@@ -67,7 +67,7 @@ fn large_directory_costs_one_round_beside_the_filter() {
         period.repeat(dimension_count as usize / period.len())
     };
     let schema = Arc::new(create_schema(vector_type, 1));
-    let mut builder = SegmentBuilder::new(schema.clone(), None);
+    let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
     for row in 0..row_count {
         let attributes = vec![(FIRST_COLUMN, Value::Vector(Vector::I8(create_vector(row))))];
         builder.add(&Document { id: Id::Uint(row as u64), attributes }).unwrap();

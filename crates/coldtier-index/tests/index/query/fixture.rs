@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
 
 pub(super) const DIMENSION_COUNT: usize = 32;
 
@@ -65,7 +65,8 @@ impl Namespace {
     }
 
     pub(super) fn add_segment(&mut self, live: &[Document], deleted: &[Document], is_inline: bool) {
-        let mut builder = SegmentBuilder::new(self.snapshot.schema.clone(), None);
+        let mut builder =
+            SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
         deleted.iter().chain(live).for_each(|document| builder.add(document).unwrap());
         let mut data = Vec::new();
         let built = builder.finish(&mut data).unwrap();

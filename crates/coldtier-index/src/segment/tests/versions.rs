@@ -1,0 +1,47 @@
+//! One builder and one reader serve every format version.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::*;
+
+/// Uses a hash because `rand` may change its output.
+fn build_fixture(version: FormatVersion) -> Fixture {
+    let string_type = ValueType::Scalar(ScalarType::String);
+    let schema = create_schema_with(&[("text", string_type), ("path", string_type)]);
+    let create_document = |id: u64| {
+        let create_word = |index| {
+            let hash = xxh3_64(format!("{id} {index}").as_bytes());
+            format!("word{}", (hash >> 50) >> (hash % 14))
+        };
+        let words = Vec::from_iter((0..2 + id % 60).map(create_word));
+        let values = [words.join(" "), words[..2].join("/")].map(Value::String);
+        Document { id: Id::Uint(id), attributes: (0..).map(AttributeId).zip(values).collect() }
+    };
+    Fixture::build_version(version, schema, (0..20_000).map(create_document).collect())
+}
+
+#[test]
+fn every_version_reads_back() {
+    for version in FormatVersion::ALL {
+        let fixture = build_fixture(version);
+        assert_eq!(fixture.segment.get_format_version(), version);
+        round_trip::assert_round_trip(&fixture);
+        fields::assert_text_field(&fixture);
+    }
+}
+
+/// During a rolling upgrade, nodes of release 0.1 read what this build writes.
+#[test]
+fn version_1_has_the_bytes_of_release_0_1() {
+    let fixture = build_fixture(FormatVersion::V1);
+    let checksums = [fixture.segment.get_root(), &fixture.data].map(|bytes| xxh3_64(bytes));
+    assert_eq!(checksums, [5327574133906662201, 16881118177822824816]);
+}
+
+#[test]
+fn unknown_version_is_rejected_by_number() {
+    let fixture = Fixture::generate(0, 1);
+    let root = [&[200], &fixture.segment.get_root()[1..]].concat();
+    let error = Segment::open(root.into(), DataLocation::Inline(fixture.data)).unwrap_err();
+    assert!(error.to_string().contains("format version is 200"), "{error}");
+}
