@@ -6,11 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use half::f16;
 use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Unit vectors under the cosine distance. Even queries are prose and odd queries are code.
 pub(crate) struct Corpus {
     pub(crate) vectors: Vec<Vec<f32>>,
     pub(crate) paths: Vec<String>,
+    pub(crate) sorted_paths: Vec<String>,
     pub(crate) texts: Vec<String>,
     pub(crate) queries: Vec<Vec<f32>>,
     /// By query, then by row.
@@ -37,8 +39,19 @@ impl Corpus {
             rows.map(|(row, norm)| 1.0 - compute_dot_product(query, row) / norm).collect()
         };
         let distances = queries.par_iter().map(compute_distances).collect();
-        Ok(Self { vectors, paths, texts, queries, distances })
+        let mut sorted_paths = paths.clone();
+        sorted_paths.sort_unstable();
+        Ok(Self { vectors, paths, sorted_paths, texts, queries, distances })
     }
+}
+
+pub(crate) fn get_language(path: &str) -> &str {
+    path.rsplit('.').next().unwrap_or_default()
+}
+
+/// Returns a value in `0..1` that depends only on `row`.
+pub(crate) fn get_random_value(row: usize) -> f64 {
+    xxh3_64(&row.to_le_bytes()) as f64 / u64::MAX as f64
 }
 
 /// Rounds `vector` to `f16`, as it is stored. Where thousands of rows are almost

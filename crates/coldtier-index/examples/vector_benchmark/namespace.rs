@@ -3,16 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use coldtier_index::model::*;
-use coldtier_index::plan::{DataLocation, Plan, Round, SegmentCache, SegmentName};
+use coldtier_index::plan::{DataLocation, Plan, Reader, Round, SegmentCache, SegmentName};
+use coldtier_index::query::{execute_query, find_matches};
 use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
-use coldtier_index::vector::{Neighbor, VectorSearch, search_vectors};
-use fixedbitset::FixedBitSet;
+use coldtier_index::vector::{VectorSearch, search_vectors};
 use half::f16;
 
-use crate::corpus::Corpus;
+use crate::corpus::{Corpus, get_language, get_random_value};
 
 /// Segment data, by the nonce of the segment's name.
 pub(crate) struct SegmentData(Vec<Bytes>);
@@ -48,6 +48,9 @@ impl Namespace {
                 let attributes = vec![
                     (AttributeId(0), Value::Vector(Vector::F16(vector))),
                     (AttributeId(1), Value::String(corpus.texts[row].clone())),
+                    (AttributeId(2), Value::String(corpus.paths[row].clone())),
+                    (AttributeId(3), Value::String(get_language(&corpus.paths[row]).into())),
+                    (AttributeId(4), Value::Float(get_random_value(row))),
                 ];
                 builder.add(&Document { id: Id::Uint(row as u64), attributes })?;
             }
@@ -65,31 +68,59 @@ impl Namespace {
         Ok(Self { snapshot, data: Arc::new(SegmentData(all_data)), rows: all_rows })
     }
 
-    /// Returns, for each segment, the ordinals of the corpus rows for which `is_match` is true.
-    pub(crate) fn select_rows(&self, is_match: &[bool]) -> Vec<FixedBitSet> {
-        let select_ordinals = |rows: &Vec<usize>| {
-            (0..).zip(rows).filter(|(_, row)| is_match[**row]).map(|(ordinal, _)| ordinal).collect()
-        };
-        self.rows.iter().map(select_ordinals).collect()
+    /// Deletes the corpus rows for which `is_deleted` is true.
+    pub(crate) fn delete_rows(&mut self, is_deleted: impl Fn(usize) -> bool) {
+        for (live, rows) in self.snapshot.segments.iter_mut().zip(&self.rows) {
+            let ordinals = (0..).zip(rows).filter(|(_, row)| is_deleted(**row));
+            *live = live.without_rows(&ordinals.map(|(ordinal, _)| ordinal).collect());
+        }
     }
 
-    /// Searches with the bytes of `cache`, and returns the rounds that fetched the others.
-    pub(crate) fn search(
+    fn run_plan<T, F: Future<Output = Result<T, IndexError>> + Send>(
         &self,
         cache: Arc<dyn SegmentCache>,
-        vector: &[f32],
-        top_k: usize,
-        matches: Option<Vec<FixedBitSet>>,
-    ) -> Result<(Vec<Neighbor>, Vec<Round>)> {
+        create_future: impl FnOnce(Reader) -> F,
+    ) -> Result<(T, Vec<Round>)> {
+        let plan = Plan::new(cache, create_future);
+        let (result, rounds) = plan.run(|name, range| self.data.read_range(name, range));
+        Ok((result?, rounds))
+    }
+
+    /// Returns the live corpus rows that match `filter`.
+    pub(crate) fn list_matches(&self, filter: &Filter) -> Result<Vec<usize>> {
+        let find = |reader| async move { find_matches(&self.snapshot, &reader, filter).await };
+        let matches = self.run_plan(self.data.clone(), find)?.0;
+        let segments = matches.iter().zip(&self.rows);
+        Ok(segments
+            .flat_map(|(ordinals, rows)| ordinals.iter().map(|o| rows[o as usize]))
+            .collect())
+    }
+
+    /// Returns the corpus rows of a result, and the rounds that fetched what `cache` lacks.
+    pub(crate) fn run_request(
+        &self,
+        cache: Arc<dyn SegmentCache>,
+        request: &QueryRequest,
+    ) -> Result<(Vec<usize>, Vec<Round>)> {
+        let execute = |reader| async move { execute_query(&self.snapshot, &reader, request).await };
+        let (response, rounds) = self.run_plan(cache, execute)?;
+        let [QueryResult::Rows(rows)] = &response.results[..] else { bail!("expected rows") };
+        let get_row = |row: &ResultRow| match row.id {
+            Id::Uint(id) => Ok(id as usize),
+            _ => bail!("id {} is not a uint", row.id),
+        };
+        Ok((rows.iter().map(get_row).collect::<Result<_>>()?, rounds))
+    }
+
+    /// Runs only the vector search, with a full cache and no filter.
+    pub(crate) fn run_search(&self, vector: &[f32], top_k: usize) -> Result<()> {
         let metric = DistanceMetric::CosineDistance;
         let search =
             VectorSearch { attribute_id: AttributeId(0), vector, metric, top_k, is_exact: false };
-        let plan = Plan::new(cache, |reader| async move {
-            self.snapshot.segments.iter().for_each(|live| live.segment.request_row_index(&reader));
-            search_vectors(&self.snapshot, &reader, &search, async { Ok(matches) }).await
-        });
-        let (neighbors, rounds) = plan.run(|name, range| self.data.read_range(name, range));
-        Ok((neighbors?, rounds))
+        let find = |reader| async move {
+            search_vectors(&self.snapshot, &reader, &search, async { Ok(None) }).await
+        };
+        self.run_plan(self.data.clone(), find).map(drop)
     }
 }
 
@@ -99,10 +130,13 @@ fn create_schema(dimension_count: u32) -> Schema {
     let types = [
         ("vector", ValueType::Vector(vector_type)),
         ("text", ValueType::Scalar(ScalarType::String)),
+        ("path", ValueType::Scalar(ScalarType::String)),
+        ("language", ValueType::Scalar(ScalarType::String)),
+        ("random", ValueType::Scalar(ScalarType::Float)),
     ];
     let create_attribute = |((name, value_type), id): ((&str, ValueType), u32)| {
         let id = AttributeId(id);
-        let (filterable, glob, regex) = (false, false, false);
+        let (filterable, glob, regex) = (id.0 >= 2, false, false);
         (name.to_owned(), Attribute { id, value_type, filterable, full_text: None, glob, regex })
     };
     let attributes = types.into_iter().zip(0..).map(create_attribute).collect();

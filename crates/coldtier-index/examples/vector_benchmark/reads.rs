@@ -1,0 +1,30 @@
+//! The storage requests of a round, by a simple model of the storage planner.
+
+use coldtier_index::plan::Round;
+
+const PAGE_LENGTH: u64 = 4096;
+const REQUEST_LENGTH_MAX: u64 = 1_350_000;
+const GAP_LENGTH_MAX: u64 = 100_000;
+
+/// Returns the number of requests of `round`, and their bytes.
+pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
+    let (mut request_count, mut byte_count) = (0, 0);
+    for ranges in round.values() {
+        let mut extents = ranges.clone();
+        extents.sort_by_key(|range| range.start);
+        extents.dedup_by(|next, extent| {
+            let is_merged = next.start <= extent.end + GAP_LENGTH_MAX;
+            if is_merged {
+                extent.end = extent.end.max(next.end);
+            }
+            is_merged
+        });
+        for extent in extents {
+            let length =
+                (extent.end.div_ceil(PAGE_LENGTH) - extent.start / PAGE_LENGTH) * PAGE_LENGTH;
+            request_count += length.div_ceil(REQUEST_LENGTH_MAX);
+            byte_count += length;
+        }
+    }
+    (request_count, byte_count)
+}
