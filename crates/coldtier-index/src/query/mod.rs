@@ -18,6 +18,7 @@ mod fusion;
 mod grouping;
 mod highlight;
 mod hits;
+mod neighbors;
 mod projection;
 mod query_tokens;
 mod ranking;

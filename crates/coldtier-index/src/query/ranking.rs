@@ -5,15 +5,14 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
-use super::filter::{Candidates, read_matches};
+use super::filter::Candidates;
 use super::hits::{self, Hit, IdSource};
-use super::row_set::RowSet;
+use super::neighbors::{find_neighbors, find_staged_neighbors, sort_neighbors};
 use super::score::Scorer;
 use super::sort::sort_rows;
 use super::values::{read_key_tuples, request_small_fields};
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
-use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
-use crate::vector::{VectorSearch, search_vectors};
+use crate::model::{LimitPerKey, Ranking, Result, RowQuery};
 
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
@@ -56,6 +55,10 @@ pub(super) async fn rank_rows(
         }
     };
     hits.drain(..query.offset.min(hits.len()));
+    let may_span_stages = query.offset > 0 || query.limit_per_key.is_some();
+    if may_span_stages && matches!(query.ranking, Ranking::ApproximateNearest(_)) {
+        return sort_neighbors(context, hits).await;
+    }
     Ok(hits)
 }
 
@@ -73,18 +76,13 @@ async fn find_first_hits(
 ) -> Result<Vec<Hit>> {
     let filter = query.filter.as_ref();
     let mut hits = match &query.ranking {
-        Ranking::ApproximateNearest(vector) | Ranking::ExactNearest(vector) => {
-            let is_exact = matches!(query.ranking, Ranking::ExactNearest(_));
-            // Every row has the same cosine distance from the zero vector, and no row is read.
-            let is_zero = vector.vector.iter().all(|&element| element == 0.0);
-            if is_zero {
-                hits::request_id_ranks(context);
-            }
-            let mut hits = find_neighbors(context, vector, filter, count, is_exact).await?;
-            if is_zero {
-                hits = hits::order_ties_by_id_rank(context, &hits, count).await?;
-            }
-            hits::order_ties_by_id(context, &hits, IdSource::Rows, |group| group.len() > 1).await?
+        Ranking::ApproximateNearest(vector) => {
+            let factor = if query.limit_per_key.is_some() { CANDIDATE_GROWTH_FACTOR } else { 1 };
+            let stage_length = RESULT_ROW_COUNT_MAX.min(factor * query.limit);
+            find_staged_neighbors(context, vector, filter, stage_length, count).await?
+        }
+        Ranking::ExactNearest(vector) => {
+            find_neighbors(context, vector, filter, count, true).await?
         }
         Ranking::Attributes(keys) => {
             let hits = sort_rows(context, keys, filter, count).await?;
@@ -126,36 +124,6 @@ async fn order_ties(
         hits::read_rows(context, slice_hits(&hits, prefetch_range)),
     )?;
     Ok(ordered_hits)
-}
-
-async fn find_neighbors(
-    context: Context<'_>,
-    query: &VectorQuery,
-    filter: Option<&Filter>,
-    count: usize,
-    is_exact: bool,
-) -> Result<Vec<Hit>> {
-    let attribute = context.find_attribute(&query.attribute)?;
-    let search = VectorSearch {
-        attribute_id: attribute.get_definition()?.id,
-        vector: &query.vector,
-        metric: attribute.get_vector_type()?.metric,
-        top_k: count,
-        is_exact,
-    };
-    let matches = async {
-        if filter.is_none() {
-            return Ok(None);
-        }
-        Ok(Some(read_matches(context, filter).await?.into_iter().map(RowSet::into_bits).collect()))
-    };
-    let neighbors = search_vectors(context.snapshot, context.reader, &search, matches).await?;
-    let hits = neighbors.into_iter().map(|neighbor| Hit {
-        segment_index: neighbor.segment_index,
-        ordinal: neighbor.ordinal,
-        score: neighbor.distance,
-    });
-    Ok(hits.collect())
 }
 
 /// Returns the first `count` hits that satisfy `limit_per_key`, by ranking more candidates until

@@ -8,6 +8,7 @@ use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::Result;
 use crate::plan::try_join_all;
 use crate::vector::depth::NEIGHBOR_COUNTS;
+use crate::vector::simd::Simd;
 use crate::vector::space::convert_to_squared_distance;
 
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
@@ -37,6 +38,17 @@ const DEFAULT_TEMPERATURE_RATIO: f32 = 0.025;
 /// pass probes for this multiple of their count. See `journal/filters.md`.
 const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
 
+/// From this many rows that tie with the last neighbor, further ones may lie in other clusters or
+/// beyond the bounds. Fewer equal vectors share a cluster and an estimate.
+const SCATTERED_TIE_COUNT_MIN: usize = 20;
+
+/// A search for further ties probes for this multiple of the rows found so far.
+const TIE_GROWTH_FACTOR: usize = 8;
+const TIE_ERROR_COUNT: f32 = 5.0;
+
+/// The rounding error of an estimated distance, relative to it and to the query's norm.
+const ROUNDING_ERROR_RATIO: f32 = 1e-5;
+
 /// The parameters of one selection of candidates.
 struct Pass {
     /// The number of neighbors for which clusters and candidates are chosen.
@@ -47,6 +59,8 @@ struct Pass {
     threshold: f32,
     /// Whether the probe may omit isolated clusters.
     may_drop_clusters: bool,
+    /// Whether every row that may be within `threshold` is a candidate.
+    is_unlimited: bool,
 }
 
 /// The outcome of one selection of candidates.
@@ -63,28 +77,55 @@ struct Candidates {
     temperature: Option<f32>,
 }
 
-/// Returns the nearest rows to the normalized `query`, zero vectors excepted.
-///
-/// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
-/// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
-/// largest errors. The exact distances then refute its threshold, and give a second pass a true one.
+/// Returns the nearest rows to the normalized `query` and their ties, zero vectors excepted.
 pub(super) async fn search_approximately(
     rows: &[MatchingRows<'_>],
     search: &VectorSearch<'_>,
     query: &[f32],
 ) -> Result<Vec<Neighbor>> {
-    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
     let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
-    if match_count / 2 <= neighbor_count {
+    if match_count / 2 <= search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN) {
         let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
         return score_positions(rows, positions.collect(), search).await;
     }
+    let mut neighbors = find_nearest(rows, search, query).await?;
+    let mut probed_count = 0;
+    while let Some(first_tie) = neighbors.iter().nth_back(SCATTERED_TIE_COUNT_MIN - 1)
+        && neighbors.last().is_some_and(|last| last.distance == first_tie.distance)
+        && 2 * neighbors.len() > probed_count
+    {
+        probed_count = TIE_GROWTH_FACTOR * neighbors.len();
+        let distance = convert_to_squared_distance(search.metric, first_tie.distance).sqrt();
+        let query_norm = Simd::detect().compute_dot_product(query, query).sqrt();
+        let pass = Pass {
+            neighbor_count: probed_count,
+            error_count: TIE_ERROR_COUNT,
+            threshold: (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2),
+            may_drop_clusters: false,
+            is_unlimited: true,
+        };
+        neighbors = extend_neighbors(rows, search, query, &pass, neighbors).await?;
+    }
+    Ok(neighbors)
+}
 
+/// Returns the nearest rows, in one pass or two.
+///
+/// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
+/// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
+/// largest errors. The exact distances then refute its threshold, and give a second pass a true one.
+async fn find_nearest(
+    rows: &[MatchingRows<'_>],
+    search: &VectorSearch<'_>,
+    query: &[f32],
+) -> Result<Vec<Neighbor>> {
+    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
     let pass = Pass {
         neighbor_count,
         error_count: FIRST_PASS_ERROR_COUNT,
         threshold: f32::INFINITY,
         may_drop_clusters: true,
+        is_unlimited: false,
     };
     let mut candidates = select_candidates(rows, query, &pass).await?;
     let dense_ratio =
@@ -125,14 +166,26 @@ pub(super) async fn search_approximately(
         error_count: SECOND_PASS_ERROR_COUNT,
         threshold: get_squared_distance(last_rank),
         may_drop_clusters: false,
+        is_unlimited: false,
     };
-    let positions = select_candidates(rows, query, &pass).await?.positions;
-    let mut merged = score_positions(rows, positions, search).await?;
-    // The second pass may reject a row of the first, whose distance is the threshold itself.
-    merged.extend(neighbors);
-    retain_nearest(&mut merged, usize::MAX);
-    merged.dedup();
-    Ok(merged)
+    extend_neighbors(rows, search, query, &pass, neighbors).await
+}
+
+/// Returns the nearest of `neighbors` and of the candidates of a further `pass`.
+async fn extend_neighbors(
+    rows: &[MatchingRows<'_>],
+    search: &VectorSearch<'_>,
+    query: &[f32],
+    pass: &Pass,
+    mut neighbors: Vec<Neighbor>,
+) -> Result<Vec<Neighbor>> {
+    let positions = select_candidates(rows, query, pass).await?.positions;
+    // The pass may reject an earlier row, whose distance is the threshold itself.
+    neighbors.extend(score_positions(rows, positions, search).await?);
+    retain_nearest(&mut neighbors, usize::MAX);
+    neighbors.dedup();
+    retain_nearest(&mut neighbors, search.top_k);
+    Ok(neighbors)
 }
 
 /// Scans all segments against one threshold.
@@ -152,7 +205,8 @@ async fn select_candidates(
     let is_opposed = probes.iter().flatten().any(|probe| probe.is_opposed);
     let temperature =
         probes.iter().flatten().filter_map(|probe| probe.temperature).reduce(f32::max);
-    let mut collector = CandidateCollector::new(pass.neighbor_count, pass.threshold);
+    let collected_count = if pass.is_unlimited { usize::MAX } else { pass.neighbor_count };
+    let mut collector = CandidateCollector::new(collected_count, pass.threshold);
     let mut positions = Vec::with_capacity(rows.len());
     for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
         let mut unscanned = rows.list_scored_positions(rows.column.index.header.clustered_count);

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod generator;
+mod paging;
 mod properties;
 mod reference;
 mod rounds;

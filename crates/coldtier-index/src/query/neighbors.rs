@@ -1,0 +1,94 @@
+//! Vector rankings, as one sequence of rows that all pages of the same size share.
+//!
+//! A deeper approximate search finds rows that a shallower one missed, which would shift rows of
+//! one page into the next. So the sequence is built in *stages*: each searches twice as deep as the
+//! previous one, and appends the nearest rows that the sequence lacks.
+
+use std::iter::successors;
+
+use rustc_hash::FxHashSet;
+
+use super::context::Context;
+use super::filter::read_matches;
+use super::hits::{self, Hit, IdSource};
+use super::row_set::RowSet;
+use crate::model::limits::RESULT_ROW_COUNT_MAX;
+use crate::model::{Filter, Result, VectorQuery};
+use crate::plan::try_join_all;
+use crate::vector::{VectorSearch, search_vectors};
+
+/// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
+const DECODED_TIE_COUNT_MAX: usize = 1024;
+
+/// Returns the first `count` hits of the sequence whose first stage has `stage_length` rows. Only
+/// the hits of one stage are in order of distance.
+pub(super) async fn find_staged_neighbors(
+    context: Context<'_>,
+    query: &VectorQuery,
+    filter: Option<&Filter>,
+    stage_length: usize,
+    count: usize,
+) -> Result<Vec<Hit>> {
+    let get_next_end =
+        |&end: &usize| (end < count).then(|| (2 * end).clamp(1, RESULT_ROW_COUNT_MAX.max(count)));
+    let stage_ends: Vec<_> = successors(Some(stage_length), get_next_end).collect();
+    let searches = stage_ends.iter().map(|&end| find_neighbors(context, query, filter, end, false));
+    let mut stages = try_join_all(searches).await?;
+    let mut hits = stages.remove(0);
+    for (stage, &end) in stages.into_iter().zip(&stage_ends[1..]) {
+        let get_row = |hit: &Hit| (hit.segment_index, hit.ordinal);
+        let earlier_rows: FxHashSet<_> = hits.iter().map(get_row).collect();
+        hits.extend(stage.into_iter().filter(|hit| !earlier_rows.contains(&get_row(hit))));
+        hits.truncate(end);
+    }
+    hits.truncate(count);
+    Ok(hits)
+}
+
+/// Sorts `hits` by distance and then by id.
+pub(super) async fn sort_neighbors(context: Context<'_>, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
+    hits.sort_by(|a, b| a.score.total_cmp(&b.score));
+    hits::order_ties_by_id(context, &hits, IdSource::Rows, |group| group.len() > 1).await
+}
+
+/// Returns the `count` nearest hits of one search, with ties in ascending order of id.
+pub(super) async fn find_neighbors(
+    context: Context<'_>,
+    query: &VectorQuery,
+    filter: Option<&Filter>,
+    count: usize,
+    is_exact: bool,
+) -> Result<Vec<Hit>> {
+    let attribute = context.find_attribute(&query.attribute)?;
+    let search = VectorSearch {
+        attribute_id: attribute.get_definition()?.id,
+        vector: &query.vector,
+        metric: attribute.get_vector_type()?.metric,
+        top_k: count,
+        is_exact,
+    };
+    // Every row has the same cosine distance from the zero vector, and no row is read.
+    let is_zero = query.vector.iter().all(|&element| element == 0.0);
+    if is_zero {
+        hits::request_id_ranks(context);
+    }
+    let matches = async {
+        if filter.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(read_matches(context, filter).await?.into_iter().map(RowSet::into_bits).collect()))
+    };
+    let neighbors = search_vectors(context.snapshot, context.reader, &search, matches).await?;
+    let hits = neighbors.into_iter().map(|neighbor| Hit {
+        segment_index: neighbor.segment_index,
+        ordinal: neighbor.ordinal,
+        score: neighbor.distance,
+    });
+    let mut hits: Vec<_> = hits.collect();
+    if is_zero || hits.len().saturating_sub(count) > DECODED_TIE_COUNT_MAX {
+        hits = hits::order_ties_by_id_rank(context, &hits, count).await?;
+    }
+    let mut hits = sort_neighbors(context, hits).await?;
+    hits.truncate(count);
+    Ok(hits)
+}
