@@ -8,6 +8,7 @@ use crate::compaction::Compactor;
 use crate::maintenance::MaintenanceTimers;
 use crate::query_memory::QueryMemory;
 use crate::registry::Registry;
+use crate::snapshot_pins::SnapshotPins;
 use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership, sweep};
 
 /// The namespaces of one node.
@@ -22,6 +23,7 @@ pub struct Engine {
     pub(crate) compactor: Compactor,
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
+    pub(crate) snapshot_pins: SnapshotPins,
 }
 
 impl Engine {
@@ -39,6 +41,7 @@ impl Engine {
             compactor: Compactor::new(config.compaction_concurrency),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
+            snapshot_pins: SnapshotPins::default(),
             config,
             runtime,
             storage,

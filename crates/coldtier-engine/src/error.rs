@@ -27,6 +27,9 @@ pub enum EngineError {
         /// The version in storage.
         current: u64,
     },
+    /// A query asked for a snapshot that is neither current nor pinned on this node.
+    #[error("snapshot_version {0} is not pinned: its pin has expired, or the namespace has moved")]
+    SnapshotExpired(u64),
     /// Compaction did not make room for the write before its deadline.
     #[error("namespace '{0}' has too many writes awaiting compaction")]
     CompactionBehind(NamespaceName),

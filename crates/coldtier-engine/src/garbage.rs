@@ -25,7 +25,7 @@ impl Engine {
     }
 
     /// If a collection is due, deletes the garbage that has outlived its grace period, and then
-    /// removes it from the head.
+    /// removes it from the head. An object of a pinned snapshot starts another grace period.
     pub(crate) async fn collect_garbage(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -39,10 +39,12 @@ impl Engine {
             self.get_remaining_time(garbage.replaced_at_ms, self.config.garbage_grace_period)
                 .is_zero()
         };
-        let objects: Vec<_> =
-            log.garbage.iter().filter(|g| is_expired(g)).map(|g| g.object).collect();
+        let pinned =
+            self.snapshot_pins.list_objects(&namespace.name, log.incarnation, self.runtime.now());
+        let expired = log.garbage.iter().filter(|g| is_expired(g)).map(|g| g.object);
+        let objects: Vec<_> = expired.filter(|object| !pinned.contains(object)).collect();
         self.delete_objects(&namespace.name, objects.clone(), context).await?;
-        self.commit(namespace, Arc::new(GarbageRemoval { objects }), None).await.map(drop)
+        self.commit(namespace, Arc::new(GarbageRemoval { objects, pinned }), None).await.map(drop)
     }
 
     /// Deletes the objects of `segments` in the background. Their commit must have definitely
@@ -79,15 +81,19 @@ impl Engine {
     }
 }
 
-/// Removes deleted objects from the head's garbage.
+/// Removes deleted objects from the head's garbage, and restarts the grace period of pinned ones.
 struct GarbageRemoval {
     objects: Vec<ObjectName>,
+    pinned: Vec<ObjectName>,
 }
 
 #[async_trait]
 impl Mutation for GarbageRemoval {
-    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         head.log.garbage.retain(|garbage| !self.objects.contains(&garbage.object));
+        for garbage in head.log.garbage.iter_mut().filter(|g| self.pinned.contains(&g.object)) {
+            garbage.replaced_at_ms = scope.now_ms;
+        }
         Ok(WriteOutcome::default())
     }
 }

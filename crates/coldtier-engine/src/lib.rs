@@ -31,6 +31,7 @@ mod recall;
 mod registry;
 mod replication;
 mod segment_writer;
+mod snapshot_pins;
 mod sweep;
 mod trim;
 mod types;

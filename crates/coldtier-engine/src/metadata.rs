@@ -11,6 +11,14 @@ impl Engine {
     /// Describes the current state of namespace `name`.
     pub async fn get_metadata(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
         let stored = self.get_current_head(name).await?;
+        self.describe_head(name, &stored)
+    }
+
+    pub(crate) fn describe_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        stored: &StoredHead,
+    ) -> Result<NamespaceMetadata> {
         let (log, contents) = (&stored.head.log, stored.head.get_contents(name)?);
         let unsettled = policy::select_idle_inputs(contents, &self.config);
         if !unsettled.is_empty() {

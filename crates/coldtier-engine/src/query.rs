@@ -26,7 +26,10 @@ impl Engine {
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {
-            let loaded = self.load_head(&namespace, consistency, &context).await?;
+            let mut loaded = self.load_head(&namespace, consistency, &context).await?;
+            if let Some(version) = consistency.pinned_version {
+                loaded.stored = self.renew_pin(name, version, loaded.stored)?;
+            }
             // The queries that share the read of a head resume in any order.
             context.follows_other_query =
                 loaded.round_trip_count > 0 && context.counters.get_request_count() == 0;
@@ -63,6 +66,9 @@ impl Engine {
             }
             if !self.reload_if_collected(&namespace, &loaded.stored, &error, &context).await? {
                 return Err(error);
+            }
+            if let Some(version) = consistency.pinned_version {
+                self.snapshot_pins.remove_pin(name, version);
             }
             storage_round_trips += 1;
         }

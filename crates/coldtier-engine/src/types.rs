@@ -22,6 +22,8 @@ pub struct Consistency {
     pub min_snapshot_version: u64,
     /// A head with this sequence includes every write acknowledged before the read arrived.
     pub confirmed_sequence: Option<u64>,
+    /// Makes a query read exactly this snapshot. See [`crate::Engine::pin_snapshot`].
+    pub pinned_version: Option<u64>,
 }
 
 /// The conditions under which a write may commit. Dropping the write's future withdraws it, unless

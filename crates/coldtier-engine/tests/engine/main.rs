@@ -8,4 +8,5 @@ mod harness;
 mod lifecycle;
 mod oracle;
 mod replication;
+mod snapshot_pins;
 mod writes;

@@ -30,6 +30,8 @@ pub(crate) enum ErrorKind {
     BodyTimeout,
     /// An index that the query needs is still being built.
     IndexNotReady,
+    /// The query's snapshot is no longer pinned.
+    SnapshotExpired,
     /// The request's body exceeds a size limit.
     BodyTooLarge,
     /// The body is JSON of the wrong shape.
@@ -56,6 +58,7 @@ impl ErrorKind {
             Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
             Self::IndexNotReady => (StatusCode::CONFLICT, "index_not_ready"),
+            Self::SnapshotExpired => (StatusCode::GONE, "snapshot_expired"),
             Self::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             Self::WrongShape => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_shape"),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
@@ -104,6 +107,7 @@ impl From<EngineError> for ApiError {
             EngineError::InvalidRequest(_)
             | EngineError::VersionNotReached { .. }
             | EngineError::Index(IndexError::InvalidRequest(_)) => ErrorKind::InvalidRequest,
+            EngineError::SnapshotExpired(_) => ErrorKind::SnapshotExpired,
             EngineError::ReadOnly(_) => ErrorKind::Forbidden,
             EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,

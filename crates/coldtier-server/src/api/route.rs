@@ -35,6 +35,8 @@ pub(crate) enum NamespaceOperation {
     Delete,
     Query,
     ExplainQuery,
+    PinSnapshot,
+    QuerySnapshot,
     MeasureRecall,
     GetMetadata,
     UpdateMetadata,
@@ -56,11 +58,13 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 7] = [
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 12] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 14] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
     ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
+    ("POST", "v2", &["pin_snapshot"], NamespaceOperation::PinSnapshot),
+    ("POST", "v2", &["query_snapshot"], NamespaceOperation::QuerySnapshot),
     ("POST", "v1", &["_debug", "recall"], NamespaceOperation::MeasureRecall),
     ("GET", "v1", &["metadata"], NamespaceOperation::GetMetadata),
     ("GET", "v2", &["metadata"], NamespaceOperation::GetMetadata),
@@ -127,7 +131,8 @@ impl Route {
             Self::ListNamespaces
             | Self::Namespace(
                 _,
-                Query | ExplainQuery | MeasureRecall | GetMetadata | GetSchema | WarmCache,
+                Query | ExplainQuery | PinSnapshot | QuerySnapshot | MeasureRecall | GetMetadata
+                | GetSchema | WarmCache,
             ) => Some(Permission::Read),
         }
     }
@@ -147,6 +152,8 @@ impl Route {
             Self::Namespace(_, Delete) => "delete_namespace",
             Self::Namespace(_, Query) => "query",
             Self::Namespace(_, ExplainQuery) => "explain_query",
+            Self::Namespace(_, PinSnapshot) => "pin_snapshot",
+            Self::Namespace(_, QuerySnapshot) => "query_snapshot",
             Self::Namespace(_, MeasureRecall) => "measure_recall",
             Self::Namespace(_, GetMetadata) => "get_metadata",
             Self::Namespace(_, UpdateMetadata) => "update_metadata",

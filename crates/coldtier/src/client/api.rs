@@ -76,6 +76,23 @@ impl ApiClient {
         self.send_request(request.json(query)).await
     }
 
+    /// Returns the metadata of the pinned snapshot.
+    pub(super) async fn pin_snapshot(&self, namespace: &str) -> Result<Value> {
+        let path = ["v2", "namespaces", namespace, "pin_snapshot"];
+        parse_response(&self.send_request(self.build_request(Method::POST, &path)?).await?)
+    }
+
+    pub(super) async fn query_snapshot(
+        &self,
+        namespace: &str,
+        snapshot_version: &Value,
+        query: &Value,
+    ) -> Result<Bytes> {
+        let path = ["v2", "namespaces", namespace, "query_snapshot"];
+        let request = self.build_request(Method::POST, &path)?.json(query);
+        self.send_request(request.query(&[("snapshot_version", snapshot_version)])).await
+    }
+
     /// The idempotency key makes a retry safe after an unknown outcome.
     pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Bytes> {
         let request = self

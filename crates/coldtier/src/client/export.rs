@@ -6,16 +6,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use reqwest::StatusCode;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::api::{ApiClient, ConnectionArgs, parse_response};
+use super::api::{ApiClient, ApiError, ConnectionArgs, parse_response};
 use super::format::{FileFormat, STANDARD_STREAM};
 use super::parquet_writer::ParquetWriter;
 use super::{create_progress_bar, parse_json};
 
 const PAGE_ROW_COUNT: usize = 2000;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// A rolling deploy can move a namespace several times, and each move can end its pin.
+const RESTART_COUNT_MAX: usize = 5;
 
 /// Part of the error for a response above its size limit.
 const RESULT_SIZE_MESSAGE: &str = "the returned attributes exceed";
@@ -41,32 +45,43 @@ pub(crate) struct ExportArgs {
 struct Page<'a> {
     #[serde(borrow)]
     rows: Vec<&'a RawValue>,
-    snapshot_version: u64,
 }
 
 pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
-    let client = ApiClient::new(args.connection)?;
-    let metadata = client.get_metadata(&args.namespace).await?;
-    if let Some(path) = &args.schema_output {
-        fs::write(path, format!("{:#}\n", metadata["schema"]))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    let format = args.format.unwrap_or(FileFormat::infer_from_path(&args.file));
-    let write_to = |output| write_rows(&client, &args.namespace, &metadata, format, output);
-    let create_file = |path: &Path| {
-        File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    let ExportArgs { namespace, file, format, schema_output, connection } = args;
+    let client = ApiClient::new(connection)?;
+    let format = format.unwrap_or(FileFormat::infer_from_path(&file));
+    let write_snapshot = async |path: &Path| {
+        let metadata = client.pin_snapshot(&namespace).await?;
+        if let Some(path) = &schema_output {
+            fs::write(path, format!("{:#}\n", metadata["schema"]))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        write_rows(&client, &namespace, &metadata, format, open_output(path)?).await
     };
-    if args.file == *STANDARD_STREAM {
-        return write_to(Box::new(io::stdout())).await;
-    }
-    if args.file.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return write_to(Box::new(create_file(&args.file)?)).await;
+    if file == *STANDARD_STREAM || file.symlink_metadata().is_ok_and(|entry| !entry.is_file()) {
+        return write_snapshot(&file).await;
     }
     // A failed export must neither replace an earlier file nor leave one that looks complete.
-    let partial_path = args.file.with_added_extension("partial");
-    write_to(Box::new(create_file(&partial_path)?)).await?;
-    fs::rename(&partial_path, &args.file)
+    let partial_path = file.with_added_extension("partial");
+    let mut restart_count = 0;
+    while let Err(error) = write_snapshot(&partial_path).await {
+        let status = error.downcast_ref::<ApiError>().map(|error| error.status);
+        if status != Some(StatusCode::GONE) || restart_count == RESTART_COUNT_MAX {
+            return Err(error);
+        }
+        eprintln!("warning: {error}; restarting the export");
+        restart_count += 1;
+    }
+    fs::rename(&partial_path, &file)
         .with_context(|| format!("cannot rename {}", partial_path.display()))
+}
+
+fn open_output(path: &Path) -> Result<Box<dyn Write + Send>> {
+    if path == STANDARD_STREAM {
+        return Ok(Box::new(io::stdout()));
+    }
+    Ok(Box::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?))
 }
 
 async fn write_rows(
@@ -95,10 +110,15 @@ async fn write_rows(
 }
 
 /// Sends `query`, and halves its `top_k` while the page exceeds the size limit of a response.
-async fn fetch_page(client: &ApiClient, namespace: &str, query: &mut Value) -> Result<Bytes> {
+async fn fetch_page(
+    client: &ApiClient,
+    namespace: &str,
+    snapshot_version: &Value,
+    query: &mut Value,
+) -> Result<Bytes> {
     loop {
         let row_count = query["top_k"].as_u64().unwrap_or_default();
-        match client.send_query(namespace, query).await {
+        match client.query_snapshot(namespace, snapshot_version, query).await {
             Err(error) if row_count > 1 && format!("{error:#}").contains(RESULT_SIZE_MESSAGE) => {
                 query["top_k"] = json!(row_count / 2);
             }
@@ -107,7 +127,7 @@ async fn fetch_page(client: &ApiClient, namespace: &str, query: &mut Value) -> R
     }
 }
 
-/// Visits all rows in order of id. Each page is its own strongly consistent query.
+/// Visits the rows of the pinned snapshot that `metadata` describes, in order of id.
 async fn scan_pages(
     client: &ApiClient,
     namespace: &str,
@@ -122,27 +142,18 @@ async fn scan_pages(
         "include_attributes": true,
         "vector_encoding": vector_encoding,
     });
-    let mut first_version = None;
-    let (first_version, last_version) = loop {
-        let body = fetch_page(client, namespace, &mut query).await?;
-        let Page { rows, snapshot_version } = parse_response(&body)?;
-        let first_version = *first_version.get_or_insert(snapshot_version);
+    let snapshot_version = &metadata["snapshot_version"];
+    loop {
+        let body = fetch_page(client, namespace, snapshot_version, &mut query).await?;
+        let Page { rows } = parse_response(&body)?;
         write_page(&rows)?;
         progress_bar.inc(rows.len() as u64);
         progress_bar.set_message(format!("{} rows", progress_bar.position()));
-        let Some(last_row) = rows.last().filter(|_| query["top_k"] == rows.len()) else {
-            break (first_version, snapshot_version);
-        };
+        let Some(last_row) = rows.last().filter(|_| query["top_k"] == rows.len()) else { break };
         query["filters"] = json!(["id", "Gt", parse_json(last_row.get())?["id"]]);
-    };
+    }
     let row_count = progress_bar.position();
     progress_bar.finish_and_clear();
-    eprintln!("Exported {row_count} rows of {namespace} at snapshot_version {first_version}.");
-    if last_version != first_version {
-        eprintln!(
-            "warning: snapshot_version rose to {last_version} during the export, so the file mixes \
-             snapshots; to avoid that, export a copy made with copy_from_namespace"
-        );
-    }
+    eprintln!("Exported {row_count} rows of {namespace} at snapshot_version {snapshot_version}.");
     Ok(())
 }

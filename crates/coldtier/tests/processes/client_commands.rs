@@ -1,6 +1,7 @@
 //! `import`, `export`, `query`, `inspect` and `status` against a running node.
 
-use std::process::{Command, Output};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
 
 use coldtier_bench::LocalCluster;
 use coldtier_simstore::{Fault, FaultKind};
@@ -21,11 +22,15 @@ impl Shell {
         std::fs::write(self.0.get_data_directory().join(name), content.to_string()).unwrap();
     }
 
-    fn run_command(&self, command_line: &str) -> Output {
+    fn build_command(&self, command_line: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(command_line.split(' ')).current_dir(self.0.get_data_directory());
         command.env("COLDTIER_URL", &self.0.get_node_urls()[0]).env("NO_PROXY", "*");
-        command.output().unwrap()
+        command
+    }
+
+    fn run_command(&self, command_line: &str) -> Output {
+        self.build_command(command_line).output().unwrap()
     }
 
     fn get_output(&self, command_line: &str) -> String {
@@ -119,6 +124,29 @@ async fn an_empty_namespace_survives_export_and_import() {
     shell.get_output("export first empty.parquet");
     shell.get_output("import second empty.parquet");
     assert_contains(&shell.get_output("inspect second"), "[2]f16");
+}
+
+#[tokio::test]
+async fn an_export_has_one_snapshot_while_rows_and_schema_change() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let create_row = |id, attribute: &str| json!({"id": id, attribute: "x".repeat(200)});
+    let import_rows = |row_count, attribute| {
+        let lines = (0..row_count).map(|id| format!("{}\n", create_row(id, attribute)));
+        shell.write_file("rows.jsonl", String::from_iter(lines));
+        shell.get_output("import busy rows.jsonl");
+    };
+    import_rows(5000, "first");
+
+    // The first page exceeds the pipe's buffer, so the export blocks before its second query.
+    let mut export = shell.build_command("export busy").stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = BufReader::new(export.stdout.take().unwrap());
+    output.fill_buf().unwrap();
+    import_rows(6000, "second");
+
+    let rows = output.lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    assert!(rows.eq((0..5000).map(|id| create_row(id, "first"))));
+    assert!(export.wait().unwrap().success());
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ pub(crate) const EVENTUAL: Consistency = Consistency {
     max_staleness: Some(STALENESS_MAX),
     min_snapshot_version: 0,
     confirmed_sequence: None,
+    pinned_version: None,
 };
 
 /// An engine, and the namespace that its methods address.

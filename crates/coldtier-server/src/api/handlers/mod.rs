@@ -17,6 +17,7 @@ use futures::future::{BoxFuture, FutureExt};
 use http::request::Parts;
 use http::{HeaderValue, header};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::auth::Grant;
 use super::body::{
@@ -71,7 +72,9 @@ fn dispatch_operation<'a>(
 ) -> BoxFuture<'a, Result<Vec<u8>>> {
     use NamespaceOperation::*;
     match operation {
-        Query => query::execute_query(scope, name).boxed(),
+        Query => query::execute_query(scope, name, None).boxed(),
+        PinSnapshot => namespace::pin_snapshot(scope.api, name).boxed(),
+        QuerySnapshot => query::query_snapshot(scope, name).boxed(),
         ExplainQuery => query::explain_query(scope, name).boxed(),
         MeasureRecall => query::measure_recall(scope, name).boxed(),
         Write => write::write_namespace(scope, name).boxed(),
@@ -95,6 +98,11 @@ fn get_extension<T: Send + Sync + 'static>(parts: &Parts) -> Result<&T> {
 impl RequestScope<'_> {
     fn get_grant(&self) -> Result<&Arc<Grant>> {
         get_extension(self.parts)
+    }
+
+    fn parse_parameters<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_urlencoded::from_str(self.parts.uri.query().unwrap_or_default())
+            .map_err(|error| ApiError::reject_value(format_args!("query parameters: {error}")))
     }
 
     /// Runs `parse` on the body, off the async threads when the body is large.

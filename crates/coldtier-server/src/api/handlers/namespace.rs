@@ -24,9 +24,7 @@ struct ListParameters {
 /// Lists only under the key's prefixes, so that neither a name nor a cursor reveals another
 /// tenant's namespace.
 pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
-    let ListParameters { prefix, cursor, page_size } =
-        serde_urlencoded::from_str(scope.parts.uri.query().unwrap_or_default())
-            .map_err(|error| ApiError::reject_value(format_args!("query parameters: {error}")))?;
+    let ListParameters { prefix, cursor, page_size } = scope.parse_parameters()?;
     let page_size = page_size.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=PAGE_SIZE_MAX).contains(&page_size) {
         let message = format_args!("page_size is {page_size}, expected 1 to {PAGE_SIZE_MAX}");
@@ -65,6 +63,10 @@ pub(super) async fn get_schema(api: &Api, name: &NamespaceName) -> Result<Vec<u8
 
 pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
     encode_json(&describe_metadata(&api.engine.get_metadata(name).await?))
+}
+
+pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
+    encode_json(&describe_metadata(&api.engine.pin_snapshot(name).await?))
 }
 
 pub(super) async fn inspect_namespace(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {

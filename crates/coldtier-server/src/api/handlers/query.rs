@@ -7,7 +7,7 @@ use coldtier_engine::{Consistency, NamespaceName, ReadStatistics, RecallSample};
 use coldtier_index::model::{DistanceMetric, Schema};
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{RequestScope, encode_json, report_internal_error};
@@ -25,15 +25,30 @@ const SLOW_COLD_QUERY_DURATION: Duration = Duration::from_millis(600);
 /// Keeps an overloaded node from also flooding its log.
 const SLOW_QUERY_LOG_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SnapshotParameters {
+    snapshot_version: u64,
+}
+
+pub(super) async fn query_snapshot(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let SnapshotParameters { snapshot_version } = scope.parse_parameters()?;
+    execute_query(scope, name, Some(snapshot_version)).await
+}
+
 pub(super) async fn execute_query(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
+    pinned_version: Option<u64>,
 ) -> Result<Vec<u8>> {
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
         scope.parse_body(parse_query).await?;
     let confirmed_sequence = scope.parts.extensions.get().map(|&ConfirmedSequence(value)| value);
-    let consistency = Consistency { confirmed_sequence, ..consistency };
+    let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
     let _reservation = api.result_budget.reserve_result(&api.runtime, name, &request).await?;
     let parsed_at = api.runtime.now();
     let outcome = api.engine.execute_query(name, request, consistency).await?;

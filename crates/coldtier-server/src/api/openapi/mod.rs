@@ -77,6 +77,11 @@ fn list_parameters(route: &Route) -> Vec<Value> {
     if route.is_write() {
         parameters.push(describe("header", "Idempotency-Key", describe_type("string")));
     }
+    if let Route::Namespace(_, NamespaceOperation::QuerySnapshot) = route {
+        let mut version = describe("query", "snapshot_version", describe_integer());
+        version["required"] = true.into();
+        parameters.push(version);
+    }
     if *route == Route::ListNamespaces {
         let texts = ["prefix", "cursor"];
         parameters.extend(texts.map(|name| describe("query", name, describe_type("string"))));
@@ -101,6 +106,8 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             Delete => ("Delete the namespace", None, "Status"),
             Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),
             ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
+            PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),
+            QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),
             MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),
             GetMetadata => ("Read the metadata", None, "Metadata"),
             UpdateMetadata => ("Change the metadata", Some("MetadataUpdate"), "Metadata"),

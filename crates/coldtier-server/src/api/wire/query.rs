@@ -144,6 +144,7 @@ fn parse_consistency(consistency: Consistency) -> Result<coldtier_engine::Consis
         max_staleness: max_staleness_seconds.map(Duration::from_secs),
         min_snapshot_version: consistency.min_snapshot_version.unwrap_or(0),
         confirmed_sequence: None,
+        pinned_version: None,
     })
 }
 

@@ -82,12 +82,18 @@ async fn every_documented_route_succeeds() {
             let operation_id = operation["operationId"].as_str().unwrap();
             assert!(operation_ids.insert(operation_id), "{operation_id} occurs twice");
             let body = match operation_id {
-                "query" | "explain_query" => json!({"rank_by": ["id", "asc"], "top_k": 1}),
+                "query" | "explain_query" | "query_snapshot" => {
+                    json!({"rank_by": ["id", "asc"], "top_k": 1})
+                }
                 "write" => json!({"deletes": [1]}),
                 "update_schema" => json!({"new": "int"}),
                 _ => json!({}),
             };
-            let (method, path) = (method.to_uppercase(), path.replace("{namespace}", "documents"));
+            let (method, mut path) =
+                (method.to_uppercase(), path.replace("{namespace}", "documents"));
+            if operation_id == "query_snapshot" {
+                path += "?snapshot_version=1";
+            }
             let node = TestNode::start_with_documents().await;
             let reply = node.send_request(&method, &path, &[], body.to_string()).await;
             assert_eq!(reply.status, 200, "{method} {path}: {reply:?}");

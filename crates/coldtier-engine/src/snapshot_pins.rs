@@ -1,0 +1,117 @@
+//! Keeps a snapshot readable across requests, while later writes and compactions replace it.
+//!
+//! A pin is a head in the owner's memory, whose objects the owner does not collect. Losing it fails
+//! the next query and never changes an answer. See `journal/export.md`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
+
+use crate::head::{ObjectName, StoredHead};
+use crate::{Engine, EngineError, NamespaceMetadata, NamespaceName, Result};
+
+/// A pin expires this long after its last use.
+const PIN_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Above this size of all pinned heads, the least recently used ones are evicted.
+const PINNED_BYTES_MAX: u64 = 32 << 20;
+
+/// The least size that a pin is charged, which limits the list to 1,024 entries.
+const PIN_BYTES_MIN: u64 = 32 << 10;
+
+/// The pinned heads of a node, the most recently used last.
+#[derive(Default)]
+pub(crate) struct SnapshotPins(Mutex<VecDeque<SnapshotPin>>);
+
+struct SnapshotPin {
+    name: NamespaceName,
+    stored: Arc<StoredHead>,
+    expires_at: Instant,
+}
+
+impl SnapshotPins {
+    pub(crate) fn remove_pin(&self, name: &NamespaceName, version: u64) {
+        self.0.lock().retain(|pin| !pin.has_snapshot(name, version));
+    }
+
+    fn find_head(
+        &self,
+        name: &NamespaceName,
+        version: u64,
+        now: Instant,
+    ) -> Option<Arc<StoredHead>> {
+        let pins = self.0.lock();
+        let pin =
+            pins.iter().find(|pin| pin.has_snapshot(name, version) && pin.expires_at > now)?;
+        Some(pin.stored.clone())
+    }
+
+    fn insert_pin(&self, name: &NamespaceName, stored: Arc<StoredHead>, now: Instant) {
+        let version = stored.head.log.snapshot_version;
+        let mut pins = self.0.lock();
+        pins.retain(|pin| !pin.has_snapshot(name, version) && pin.expires_at > now);
+        let mut byte_count: u64 = pins.iter().map(SnapshotPin::count_bytes).sum();
+        while let Some(evicted) = pins.pop_front_if(|_| byte_count >= PINNED_BYTES_MAX) {
+            byte_count -= evicted.count_bytes();
+        }
+        pins.push_back(SnapshotPin { name: name.clone(), stored, expires_at: now + PIN_TIMEOUT });
+    }
+
+    /// Returns the objects that pins on the given `incarnation` of namespace `name` protect.
+    pub(crate) fn list_objects(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        now: Instant,
+    ) -> Vec<ObjectName> {
+        let mut pins = self.0.lock();
+        pins.retain(|pin| pin.expires_at > now);
+        (pins.iter())
+            .filter(|pin| pin.name == *name && pin.stored.head.log.incarnation == incarnation)
+            .flat_map(|pin| pin.stored.head.list_live_objects())
+            .collect()
+    }
+}
+
+impl SnapshotPin {
+    fn has_snapshot(&self, name: &NamespaceName, version: u64) -> bool {
+        self.stored.head.log.snapshot_version == version && self.name == *name
+    }
+
+    fn count_bytes(&self) -> u64 {
+        self.stored.encoded_length.max(PIN_BYTES_MIN)
+    }
+}
+
+impl Engine {
+    /// Pins and describes the current snapshot of namespace `name`. Queries select it with
+    /// [`Consistency::pinned_version`](crate::Consistency::pinned_version).
+    pub async fn pin_snapshot(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        let stored = self.get_current_head(name).await?;
+        let metadata = self.describe_head(name, &stored)?;
+        self.snapshot_pins.insert_pin(name, stored, self.runtime.now());
+        Ok(metadata)
+    }
+
+    /// Returns a head of snapshot `version`, and renews its pin. While the `current` head has that
+    /// version, no earlier pin is needed, so an idle namespace is unaffected by a failover.
+    pub(crate) fn renew_pin(
+        &self,
+        name: &NamespaceName,
+        version: u64,
+        current: Arc<StoredHead>,
+    ) -> Result<Arc<StoredHead>> {
+        current.head.get_contents(name)?;
+        let (now, incarnation) = (self.runtime.now(), current.head.log.incarnation);
+        let stored = Some(current)
+            .filter(|current| current.head.log.snapshot_version == version)
+            .or_else(|| self.snapshot_pins.find_head(name, version, now))
+            .filter(|stored| stored.head.log.incarnation == incarnation)
+            .ok_or(EngineError::SnapshotExpired(version))?;
+        self.snapshot_pins.insert_pin(name, stored.clone(), now);
+        Ok(stored)
+    }
+}

@@ -1,0 +1,76 @@
+//! Queries of a pinned snapshot.
+
+use coldtier_engine::{Consistency, EngineError};
+
+use crate::harness::*;
+
+/// Starts an owner with rows 0 to 299 in a segment object, and pins them.
+async fn start_with_pin() -> (TestNode, Consistency) {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    let version = node.engine.pin_snapshot(&node.name).await.unwrap().snapshot_version;
+    (node, Consistency { pinned_version: Some(version), ..Consistency::default() })
+}
+
+async fn assert_expired(node: &TestNode, pinned: Consistency) {
+    let result = node.query_ids(pinned).await;
+    assert!(matches!(result, Err(EngineError::SnapshotExpired(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_in_use_outlasts_compaction_and_collection() {
+    let (node, pinned) = start_with_pin().await;
+    for row_count in 301..306 {
+        node.write_rows(create_upsert(0..row_count)).await.unwrap();
+        sleep_seconds(400).await;
+        node.engine.drop_caches().await;
+        assert_eq!(node.query_ids(pinned).await.unwrap(), Vec::from_iter(0..300));
+        assert_eq!(node.store.list_segment_keys().len(), 2, "the pinned and the current segment");
+    }
+    sleep_seconds(800).await;
+    assert_eq!(node.store.list_segment_keys().len(), 1);
+    assert_eq!(node.get_metadata().await.garbage_count, 0);
+    assert_expired(&node, pinned).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_serves_a_snapshot_only_if_it_was_current() {
+    let (first, pinned) = start_with_pin().await;
+    let second = first.fail_over().await;
+    assert_eq!(second.query_ids(pinned).await.unwrap().len(), 300);
+    second.write_rows(create_upsert(0..400)).await.unwrap();
+    assert_eq!(second.query_ids(pinned).await.unwrap().len(), 300);
+
+    let third = second.fail_over().await;
+    assert_expired(&third, pinned).await;
+    // The new owner collects the objects of the pin that the former owner still holds.
+    third.write_rows(create_upsert(0..1)).await.unwrap();
+    sleep_seconds(200).await;
+    second.engine.drop_caches().await;
+    assert_expired(&second, pinned).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleting_the_namespace_ends_its_pins() {
+    let (node, pinned) = start_with_pin().await;
+    node.delete_namespace().await.unwrap();
+    assert!(matches!(node.query_ids(pinned).await, Err(EngineError::NamespaceNotFound(_))));
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    assert_expired(&node, pinned).await;
+    sleep_seconds(200).await;
+    assert_eq!(node.store.list_segment_keys().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_least_recently_used_pin_is_evicted() {
+    let (node, used) = start_with_pin().await;
+    let mut versions = Vec::new();
+    for index in 0..1100 {
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        versions.push(node.engine.pin_snapshot(&node.name).await.unwrap().snapshot_version);
+        if index % 100 == 99 {
+            assert_eq!(node.query_ids(used).await.unwrap().len(), 300);
+        }
+    }
+    assert_expired(&node, Consistency { pinned_version: Some(versions[0]), ..used }).await;
+}
