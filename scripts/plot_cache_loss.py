@@ -68,7 +68,13 @@ def plot_usage(axes: Axes, intervals: list[dict[str, Any]], counter: str, color:
 def format_title(run: Run) -> str:
     p99_ms = run.results["first_queries"]["p99_ms"]
     latency = "infinite" if p99_ms is None else f"{p99_ms:.0f} ms"
-    return f"{run.label}\nfirst query p99 {latency}, cost ${run.results['cost_dollars']:.4f}"
+    usages = [
+        interval["store_usage"]
+        for interval in run.results["time_series"]
+        if interval["second"] >= 0
+    ]
+    cost_dollars = sum(usage["cost_dollars"] for usage in usages if usage)
+    return f"{run.label}\nfirst query p99 {latency}, cost ${cost_dollars:.4f}"
 
 
 def plot_runs(runs: list[Run], output_path: Path) -> None:

@@ -28,8 +28,8 @@ time_case() {
   run_workload "$1" "$2" "$name" --skip-load --duration "${DURATIONS[$2]}" --check-count 200 \
     --traffic-seed "$seed" "${@:4}"
   rm -r "$name"
-  awk -v name="$name" '/^all first queries/ { first = $7; max = $8 }
-    /^after the loss  / { failed = $5; all = $7 } /^after the loss:/ { reads = $4; throttled = $6 }
+  awk -v name="$name" '/^  first queries/ { first = $6; max = $8 }
+    /^after the loss  / { failed = $5; all = $7 } /^  store:/ { reads = $2; throttled = $4 }
     END { printf "%s: first p99 %d, max %d; all p99 %d; %d reads, %d 503s, %d failed\n",
       name, first + 0.5, max + 0.5, all + 0.5, reads, throttled, failed }' "$name.log"
 }

@@ -42,6 +42,6 @@ for process_id in $(jobs -p); do
   wait "$process_id" || exit_status=1
 done
 
-echo "count, failed, p50 ms, p99 ms, max ms, recall, round trips, GETs, MB"
+echo "count, failed, p50 ms, p99 ms, p99.9 ms, max ms, recall, round trips, GETs, MB"
 grep -E '^(all cold|all bursts|slowest|error|violation)' -- *.txt | tr -s ' '
 exit "$exit_status"

@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::client::decode_rows;
 use crate::corpus::{Corpus, Source};
+use crate::driver::merge_ranges;
 use crate::history::{Answer, History, QueryRecord, Timing, WriteOutcome, WriteRecord};
 use crate::oracle::Oracle;
 use crate::progress::create_progress_bar;
@@ -83,21 +84,24 @@ pub fn check_history(corpus: &Corpus, history: &mut History) -> CheckReport {
     }
 
     let progress = create_progress_bar("checking answers", sample_count);
-    let mut namespaces: Vec<_> = namespaces.into_iter().collect();
+    let mut sources = BTreeMap::<usize, Vec<_>>::new();
+    for (index, namespace) in namespaces {
+        let namespace = NamespaceHistory { name: corpus.get_name(index), ..namespace };
+        sources.entry(corpus.get_source_index(index)).or_default().push(namespace);
+    }
+    let mut sources: Vec<_> = sources.into_iter().collect();
     let mut resident_rows = 0;
-    let batches = namespaces.chunk_by_mut(|_, (next_index, _)| {
+    let batches = sources.chunk_by_mut(|_, (next_index, _)| {
         resident_rows += u64::from(corpus.get_row_counts()[*next_index]);
         let fits = resident_rows < RESIDENT_ROWS_MAX;
         resident_rows *= u64::from(fits);
         fits
     });
-    let check_namespace = |(index, namespace): &mut (usize, NamespaceHistory)| {
-        namespace.name = corpus.get_name(*index);
-        let report = check_freshness(namespace);
-        report.merge_report(check_samples(namespace, &*corpus.get_source(*index), &progress))
+    let check_source = |(index, namespaces): &mut (usize, Vec<NamespaceHistory>)| {
+        check_namespaces(namespaces, &*corpus.get_source(*index), &progress)
     };
     let reports =
-        batches.flat_map(|batch| batch.par_iter_mut().map(check_namespace).collect::<Vec<_>>());
+        batches.flat_map(|batch| batch.par_iter_mut().map(check_source).collect::<Vec<_>>());
     reports.fold(CheckReport::default(), CheckReport::merge_report)
 }
 
@@ -131,32 +135,56 @@ fn check_freshness(namespace: &NamespaceHistory) -> CheckReport {
     report
 }
 
-/// Replays the writes in version order and compares each sample with the oracle at its version.
-fn check_samples(
-    namespace: &mut NamespaceHistory,
+/// Checks namespaces that were loaded from the same `source`, with one oracle.
+fn check_namespaces(
+    namespaces: &mut Vec<NamespaceHistory>,
     source: &dyn Source,
     progress: &ProgressBar,
 ) -> CheckReport {
-    let NamespaceHistory { name, answers, writes } = namespace;
+    let mut report = CheckReport::default();
+    for namespace in namespaces.iter_mut() {
+        report = report.merge_report(check_freshness(namespace));
+        report = report.merge_report(retain_decidable_samples(namespace));
+    }
+    namespaces.retain(|namespace| !namespace.answers.is_empty());
+    if namespaces.is_empty() {
+        return report;
+    }
+    let mut oracle = create_oracle(source, namespaces);
+    let check_namespace = |namespace| check_samples(namespace, source, &mut oracle, progress);
+    namespaces.iter_mut().map(check_namespace).fold(report, CheckReport::merge_report)
+}
+
+/// Leaves the samples that precede every unknown outcome, and the acknowledged writes that they can
+/// reflect, both in version order.
+fn retain_decidable_samples(namespace: &mut NamespaceHistory) -> CheckReport {
+    let NamespaceHistory { answers, writes, .. } = namespace;
     let unknown_writes = writes.iter().filter(|w| matches!(w.outcome, WriteOutcome::Unknown(_)));
     let undecidable_from = unknown_writes.map(|write| write.timing.sent).min();
     answers.retain(|(_, answer)| answer.sample.is_some());
     let sample_count = answers.len();
     answers.retain(|(timing, _)| undecidable_from.is_none_or(|time| timing.finished < time));
-    let mut report = CheckReport {
+    answers.sort_by_key(|(_, answer)| answer.snapshot_version);
+    let version_max = answers.last().map_or(0, |(_, answer)| answer.snapshot_version);
+    writes.retain(|write| write.get_version().is_some_and(|version| version <= version_max));
+    writes.sort_by_key(|write| write.get_version());
+    CheckReport {
         oracle_count: answers.len(),
         undecidable_count: sample_count - answers.len(),
         ..CheckReport::default()
-    };
-    if answers.is_empty() {
-        return report;
     }
+}
 
-    answers.sort_by_key(|(_, answer)| answer.snapshot_version);
-    writes.retain(|write| write.get_version().is_some());
-    writes.sort_by_key(|write| write.get_version());
+/// Replays the writes, compares each sample with the oracle at its version, and undoes the writes.
+fn check_samples(
+    namespace: &mut NamespaceHistory,
+    source: &dyn Source,
+    oracle: &mut Oracle,
+    progress: &ProgressBar,
+) -> CheckReport {
+    let NamespaceHistory { name, answers, writes } = namespace;
+    let mut report = CheckReport::default();
     let mut pending_writes = writes.iter().peekable();
-    let mut oracle = create_oracle(source, answers, writes);
     for group in answers.chunk_by_mut(|a, b| a.1.snapshot_version == b.1.snapshot_version) {
         let version = group[0].1.snapshot_version;
         while let Some(write) = pending_writes.next_if(|w| w.get_version() <= Some(version)) {
@@ -164,7 +192,7 @@ fn check_samples(
         }
         let check_answer = |(timing, answer): &mut (Timing, &mut Answer)| {
             progress.inc(1);
-            let error = check_sample(&oracle, answer).err()?;
+            let error = check_sample(oracle, answer).err()?;
             let sent = timing.sent;
             Some(format!("{name}: query sent at {sent:?}, snapshot_version={version}: {error:#}"))
         };
@@ -172,23 +200,24 @@ fn check_samples(
             report.add_violation(violation);
         }
     }
+    for rows in merge_ranges(writes.iter().map(|write| write.rows.clone()).collect()) {
+        oracle.apply_write(source.generate_edit(rows, 0));
+    }
     report
 }
 
-fn create_oracle(
-    source: &dyn Source,
-    answers: &[(Timing, &mut Answer)],
-    writes: &[&WriteRecord],
-) -> Oracle {
+fn create_oracle(source: &dyn Source, namespaces: &[NamespaceHistory]) -> Oracle {
     if source.get_row_count() <= UNSTREAMED_ROWS_MAX {
         return Oracle::new(source.generate_documents(0..source.get_row_count()));
     }
-    let samples = answers.iter().filter_map(|(_, answer)| answer.sample.as_deref());
+    let answers = namespaces.iter().flat_map(|namespace| &namespace.answers);
+    let writes = namespaces.iter().flat_map(|namespace| &namespace.writes);
+    let samples = answers.filter_map(|(_, answer)| answer.sample.as_deref());
     let queries: Vec<_> = samples.clone().map(|(query, _)| query).collect();
     // `check_sample` reports a body that cannot be decoded.
     let returned_rows = samples.flat_map(|(_, body)| decode_rows(body).unwrap_or_default());
     let returned_ids: FxHashSet<_> = returned_rows.map(|row| row.id).collect();
-    let edited_rows: FxHashSet<_> = writes.iter().flat_map(|write| write.rows.clone()).collect();
+    let edited_rows: FxHashSet<_> = writes.flat_map(|write| write.rows.clone()).collect();
     Oracle::from_stream(source, &queries, |row_index, document| {
         edited_rows.contains(&row_index) || returned_ids.contains(&document.id)
     })

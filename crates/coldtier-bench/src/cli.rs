@@ -25,7 +25,7 @@ pub struct BenchArgs {
 enum Command {
     /// Prints a corpus's size, and writes its namespaces to files.
     Generate(GenerateArgs),
-    /// Replaces a corpus's namespaces in a cluster, and waits until they have settled.
+    /// Replaces a corpus's namespaces in a cluster, waits until they have settled, and drops all caches.
     Load(Box<LoadArgs>),
     /// Runs a workload and checks its answers.
     Run {
@@ -89,7 +89,7 @@ fn check_file(path: &Path) -> Result<()> {
 }
 
 async fn generate_corpus(arguments: &GenerateArgs) -> Result<()> {
-    let corpus = Corpus::open(&arguments.corpus)?;
+    let corpus = Corpus::open(&arguments.corpus, 1)?;
     if let Some(output_directory) = &arguments.output {
         let progress = create_progress_bar("generating rows", corpus.count_shard_rows());
         for index in corpus.get_shard_namespaces() {
@@ -109,11 +109,12 @@ async fn generate_corpus(arguments: &GenerateArgs) -> Result<()> {
 async fn load_cluster(arguments: &LoadArgs) -> Result<()> {
     let TargetArgs { url, data_dir, .. } = &arguments.target;
     ensure!(!url.is_empty() || data_dir.is_some(), "load needs --url or --data-dir");
-    let corpus = Corpus::open(&arguments.corpus)?;
+    let corpus = Corpus::open(&arguments.corpus, arguments.target.count_nodes())?;
     let target = Target::open(&arguments.target).await?;
     target.apply_profile().await?;
     let start = Instant::now();
-    load_corpus(&target.client, &corpus, &arguments.loader).await?;
+    load_corpus(&target, &corpus, &arguments.loader).await?;
+    target.client.drop_caches().await.context("dropping caches")?;
     println!("loaded {} in {:.1} s", describe_corpus(&corpus), start.elapsed().as_secs_f64());
     Ok(())
 }
@@ -129,6 +130,10 @@ pub(crate) fn parse_positive(text: &str) -> Result<f64, String> {
 }
 
 pub(crate) fn parse_write_ratio(text: &str) -> Result<f64, String> {
-    let value = text.parse().ok().filter(|value| (0.0..=0.25).contains(value));
-    value.ok_or_else(|| format!("expected a number from 0 to 0.25, got `{text}`"))
+    parse_bounded(text, 0.25)
+}
+
+pub(crate) fn parse_bounded(text: &str, maximum: f64) -> Result<f64, String> {
+    let value = text.parse().ok().filter(|value| (0.0..=maximum).contains(value));
+    value.ok_or_else(|| format!("expected a number from 0 to {maximum}, got `{text}`"))
 }

@@ -46,18 +46,33 @@ impl StoreUsage {
         }
     }
 
-    fn add_counters(mut self, counters: &Counters) -> Self {
-        for (operation, usage) in &counters.operations {
-            let count =
-                if operation.is_read() { &mut self.read_count } else { &mut self.write_count };
-            *count += usage.request_count;
+    /// Returns the usage of two shards together.
+    pub(crate) fn add_usage(self, other: Self) -> Self {
+        Self {
+            read_count: self.read_count + other.read_count,
+            write_count: self.write_count + other.write_count,
+            throttled_count: self.throttled_count + other.throttled_count,
+            read_bytes: self.read_bytes + other.read_bytes,
+            written_bytes: self.written_bytes + other.written_bytes,
+            cost_dollars: self.cost_dollars + other.cost_dollars,
+            stored_bytes: self.stored_bytes + other.stored_bytes,
         }
-        self.throttled_count += counters.total.throttled_count;
-        self.read_bytes += counters.total.response_bytes;
-        self.written_bytes += counters.total.request_bytes;
-        self.cost_dollars += counters.total.cost_dollars;
-        self.stored_bytes += counters.stored_bytes;
-        self
+    }
+}
+
+impl From<Counters> for StoreUsage {
+    fn from(counters: Counters) -> Self {
+        let reads = counters.operations.iter().filter(|(operation, _)| operation.is_read());
+        let read_count = reads.map(|(_, usage)| usage.request_count).sum();
+        Self {
+            read_count,
+            write_count: counters.total.request_count - read_count,
+            throttled_count: counters.total.throttled_count,
+            read_bytes: counters.total.response_bytes,
+            written_bytes: counters.total.request_bytes,
+            cost_dollars: counters.total.cost_dollars,
+            stored_bytes: counters.stored_bytes,
+        }
     }
 }
 
@@ -93,9 +108,12 @@ impl Stores {
 
     /// Returns the totals since the shards started.
     pub(crate) async fn get_usage(&self) -> Result<Option<StoreUsage>> {
-        let counters = self.get_counters().await?;
-        let usage = counters.iter().fold(StoreUsage::default(), StoreUsage::add_counters);
-        Ok((!counters.is_empty()).then_some(usage))
+        Ok(self
+            .get_counters()
+            .await?
+            .into_iter()
+            .map(StoreUsage::from)
+            .reduce(StoreUsage::add_usage))
     }
 
     /// Returns the totals since an `earlier` reading.

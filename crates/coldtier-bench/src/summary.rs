@@ -10,9 +10,8 @@ use crate::client::Performance;
 use crate::driver::FILE_SAVE_ROWS_MAX;
 use crate::history::{QueryRecord, WriteOutcome, WriteRecord};
 
-/// Each histogram bucket's upper bound is this factor above the previous one's.
-const BUCKET_FACTOR: f64 = 1.02;
-const LATENCY_MIN_MS: f64 = 0.01;
+/// A histogram's resolution is 0.1 ms up to this latency, and 1 ms above it.
+const FINE_LATENCY_MAX_MS: f64 = 100.0;
 const ERROR_EXAMPLE_COUNT: usize = 10;
 
 /// Nearest-rank percentiles in milliseconds. A failed request is infinitely slow, and a
@@ -25,9 +24,10 @@ pub struct Latency {
     pub p50_ms: f64,
     pub p90_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
     pub max_ms: f64,
-    /// The successful requests by bucket; bucket `i` ends at `1.02^i` ms. Shards' histograms add up.
-    pub histogram: BTreeMap<i32, usize>,
+    /// The successful requests by latency, rounded up, in units of 0.1 ms. Shards' histograms add up.
+    pub histogram: BTreeMap<u32, usize>,
 }
 
 impl Latency {
@@ -35,23 +35,23 @@ impl Latency {
     pub fn new(latencies_ms: impl IntoIterator<Item = f64>) -> Self {
         let mut sorted: Vec<_> = latencies_ms.into_iter().collect();
         sorted.sort_unstable_by(f64::total_cmp);
-        let get_percentile = |percent: usize| {
-            let rank = (sorted.len() * percent).div_ceil(100);
+        let get_percentile = |per_mille: usize| {
+            let rank = (sorted.len() * per_mille).div_ceil(1000);
             rank.checked_sub(1).map_or(f64::NAN, |index| sorted[index])
         };
         let mut histogram = BTreeMap::new();
         for latency in sorted.iter().filter(|latency| latency.is_finite()) {
-            *histogram
-                .entry(latency.max(LATENCY_MIN_MS).log(BUCKET_FACTOR).ceil() as i32)
-                .or_default() += 1;
+            let latency = if *latency > FINE_LATENCY_MAX_MS { latency.ceil() } else { *latency };
+            *histogram.entry((latency * 10.0).ceil() as u32).or_default() += 1;
         }
         Self {
             count: sorted.len(),
             failure_count: sorted.len() - sorted.partition_point(|latency| latency.is_finite()),
-            p50_ms: get_percentile(50),
-            p90_ms: get_percentile(90),
-            p99_ms: get_percentile(99),
-            max_ms: get_percentile(100),
+            p50_ms: get_percentile(500),
+            p90_ms: get_percentile(900),
+            p99_ms: get_percentile(990),
+            p999_ms: get_percentile(999),
+            max_ms: get_percentile(1000),
             histogram,
         }
     }
@@ -144,14 +144,24 @@ pub fn summarize_by_class(queries: &[&QueryRecord]) -> BTreeMap<String, QuerySum
     summarize_groups(queries, |query| query.class.to_string())
 }
 
-/// Summarizes the queries by the power of ten, from 100, that bounds their namespace's rows.
+/// Summarizes the queries by the bound on their namespace's rows: 100, 300, 1,000, 3,000 and so on.
 pub fn summarize_by_size(
     queries: &[&QueryRecord],
     row_counts: &[u32],
 ) -> BTreeMap<u64, QuerySummary> {
     summarize_groups(queries, |query| {
-        10u64.pow((row_counts[query.namespace_index].max(100) - 1).ilog10() + 1)
+        let row_count = u64::from(row_counts[query.namespace_index].max(100));
+        let power = 10u64.pow((row_count - 1).ilog10());
+        if row_count <= 3 * power { 3 * power } else { 10 * power }
     })
+}
+
+/// Summarizes the answered queries by the storage round trips that their responses state.
+pub fn summarize_by_round_trips(queries: &[&QueryRecord]) -> BTreeMap<u64, QuerySummary> {
+    let groups = summarize_groups(queries, |query| {
+        Some(query.outcome.as_ref().ok()?.performance.storage_round_trips)
+    });
+    groups.into_iter().filter_map(|(count, summary)| Some((count?, summary))).collect()
 }
 
 fn summarize_groups<K: Ord>(

@@ -7,8 +7,18 @@ use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
 /// Prints the column titles.
 pub(crate) fn print_header() {
     println!(
-        "{:26} {:>7} {:>6} {:>8} {:>8} {:>8} {:>6} {:>9} {:>6} {:>7}",
-        "", "count", "failed", "p50 ms", "p99 ms", "max ms", "recall", "max trips", "GETs", "MB"
+        "{:26} {:>7} {:>6} {:>8} {:>8} {:>8} {:>8} {:>6} {:>9} {:>6} {:>7}",
+        "",
+        "count",
+        "failed",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "max ms",
+        "recall",
+        "max trips",
+        "GETs",
+        "MB"
     );
 }
 
@@ -42,7 +52,9 @@ pub(crate) fn print_writes(prefix: &str, summary: &WriteSummary) {
 }
 
 fn format_latency(label: impl Display, latency: &Latency) -> String {
-    let Latency { count, failure_count, p50_ms, p99_ms, max_ms, .. } = latency;
+    let Latency { count, failure_count, p50_ms, p99_ms, p999_ms, max_ms, .. } = latency;
     let label = label.to_string();
-    format!("{label:26} {count:>7} {failure_count:>6} {p50_ms:>8.1} {p99_ms:>8.1} {max_ms:>8.1}")
+    format!(
+        "{label:26} {count:>7} {failure_count:>6} {p50_ms:>8.1} {p99_ms:>8.1} {p999_ms:>8.1} {max_ms:>8.1}"
+    )
 }

@@ -66,6 +66,13 @@ pub(crate) struct TargetArgs {
     pub executable: Option<PathBuf>,
 }
 
+impl TargetArgs {
+    /// Returns the number of nodes in the cluster.
+    pub(crate) fn count_nodes(&self) -> usize {
+        if self.url.is_empty() { self.nodes.into() } else { self.url.len() }
+    }
+}
+
 /// What the cluster has used.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Resources {
@@ -125,6 +132,14 @@ impl Target {
     /// Reports whether the cluster's data is deleted when this process ends.
     pub(crate) fn is_temporary(&self) -> bool {
         self.local_cluster.is_some() && self.arguments.data_dir.is_none()
+    }
+
+    /// Returns the length of the nodes' `--store` list. A remote shard has one bucket.
+    pub(crate) fn count_buckets(&self) -> Result<usize> {
+        let TargetArgs { url, store_url, buckets, .. } = &self.arguments;
+        let bucket_count = if url.is_empty() { buckets.len() } else { store_url.len() };
+        ensure!(bucket_count > 0, "the fleet corpus needs one --store-url for each bucket");
+        Ok(bucket_count)
     }
 
     /// Sets `--profile` on the store.

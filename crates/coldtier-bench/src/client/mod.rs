@@ -27,6 +27,16 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const CPU_METRIC: &str = "coldtier_process_cpu_seconds_total";
+const MEMORY_METRIC: &str = "coldtier_process_resident_bytes";
+
+/// The resources that a node's process uses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessUsage {
+    /// User and system time since it started.
+    pub cpu_seconds: f64,
+    /// Its current resident memory.
+    pub resident_bytes: f64,
+}
 
 /// A failed request.
 #[derive(Debug, thiserror::Error)]
@@ -236,6 +246,17 @@ impl Client {
         }
     }
 
+    /// Deletes `namespace`, and sends one request to copy `source` to it.
+    pub async fn replace_with_copy(
+        &self,
+        namespace: &str,
+        source: &str,
+    ) -> Result<(), RequestError> {
+        self.delete_namespace(namespace).await?;
+        let body = serde_json::json!({"copy_from_namespace": source}).to_string();
+        self.send_write(self.choose_node(), namespace, body.into()).await.map(drop)
+    }
+
     /// Reports whether a namespace has no compaction pending.
     pub async fn is_settled(&self, namespace: &str) -> Result<bool, RequestError> {
         let route = format!("/v2/namespaces/{namespace}/metadata");
@@ -272,23 +293,34 @@ impl Client {
         Ok(true)
     }
 
-    /// Returns the CPU time of all node processes, or NaN if one does not export it.
+    /// Returns the CPU time of all node processes.
     pub async fn get_node_cpu_seconds(&self) -> Result<f64, RequestError> {
-        let parse_metric = |body: &Bytes| {
-            let mut lines = str::from_utf8(body).ok()?.lines();
-            lines.find_map(|line| line.strip_prefix(CPU_METRIC))?.trim().parse().ok()
-        };
-        let bodies = self.send_to_all_nodes(Method::GET, "/metrics").await?;
-        Ok(bodies.iter().map(|body| parse_metric(body).unwrap_or(f64::NAN)).sum())
+        let readings = (0..self.get_node_count()).map(|index| self.get_process_usage(index));
+        Ok(try_join_all(readings).await?.iter().map(|usage| usage.cpu_seconds).sum())
     }
 
+    /// Reads a node's process metrics. One that it does not export is NaN.
+    pub async fn get_process_usage(&self, node_index: usize) -> Result<ProcessUsage, RequestError> {
+        let body = self.send_request(node_index, Method::GET, "/metrics", Bytes::new()).await?;
+        let text = String::from_utf8_lossy(&body);
+        let parse_metric = |name| {
+            let value = text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+            value.unwrap_or(f64::NAN)
+        };
+        Ok(ProcessUsage {
+            cpu_seconds: parse_metric(CPU_METRIC),
+            resident_bytes: parse_metric(MEMORY_METRIC),
+        })
+    }
+
+    /// One node's failure does not cancel the requests to the others.
     async fn send_to_all_nodes(
         &self,
         method: Method,
         route: &str,
     ) -> Result<Vec<Bytes>, RequestError> {
         let send = |node_index| self.send_request(node_index, method.clone(), route, Bytes::new());
-        try_join_all((0..self.node_urls.len()).map(send)).await
+        join_all((0..self.node_urls.len()).map(send)).await.into_iter().collect()
     }
 
     async fn send_with_retries(
@@ -297,15 +329,8 @@ impl Client {
         route: &str,
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
-        let deadline = Instant::now() + RETRY_TIMEOUT;
-        loop {
-            match self.send_request(self.choose_node(), method.clone(), route, body.clone()).await {
-                Err(error) if error.is_retryable() && Instant::now() < deadline => {
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-                result => return result,
-            }
-        }
+        retry_request(|| self.send_request(self.choose_node(), method.clone(), route, body.clone()))
+            .await
     }
 
     async fn send_request(
@@ -337,6 +362,21 @@ impl Client {
             request = request.bearer_auth(api_key);
         }
         request.header(CONTENT_TYPE, "application/json").body(body)
+    }
+}
+
+/// Repeats an idempotent request while it fails with a retryable error.
+pub(crate) async fn retry_request<T, F: Future<Output = Result<T, RequestError>>>(
+    send_request: impl Fn() -> F,
+) -> Result<T, RequestError> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        match send_request().await {
+            Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
     }
 }
 

@@ -20,6 +20,9 @@ pub use self::synthetic::SyntheticSource;
 use crate::cli::parse_positive;
 use crate::random::{Random, derive_seed};
 
+/// 2% of 40M namespaces, over 300 nodes.
+const FLEET_NAMESPACES_PER_NODE: usize = 2667;
+
 /// The distribution of namespace sizes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +33,8 @@ pub enum Shape {
     Scaled,
     /// 10M rows in 200 namespaces of log-normal size, times --scale.
     Production,
+    /// --namespaces server-side copies of --sources namespaces, log-normal with mean --rows.
+    Fleet,
 }
 
 /// Selects a corpus. The same values always give the same namespaces.
@@ -42,12 +47,15 @@ pub struct CorpusArgs {
     /// Use copies of this corpus directory instead of synthetic data.
     #[arg(long, conflicts_with_all = ["corpus", "rows", "scale"])]
     pub corpus_dir: Option<PathBuf>,
-    /// Namespaces of the uniform corpus, or copies of --corpus-dir [default: 8].
+    /// Namespaces, or copies of --corpus-dir [default: 8; in the fleet corpus, 2667 per node].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub namespaces: Option<u32>,
-    /// Rows in each namespace of the uniform corpus [default: 50000].
+    /// Rows in each namespace of the uniform corpus, or their mean in the fleet corpus [default: 50000].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rows: Option<u32>,
+    /// Distinct contents, and so sizes, of the fleet corpus [default: 24].
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
+    pub sources: Option<u16>,
     /// Multiplies the namespace count of the scaled and production corpora [default: 1].
     #[arg(long, value_parser = parse_positive)]
     pub scale: Option<f64>,
@@ -93,36 +101,56 @@ pub struct Corpus {
     arguments: CorpusArgs,
     name_prefix: String,
     row_counts: Vec<u32>,
+    /// Namespaces whose indexes are equal modulo this have the same contents.
+    source_count: usize,
     directory_source: Option<Arc<dyn Source>>,
 }
 
 impl Corpus {
-    /// Computes the namespace sizes, and reads the corpus directory if there is one.
-    pub fn open(arguments: &CorpusArgs) -> Result<Self> {
-        let CorpusArgs { corpus, namespaces, rows, scale, seed, shard, .. } = *arguments;
-        if corpus == Shape::Uniform {
+    /// Computes the namespace sizes, and reads the corpus directory if there is one. `node_count`
+    /// sets the default size of the fleet corpus.
+    pub fn open(arguments: &CorpusArgs, node_count: usize) -> Result<Self> {
+        let CorpusArgs { corpus, namespaces, rows, sources, scale, seed, shard, .. } = *arguments;
+        if matches!(corpus, Shape::Uniform | Shape::Fleet) {
             ensure!(scale.is_none(), "--scale needs --corpus scaled or --corpus production");
         } else {
-            ensure!(namespaces.or(rows).is_none(), "--namespaces and --rows need --corpus uniform");
+            ensure!(
+                namespaces.or(rows).is_none(),
+                "--namespaces and --rows need --corpus uniform or --corpus fleet"
+            );
         }
-        let (namespaces, rows, scale) =
-            (namespaces.unwrap_or(8), rows.unwrap_or(50_000), scale.unwrap_or(1.0));
+        ensure!(sources.is_none() || corpus == Shape::Fleet, "--sources needs --corpus fleet");
+        let default_count =
+            if corpus == Shape::Fleet { FLEET_NAMESPACES_PER_NODE * node_count } else { 8 };
+        let namespaces = namespaces.map_or(default_count, |count| count as usize);
+        let (rows, sources, scale) =
+            (rows.unwrap_or(50_000), sources.unwrap_or(24), scale.unwrap_or(1.0));
         let mut random = Random::new(seed, u64::MAX);
         let mut directory_source: Option<Arc<dyn Source>> = None;
-        let (label, row_counts) = match (&arguments.corpus_dir, corpus) {
+        let (label, source_sizes) = match (&arguments.corpus_dir, corpus) {
             (Some(directory), _) => {
                 let source = directory_source.insert(Arc::new(DirectorySource::open(directory)?));
                 let rows = u32::try_from(source.get_row_count())?;
-                (format!("directory{rows}"), vec![rows; namespaces as usize])
+                (format!("directory{rows}"), vec![rows])
             }
-            (None, Shape::Uniform) => (format!("uniform{rows}"), vec![rows; namespaces as usize]),
+            (None, Shape::Uniform) => (format!("uniform{rows}"), vec![rows; namespaces]),
             (None, Shape::Scaled) => {
                 (format!("scaled{scale}"), sizes::generate_scaled_sizes(scale, &mut random))
             }
             (None, Shape::Production) => {
                 (format!("production{scale}"), sizes::generate_production_sizes(scale, &mut random))
             }
+            (None, Shape::Fleet) => (
+                format!("fleet{sources}x{rows}"),
+                sizes::generate_stratified_sizes(sources.into(), rows, &mut random),
+            ),
         };
+        let source_count = source_sizes.len();
+        let namespace_count = match corpus {
+            Shape::Uniform | Shape::Fleet => namespaces,
+            Shape::Scaled | Shape::Production => source_count,
+        };
+        let row_counts: Vec<_> = source_sizes.into_iter().cycle().take(namespace_count).collect();
         ensure!(
             shard.count <= row_counts.len(),
             "--shard has {} shards but the corpus has only {} namespaces",
@@ -130,12 +158,23 @@ impl Corpus {
             row_counts.len()
         );
         let name_prefix = format!("bench-{label}-seed{seed}");
-        Ok(Self { arguments: arguments.clone(), name_prefix, row_counts, directory_source })
+        Ok(Self {
+            arguments: arguments.clone(),
+            name_prefix,
+            row_counts,
+            source_count: source_count.min(namespace_count),
+            directory_source,
+        })
     }
 
     /// Returns the options that selected this corpus.
     pub fn get_arguments(&self) -> &CorpusArgs {
         &self.arguments
+    }
+
+    /// Reports whether this is the fleet corpus, whose namespaces are copies and exceed all caches.
+    pub fn is_fleet(&self) -> bool {
+        self.arguments.corpus == Shape::Fleet
     }
 
     /// Returns the row count of every namespace, in all shards.
@@ -164,10 +203,21 @@ impl Corpus {
         format!("{}-{namespace_index}", self.name_prefix)
     }
 
+    /// Returns the number of distinct contents. The namespaces below this index have one each.
+    pub fn get_source_count(&self) -> usize {
+        self.source_count
+    }
+
+    /// Returns the lowest index of a namespace with the same contents.
+    pub fn get_source_index(&self, namespace_index: usize) -> usize {
+        namespace_index % self.source_count
+    }
+
     /// Returns the contents of a namespace.
     pub fn get_source(&self, namespace_index: usize) -> Arc<dyn Source> {
         self.directory_source.clone().unwrap_or_else(|| {
-            let seed = derive_seed(self.arguments.seed, namespace_index as u64);
+            let seed =
+                derive_seed(self.arguments.seed, self.get_source_index(namespace_index) as u64);
             Arc::new(SyntheticSource::new(seed, self.row_counts[namespace_index] as usize))
         })
     }

@@ -1,9 +1,11 @@
 //! The row counts of the namespaces of each corpus shape, largest groups first.
 
 use crate::random::Random;
+use crate::summary::compute_mean;
 
 /// The standard deviation of the logarithm of namespace sizes.
 const SIZE_SIGMA: f64 = 1.0;
+const SAMPLES_PER_STRATUM: usize = 10_000;
 
 fn scale_count(count: f64, scale: f64) -> usize {
     (count * scale).round() as usize
@@ -23,6 +25,16 @@ pub(super) fn generate_scaled_sizes(scale: f64, random: &mut Random) -> Vec<u32>
 /// At scale 1: 10M rows in 200 namespaces.
 pub(super) fn generate_production_sizes(scale: f64, random: &mut Random) -> Vec<u32> {
     generate_log_normal_sizes(scale_count(200.0, scale).max(1), 50_000.0, SIZE_SIGMA, random)
+}
+
+/// Divides the log-normal distribution into `count` strata of equal probability, and returns the mean
+/// of each, in descending order.
+pub(super) fn generate_stratified_sizes(count: usize, mean: u32, random: &mut Random) -> Vec<u32> {
+    let sample_count = count * SAMPLES_PER_STRATUM;
+    let mut sizes = generate_log_normal_sizes(sample_count, mean.into(), SIZE_SIGMA, random);
+    sizes.sort_unstable();
+    let strata = sizes.rchunks(SAMPLES_PER_STRATUM);
+    strata.map(|sizes| compute_mean(sizes.iter().copied().map(f64::from)).round() as u32).collect()
 }
 
 /// Returns `count` positive sizes whose sum is `count * mean`, rounded.

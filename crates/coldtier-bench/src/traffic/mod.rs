@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::popularity::Popularity;
-use crate::cli::{parse_positive, parse_write_ratio};
+use crate::cli::{parse_bounded, parse_positive, parse_write_ratio};
 use crate::client::Performance;
 use crate::corpus::QueryKind;
 use crate::driver::{Driver, PlannedQuery};
@@ -68,6 +68,10 @@ pub struct TrafficArgs {
     /// The searches to send.
     #[arg(long, value_enum, default_value_t = Mix::Mixed)]
     pub mix: Mix,
+    /// Exponent of the namespaces' Zipf popularity, from 0 (uniform) to 4.
+    #[arg(long, default_value_t = 1.0)]
+    #[arg(value_parser = |text: &str| parse_bounded(text, 4.0))]
+    pub zipf_exponent: f64,
     /// Writes per query, from 0 to 0.25.
     #[arg(long, default_value_t = 0.05)]
     #[arg(value_parser = parse_write_ratio)]
@@ -109,7 +113,11 @@ pub struct Traffic {
 impl Traffic {
     /// Creates the generator for the driver's corpus.
     pub fn new(driver: Arc<Driver>, arguments: &TrafficArgs) -> Arc<Self> {
-        Self::with_popularity(Popularity::new(&driver.corpus), driver, arguments)
+        Self::with_popularity(
+            Popularity::new(&driver.corpus, arguments.zipf_exponent),
+            driver,
+            arguments,
+        )
     }
 
     /// Creates a generator that sends all of `--rate` to the active namespaces that `select` accepts.
@@ -118,7 +126,8 @@ impl Traffic {
         arguments: &TrafficArgs,
         select: impl Fn(usize) -> bool,
     ) -> Arc<Self> {
-        let popularity = Popularity::new(&driver.corpus).select_namespaces(select);
+        let popularity =
+            Popularity::new(&driver.corpus, arguments.zipf_exponent).select_namespaces(select);
         Self::with_popularity(popularity, driver, arguments)
     }
 
@@ -149,6 +158,11 @@ impl Traffic {
     /// Reports whether a namespace has regular traffic, as opposed to a single event.
     pub fn is_active(&self, namespace_index: usize) -> bool {
         self.active_namespaces.binary_search(&namespace_index).is_ok()
+    }
+
+    /// Reports whether a namespace is cached before the traffic starts.
+    pub fn is_prefetched(&self, namespace_index: usize) -> bool {
+        !self.driver.corpus.is_fleet() && self.is_active(namespace_index)
     }
 
     /// Asks the cluster to cache every active namespace.

@@ -11,8 +11,8 @@ const LARGE_TRAFFIC_SHARE: f64 = 0.3;
 /// The share of the scaled corpus's events that go to a namespace never used before.
 const UNTOUCHED_TRAFFIC_SHARE: f64 = 0.01;
 
-/// One shard's part of a Zipf distribution over the active namespaces. In the uniform and
-/// production corpora all namespaces are active.
+/// One shard's part of a Zipf distribution over the active namespaces. Only the scaled
+/// corpus has inactive ones.
 pub struct Popularity {
     /// In ascending order.
     active_namespaces: Vec<usize>,
@@ -23,7 +23,7 @@ pub struct Popularity {
 
 impl Popularity {
     /// Ranks the namespaces of `corpus`. The ranks depend only on the corpus, not on the shard.
-    pub fn new(corpus: &Corpus) -> Self {
+    pub fn new(corpus: &Corpus, zipf_exponent: f64) -> Self {
         let (row_counts, arguments) = (corpus.get_row_counts(), corpus.get_arguments());
         let mut random = Random::new(arguments.seed, u64::MAX - 1);
         let mut namespaces: Vec<_> = (0..row_counts.len()).collect();
@@ -37,11 +37,15 @@ impl Popularity {
             let active_count = (row_counts.len() as f64 * ACTIVE_SHARE).ceil() as usize;
             untouched_namespaces = small.split_off(active_count.saturating_sub(large.len()));
             let large_share = if large.is_empty() { 0.0 } else { LARGE_TRAFFIC_SHARE };
-            shares.extend(assign_zipf_shares(large, large_share));
-            shares.extend(assign_zipf_shares(small, 1.0 - large_share - UNTOUCHED_TRAFFIC_SHARE));
+            shares.extend(assign_zipf_shares(large, large_share, zipf_exponent));
+            shares.extend(assign_zipf_shares(
+                small,
+                1.0 - large_share - UNTOUCHED_TRAFFIC_SHARE,
+                zipf_exponent,
+            ));
             untouched_share = UNTOUCHED_TRAFFIC_SHARE / arguments.shard.count as f64;
         } else {
-            shares.extend(assign_zipf_shares(namespaces, 1.0));
+            shares.extend(assign_zipf_shares(namespaces, 1.0, zipf_exponent));
         }
 
         untouched_namespaces.retain(|&index| arguments.shard.contains_namespace(index));
@@ -95,10 +99,12 @@ impl Popularity {
     }
 }
 
-fn assign_zipf_shares(namespaces: Vec<usize>, share: f64) -> impl Iterator<Item = (usize, f64)> {
-    let harmonic_sum: f64 = (1..=namespaces.len()).map(|rank| 1.0 / rank as f64).sum();
-    namespaces
-        .into_iter()
-        .zip(1u32..)
-        .map(move |(index, rank)| (index, share / harmonic_sum / f64::from(rank)))
+fn assign_zipf_shares(
+    namespaces: Vec<usize>,
+    share: f64,
+    exponent: f64,
+) -> impl Iterator<Item = (usize, f64)> {
+    let weights = (1..=namespaces.len()).map(move |rank| (rank as f64).powf(-exponent));
+    let factor = share / weights.clone().sum::<f64>();
+    namespaces.into_iter().zip(weights.map(move |weight| weight * factor))
 }

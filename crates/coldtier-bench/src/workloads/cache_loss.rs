@@ -8,15 +8,11 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::time_series::UsageSeries;
-use super::{CommonArgs, Headline, Measurement, Run};
-use crate::history::{History, QueryRecord, select_first_queries};
-use crate::summary::{QuerySummary, WriteSummary, summarize_by_class, summarize_by_size};
+use super::window_report::{CacheLoss, WindowReport};
+use super::{CommonArgs, Measurement, Run};
+use crate::summary::QuerySummary;
 use crate::table;
 use crate::traffic::TrafficArgs;
-
-/// The time that the admin call may take to reach every node. A cache hit within it is assumed to
-/// precede the loss, and so is not a first query.
-pub(super) const DROP_SKEW: Duration = Duration::from_secs(1);
 
 /// How the caches are lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -53,7 +49,6 @@ pub(super) async fn measure_cache_loss(
             let after = before.end..before.end + duration;
             let record_usage = async {
                 let series = UsageSeries::record_usage(run, before).await;
-                run.driver.sleep_until(after.start).await;
                 (series, UsageSeries::record_usage(run, after.clone()).await)
             };
             let ((), series, dropped) = tokio::join!(
@@ -75,8 +70,22 @@ pub(super) async fn measure_cache_loss(
         }
     };
     run.check_answers().await;
-    let skew = if arguments.method == Method::Drop { DROP_SKEW } else { Duration::ZERO };
-    Ok(report_cache_loss(run, &before, &after, skew))
+    let loss = match arguments.method {
+        Method::Drop => CacheLoss::Drop(after.window.start),
+        Method::Restart => CacheLoss::Restart(after.window.start),
+    };
+    let mut report = WindowReport::new(&traffic, &run.history, &after, loss);
+    report.time_series.splice(..0, before.build_intervals(&run.history, &[], after.window.start));
+    let queries_before = QuerySummary::new(&run.history.get_queries(&before.window));
+    table::print_header();
+    report.print_details();
+    table::print_queries("before the loss", &queries_before);
+    report.print_summary("after the loss");
+
+    let mut results = json!(report);
+    results["downtime_seconds"] = json!((after.window.start - before.window.end).as_secs_f64());
+    results["queries_before"] = json!(queries_before);
+    Ok(Measurement { results, headline: report.get_headline() })
 }
 
 /// Only the first shard makes the call.
@@ -86,62 +95,4 @@ async fn drop_caches_at(run: &Run, time: Duration) -> Result<()> {
         run.target.client.drop_caches().await.context("dropping caches")?;
     }
     Ok(())
-}
-
-/// Returns the first queries of a `window` that starts with a cache loss.
-pub(super) fn select_first_queries_after_loss<'a>(
-    history: &'a History,
-    window: &Range<Duration>,
-    skew: Duration,
-) -> Vec<&'a QueryRecord> {
-    let mut queries = history.get_queries(window);
-    queries.retain(|query| !query.is_cache_hit() || query.timing.sent >= window.start + skew);
-    select_first_queries(queries, &history.get_writes(window))
-}
-
-fn report_cache_loss(
-    run: &Run,
-    series_before: &UsageSeries,
-    series_after: &UsageSeries,
-    skew: Duration,
-) -> Measurement {
-    let (before, after) = (&series_before.window, &series_after.window);
-    let (queries, writes) = (run.history.get_queries(after), run.history.get_writes(after));
-    let first_queries = select_first_queries_after_loss(&run.history, after, skew);
-
-    let queries_before = QuerySummary::new(&run.history.get_queries(before));
-    let (queries_after, first) = (QuerySummary::new(&queries), QuerySummary::new(&first_queries));
-    let first_by_size = summarize_by_size(&first_queries, run.corpus.get_row_counts());
-    let writes_after = WriteSummary::new(&writes);
-    table::print_header();
-    table::print_queries("before the loss", &queries_before);
-    table::print_queries("after the loss", &queries_after);
-    for (rows, summary) in &first_by_size {
-        table::print_queries(format_args!("first, to {rows} rows"), summary);
-    }
-    table::print_queries("all first queries", &first);
-    table::print_writes("", &writes_after);
-
-    let cost_dollars = series_after.sum_counter(|usage| usage.cost_dollars);
-    let read_count = series_after.sum_counter(|usage| usage.read_count);
-    let throttled_count = series_after.sum_counter(|usage| usage.throttled_count);
-    println!("after the loss: {read_count} reads, {throttled_count} throttled, ${cost_dollars:.4}");
-
-    let mut time_series = series_before.build_intervals(run, &[], after.start);
-    time_series.extend(series_after.build_intervals(run, &first_queries, after.start));
-    let results = json!({
-        "downtime_seconds": (after.start - before.end).as_secs_f64(),
-        "queries_before": queries_before,
-        "queries_after": queries_after,
-        "first_queries": first,
-        "first_by_size": first_by_size,
-        "first_by_class": summarize_by_class(&first_queries),
-        "writes_after": writes_after,
-        "read_count": read_count,
-        "throttled_count": throttled_count,
-        "cost_dollars": cost_dollars,
-        "time_series": time_series,
-    });
-    let headline = Headline { name: "first query p99", value: first.latency.p99_ms, unit: "ms" };
-    Measurement { results, headline }
 }

@@ -147,15 +147,19 @@ async fn run_tenant(
 }
 
 async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<()> {
-    let corpus = Corpus::open(&CorpusArgs {
-        corpus: Shape::Uniform,
-        corpus_dir: None,
-        namespaces: Some(1),
-        rows: Some(BULK_ROW_COUNT),
-        scale: None,
-        seed: arguments.corpus.seed.wrapping_add(1),
-        shard: arguments.corpus.shard,
-    })?;
+    let corpus = Corpus::open(
+        &CorpusArgs {
+            corpus: Shape::Uniform,
+            corpus_dir: None,
+            namespaces: Some(1),
+            sources: None,
+            rows: Some(BULK_ROW_COUNT),
+            scale: None,
+            seed: arguments.corpus.seed.wrapping_add(1),
+            shard: arguments.corpus.shard,
+        },
+        1,
+    )?;
     while run.driver.get_time() < end {
         tokio::select! {
             result = write_corpus(&run.target.client, &corpus, &arguments.loader) => result?,

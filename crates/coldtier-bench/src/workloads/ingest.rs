@@ -31,6 +31,7 @@ pub(crate) struct IngestArgs {
 
 pub(super) async fn measure_ingest(run: &mut Run, arguments: &IngestArgs) -> Result<Measurement> {
     ensure!(!arguments.common.skip_load, "--skip-load does not apply to the ingest workload");
+    ensure!(!run.corpus.is_fleet(), "--corpus fleet does not apply to the ingest workload");
     let Run { target, corpus, .. } = &*run;
     delete_corpus(&target.client, corpus).await?;
     target.apply_profile().await?;

@@ -9,7 +9,9 @@ mod node_loss;
 mod scenario;
 mod steady;
 mod time_series;
+mod window_report;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +24,7 @@ use crate::checker::{CheckReport, check_history};
 use crate::corpus::{Corpus, CorpusArgs};
 use crate::driver::Driver;
 use crate::history::History;
-use crate::loader::{LoaderArgs, load_corpus};
+use crate::loader::{LoaderArgs, copy_namespaces, load_corpus};
 use crate::read_back::read_back_writes;
 use crate::summary::count_errors;
 use crate::target::{Target, TargetArgs};
@@ -103,24 +105,37 @@ impl Run {
             "--skip-load needs --url or --data-dir"
         );
         if !arguments.skip_load {
-            load_corpus(&self.target.client, &self.corpus, &arguments.loader).await?;
+            load_corpus(&self.target, &self.corpus, &arguments.loader).await?;
         }
         self.target.apply_profile().await
     }
 
-    /// Returns a traffic generator whose active namespaces are cached. With several shards, the
-    /// others are uncached only if the operator dropped the caches beforehand.
+    /// Returns a traffic generator whose active namespaces are cached, except in the fleet corpus.
+    /// With several shards, the others are uncached only if no run has used them since the load.
     async fn prepare_traffic(&self, arguments: &TrafficArgs) -> Result<Arc<Traffic>> {
         if self.corpus.get_arguments().shard.count == 1 {
             self.target.client.drop_caches().await.context("dropping caches")?;
         }
         let traffic = Traffic::new(Arc::clone(&self.driver), arguments);
+        if self.corpus.is_fleet() {
+            // Without the bucket count, the corpus could not be restored after the run.
+            return self.target.count_buckets().map(|_| traffic);
+        }
         let mut log = self.target.stores.open_log(self.corpus.get_name_prefix()).await?;
         traffic.prefetch_active_namespaces().await?;
         if arguments.start_at.is_none() {
             log.read_until_idle(WARMING_TIMEOUT).await?;
         }
         Ok(traffic)
+    }
+
+    /// Undoes the run's writes. A new copy also has the segments of the original.
+    async fn restore_corpus(&self) -> Result<()> {
+        if !self.corpus.is_fleet() {
+            return self.driver.restore_corpus(&self.history.writes).await;
+        }
+        let edited: BTreeSet<_> = self.history.writes.iter().map(|w| w.namespace_index).collect();
+        copy_namespaces(&self.target, &self.corpus, Vec::from_iter(edited)).await
     }
 
     /// Moves the driver's records to `self.history`, and checks them.
@@ -149,7 +164,7 @@ impl Workload {
 /// Runs a workload, writes its report and prints its headline. Fails if an answer was wrong.
 pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     let (name, arguments) = workload.get_name_and_arguments();
-    let corpus = Arc::new(Corpus::open(&arguments.corpus)?);
+    let corpus = Arc::new(Corpus::open(&arguments.corpus, arguments.target.count_nodes())?);
     let target = Target::open(&arguments.target).await?;
     let driver = Arc::new(Driver::new(target.client.clone(), Arc::clone(&corpus)));
     let mut run = Run {
@@ -196,7 +211,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     std::fs::write(&path, format!("{report:#}\n"))
         .with_context(|| format!("writing {}", path.display()))?;
     if !run.target.is_temporary() {
-        run.driver.restore_corpus(&run.history.writes).await?;
+        run.restore_corpus().await?;
     }
 
     errors.iter().for_each(|(error, count)| println!("error ({count} times): {error}"));

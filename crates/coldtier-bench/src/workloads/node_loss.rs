@@ -66,7 +66,8 @@ pub(super) async fn measure_node_loss(
     run.headline_details = failovers.iter().map(ToString::to_string).collect();
     let value = failovers.iter().map(|failover| failover.queries.max_ms).fold(f64::NAN, f64::max);
     let headline = Headline { name: "slowest query through live nodes", value, unit: "ms" };
-    let time_series = UsageSeries::create_empty(window).build_intervals(run, &[], Duration::ZERO);
+    let time_series =
+        UsageSeries::create_empty(window).build_intervals(&run.history, &[], Duration::ZERO);
     let results = json!({"failovers": failovers, "record": report, "time_series": time_series});
     Ok(Measurement { results, headline })
 }

@@ -1,6 +1,6 @@
 //! The `scenario` workload: the mix runs without a pause through a list of phases.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,14 +11,12 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::cache_loss::{DROP_SKEW, select_first_queries_after_loss};
-use super::time_series::{Interval, UsageSeries};
+use super::time_series::UsageSeries;
+use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::history::select_first_queries;
+use crate::history::History;
 use crate::local_cluster::{Disk, LocalCluster};
-use crate::summary::{
-    Latency, QuerySummary, WriteSummary, count_errors, summarize_by_size, summarize_send_delays,
-};
+use crate::summary::QuerySummary;
 use crate::table;
 use crate::traffic::{Traffic, TrafficArgs};
 
@@ -70,6 +68,7 @@ impl Phase {
 struct PhaseRecord {
     phase: Phase,
     series: UsageSeries,
+    cache_loss: CacheLoss,
     /// The indexes of the nodes that failed a health check.
     unready_nodes: BTreeSet<usize>,
     /// Why the phase's changes were not all applied. The later phases still run.
@@ -82,22 +81,10 @@ struct PhaseReport {
     phase: Phase,
     setup_error: Option<String>,
     unready_node_count: usize,
-    queries: QuerySummary,
     /// The queries sent to nodes that were ready throughout the phase.
     live_node_queries: QuerySummary,
-    active_queries: QuerySummary,
-    active_by_size: BTreeMap<u64, QuerySummary>,
-    /// After `drop_caches`, those of all namespaces; otherwise those of never-touched ones.
-    first_queries: QuerySummary,
-    first_by_size: BTreeMap<u64, QuerySummary>,
-    writes: WriteSummary,
-    send_delay: Latency,
-    errors: Vec<(String, usize)>,
-    read_count: u64,
-    read_bytes: u64,
-    throttled_count: u64,
-    cost_dollars: f64,
-    time_series: Vec<Interval>,
+    #[serde(flatten)]
+    window: WindowReport,
 }
 
 pub(super) async fn measure_scenario(
@@ -122,7 +109,8 @@ pub(super) async fn measure_scenario(
     run.target.local_cluster = cluster;
     run.check_answers().await;
 
-    let reports = Vec::from_iter(records.into_iter().map(|r| report_phase(run, &traffic, r)));
+    let reports =
+        Vec::from_iter(records.into_iter().map(|r| report_phase(&traffic, &run.history, r)));
     table::print_header();
     reports.iter().for_each(print_phase);
     let value = reports.iter().map(|r| r.live_node_queries.latency.p99_ms).fold(0.0, f64::max);
@@ -153,8 +141,11 @@ async fn run_phases(
     mut start: Duration,
 ) -> Vec<PhaseRecord> {
     run.driver.sleep_until(start).await;
-    let mut records = Vec::new();
+    let (mut records, mut cache_loss) = (Vec::new(), CacheLoss::Setup);
     for phase in phases {
+        if phase.drop_caches {
+            cache_loss = CacheLoss::Drop(start);
+        }
         let duration = phase.get_duration();
         traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
         let record_usage = UsageSeries::record_usage(run, start..start + duration);
@@ -163,7 +154,7 @@ async fn run_phases(
         let setup = setup.context("the changes took longer than the phase").flatten();
         let setup_error = setup.err().map(|error| format!("{error:#}"));
         let unready_nodes = run.driver.client.take_unready_nodes();
-        records.push(PhaseRecord { phase, series, unready_nodes, setup_error });
+        records.push(PhaseRecord { phase, series, cache_loss, unready_nodes, setup_error });
         start += duration;
     }
     records
@@ -197,47 +188,24 @@ async fn apply_changes(run: &Run, cluster: Option<&mut LocalCluster>, phase: &Ph
     Ok(())
 }
 
-fn report_phase(run: &Run, traffic: &Traffic, record: PhaseRecord) -> PhaseReport {
-    let PhaseRecord { phase, series, unready_nodes, setup_error } = record;
-    let (window, row_counts) = (&series.window, run.corpus.get_row_counts());
-    let (queries, writes) = (run.history.get_queries(window), run.history.get_writes(window));
-    let mut live_node_queries = queries.clone();
+fn report_phase(traffic: &Traffic, history: &History, record: PhaseRecord) -> PhaseReport {
+    let PhaseRecord { phase, series, cache_loss, unready_nodes, setup_error } = record;
+    let mut live_node_queries = history.get_queries(&series.window);
     live_node_queries.retain(|query| !unready_nodes.contains(&query.node_index));
-    let (active_queries, untouched_queries): (Vec<_>, Vec<_>) =
-        queries.iter().partition(|query| traffic.is_active(query.namespace_index));
-    let first_queries = if phase.drop_caches {
-        select_first_queries_after_loss(&run.history, window, DROP_SKEW)
-    } else {
-        select_first_queries(untouched_queries, &Vec::from_iter(&run.history.writes))
-    };
     PhaseReport {
         phase,
         setup_error,
         unready_node_count: unready_nodes.len(),
-        queries: QuerySummary::new(&queries),
         live_node_queries: QuerySummary::new(&live_node_queries),
-        active_queries: QuerySummary::new(&active_queries),
-        active_by_size: summarize_by_size(&active_queries, row_counts),
-        first_queries: QuerySummary::new(&first_queries),
-        first_by_size: summarize_by_size(&first_queries, row_counts),
-        writes: WriteSummary::new(&writes),
-        send_delay: summarize_send_delays(&queries),
-        errors: count_errors(queries, writes),
-        read_count: series.sum_counter(|usage| usage.read_count),
-        read_bytes: series.sum_counter(|usage| usage.read_bytes),
-        throttled_count: series.sum_counter(|usage| usage.throttled_count),
-        cost_dollars: series.sum_counter(|usage| usage.cost_dollars),
-        time_series: series.build_intervals(run, &first_queries, window.start),
+        window: WindowReport::new(traffic, history, &series, cache_loss),
     }
 }
 
 fn print_phase(report: &PhaseReport) {
-    table::print_queries(&report.phase.name, &report.queries);
+    report.window.print_summary(&report.phase.name);
     if report.unready_node_count > 0 {
         table::print_queries("  through live nodes", &report.live_node_queries);
     }
-    table::print_queries("  first queries", &report.first_queries);
-    table::print_writes("  ", &report.writes);
     if let Some(error) = &report.setup_error {
         println!("  error: {error}");
     }

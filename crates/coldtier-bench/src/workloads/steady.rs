@@ -8,8 +8,9 @@ use clap::value_parser;
 use serde::Serialize;
 use serde_json::json;
 
+use super::time_series::UsageSeries;
+use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::history::select_first_queries;
 use crate::summary::{
     QuerySummary, WriteSummary, summarize_by_class, summarize_by_size, summarize_seconds,
     summarize_send_delays,
@@ -50,6 +51,16 @@ pub(super) async fn measure_steady(run: &mut Run, arguments: &SteadyArgs) -> Res
             traffic.run_open_loop(start..window.end).await;
         }
     };
+    if run.corpus.is_fleet() && !arguments.saturate {
+        let ((), series) =
+            tokio::join!(send_traffic, UsageSeries::record_usage(run, window.clone()));
+        run.check_answers().await;
+        let report = WindowReport::new(&traffic, &run.history, &series, CacheLoss::Setup);
+        table::print_header();
+        report.print_details();
+        report.print_summary("all queries");
+        return Ok(Measurement { results: json!(report), headline: report.get_headline() });
+    }
     let ((), resources) = tokio::join!(send_traffic, measure_resources(run, &window));
     run.check_answers().await;
     Ok(report_steady(run, &traffic, &window, resources?, arguments.saturate))
@@ -70,12 +81,11 @@ fn report_steady(
     is_saturated: bool,
 ) -> Measurement {
     let (queries, writes) = (run.history.get_queries(window), run.history.get_writes(window));
-    let (warm_queries, untouched_queries): (Vec<_>, Vec<_>) =
-        queries.iter().partition(|query| traffic.is_active(query.namespace_index));
+    let mut warm_queries = queries.clone();
+    warm_queries.retain(|query| traffic.is_active(query.namespace_index));
     let (warm_writes, cold_writes): (Vec<_>, Vec<_>) =
         writes.iter().partition(|write| traffic.is_active(write.namespace_index));
-    let first_queries =
-        select_first_queries(untouched_queries, &Vec::from_iter(&run.history.writes));
+    let first_queries = CacheLoss::Setup.select_first_queries(traffic, &run.history, window);
 
     let (all, warm) = (QuerySummary::new(&queries), QuerySummary::new(&warm_queries));
     let warm_by_class = summarize_by_class(&warm_queries);

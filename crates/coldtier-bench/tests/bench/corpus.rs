@@ -90,7 +90,7 @@ fn shards_partition_the_corpus() {
 #[test]
 fn invalid_corpus_options_are_refused() {
     for options in ["--shard 3/3", "--rows 0", "--scale 0.1", "--corpus scaled --rows 10"] {
-        let corpus = parse_arguments(options).map(|arguments| Corpus::open(&arguments));
+        let corpus = parse_arguments(options).map(|arguments| Corpus::open(&arguments, 1));
         assert!(!matches!(corpus, Ok(Ok(_))), "{options}");
     }
 }
@@ -132,4 +132,18 @@ fn filters_have_their_selectivity_and_opposing_ones_are_far() {
     let random_distance = measure_distance(Search::Filtered1Percent, 0.01);
     let opposing_distance = measure_distance(Search::Opposing1Percent, 0.01);
     assert!(opposing_distance > random_distance, "{opposing_distance} vs {random_distance}");
+}
+
+#[test]
+fn fleet_corpus_repeats_log_normal_sources() {
+    let corpus = open_corpus("--corpus fleet");
+    let sizes = corpus.get_row_counts().iter().copied().map(f64::from);
+    assert_eq!(sizes.len(), 3 * 2667);
+    assert!((compute_mean(sizes.clone()) - 50_000.0).abs() < 100.0);
+    let log_mean = compute_mean(sizes.clone().map(f64::ln));
+    let sigma = compute_mean(sizes.map(|size| (size.ln() - log_mean).powi(2))).sqrt();
+    assert!((sigma - 1.0).abs() < 0.02, "sigma is {sigma}");
+    let generate_row = |index| corpus.get_source(index).generate_document(0, 0);
+    assert_eq!(generate_row(5), generate_row(5 + corpus.get_source_count()));
+    assert_ne!(generate_row(5), generate_row(6));
 }

@@ -21,5 +21,5 @@ fn parse_arguments<T: clap::Args>(options: &str) -> Result<T, clap::Error> {
 }
 
 fn open_corpus(options: &str) -> Corpus {
-    Corpus::open(&parse_arguments::<CorpusArgs>(options).unwrap()).unwrap()
+    Corpus::open(&parse_arguments::<CorpusArgs>(options).unwrap(), 3).unwrap()
 }

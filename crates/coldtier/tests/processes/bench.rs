@@ -1,3 +1,5 @@
+use std::os::unix::fs::MetadataExt;
+
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -53,6 +55,34 @@ async fn workloads_leave_the_corpus_as_loaded() {
     let report = run_workload(&format!("cache-loss {target} {traffic} --traffic-seed 1")).await;
     assert!(report["check"]["oracle_count"].as_u64() > Some(0));
     assert_eq!(report["results"]["time_series"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn fleet_corpus_is_stored_once_in_each_bucket_and_restored_after_a_run() {
+    let _reservation = reserve_cluster_cores().await;
+    let directory = tempfile::tempdir().unwrap();
+    let options = format!(
+        "--corpus fleet --namespaces 40 --sources 2 --rows 1000 --nodes 1 --buckets a,b,c \
+         --store-arg=--profile=instant --data-dir {} --warmup 0s --duration 2s --rate 100 \
+         --write-ratio 0.2",
+        directory.path().display()
+    );
+    let report = run_workload(&format!("cache-loss {options}")).await;
+    let count_queries = |group| report["results"][group]["count"].as_u64().unwrap();
+    assert!((1..=40).contains(&count_queries("first_queries")));
+    assert_eq!(
+        count_queries("first_queries") + count_queries("later_queries"),
+        count_queries("queries")
+    );
+    assert!(report["results"]["per_query"]["store_requests"].as_f64() > Some(0.0));
+
+    let list_directory = |path| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let blobs = list_directory(directory.path().join("store/blobs")).flat_map(list_directory);
+    let linked_count = blobs.filter(|path| path.metadata().unwrap().nlink() > 1).count();
+    assert!(linked_count >= 40 + 2 * 3, "linked_count is {linked_count}");
+
+    let report = run_workload(&format!("steady {options} --skip-load --traffic-seed 1")).await;
+    assert_eq!(report["check"]["oracle_count"], report["results"]["queries"]["count"]);
 }
 
 #[tokio::test]

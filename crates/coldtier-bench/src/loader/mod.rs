@@ -1,5 +1,7 @@
 //! Writes a corpus through the HTTP API.
 
+mod fleet;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,10 +13,12 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+pub(crate) use self::fleet::copy_namespaces;
 use crate::client::{Client, encode_bulk_write};
-use crate::corpus::Corpus;
+use crate::corpus::{Corpus, Source};
 use crate::model::Write;
 use crate::progress::create_progress_bar;
+use crate::target::Target;
 
 /// Requests in flight when each carries little data.
 const SMALL_REQUEST_CONCURRENCY: usize = 256;
@@ -38,14 +42,25 @@ pub(crate) struct LoaderArgs {
     /// Send `disable_backpressure`, which saves rewrites at a cost to cold queries during the load.
     #[arg(long)]
     pub disable_backpressure: bool,
+    /// Copy the fleet corpus from the sources of an earlier load, as after an interrupted run.
+    #[arg(long)]
+    pub reuse_sources: bool,
 }
+
+/// The name and contents of a namespace to write.
+type NamedSource = (String, Arc<dyn Source>);
 
 /// Replaces the shard's namespaces with the corpus, and waits until they have settled.
 pub(crate) async fn load_corpus(
-    client: &Client,
+    target: &Target,
     corpus: &Corpus,
     arguments: &LoaderArgs,
 ) -> Result<()> {
+    if corpus.is_fleet() {
+        return fleet::load_fleet(target, corpus, arguments).await;
+    }
+    ensure!(!arguments.reuse_sources, "--reuse-sources needs --corpus fleet");
+    let client = &target.client;
     delete_corpus(client, corpus).await?;
     write_corpus(client, corpus, arguments).await?;
     wait_until_settled(client, corpus).await
@@ -63,20 +78,30 @@ pub(crate) async fn write_corpus(
     corpus: &Corpus,
     arguments: &LoaderArgs,
 ) -> Result<()> {
-    let progress = create_progress_bar("writing rows", corpus.count_shard_rows());
-    let LoaderArgs { batch_rows, concurrency, disable_backpressure } = *arguments;
+    let namespaces = corpus
+        .get_shard_namespaces()
+        .map(|index| (corpus.get_name(index), corpus.get_source(index)));
+    write_namespaces(client, &Vec::from_iter(namespaces), arguments).await
+}
+
+async fn write_namespaces(
+    client: &Client,
+    namespaces: &[NamedSource],
+    arguments: &LoaderArgs,
+) -> Result<()> {
+    let row_counts = namespaces.iter().map(|(_, source)| source.get_row_count() as u64);
+    let progress = create_progress_bar("writing rows", row_counts.sum());
+    let LoaderArgs { batch_rows, concurrency, disable_backpressure, .. } = *arguments;
     let row_permits = Arc::new(Semaphore::new((batch_rows * concurrency) as usize));
-    let namespaces: Vec<_> = corpus.get_shard_namespaces().collect();
     let groups = namespaces.chunks(concurrency as usize);
     let mut tasks = JoinSet::new();
-    for (index, rows) in groups.flat_map(|group| interleave_batches(corpus, group, batch_rows)) {
+    for (namespace, rows) in groups.flat_map(|group| interleave_batches(group, batch_rows)) {
         let weight = (rows.len() as u32).max(batch_rows / SMALL_BATCH_DIVISOR);
         let permit = Arc::clone(&row_permits).acquire_many_owned(weight).await?;
         while let Some(result) = tasks.try_join_next() {
             progress.inc(result??);
         }
-        let (client, name, source) =
-            (client.clone(), corpus.get_name(index), corpus.get_source(index));
+        let (client, (name, source)) = (client.clone(), namespace.clone());
         tasks.spawn(async move {
             let (_permit, row_count) = (permit, rows.len() as u64);
             let body = tokio::task::spawn_blocking(move || {
@@ -96,16 +121,15 @@ pub(crate) async fn write_corpus(
 
 /// Returns the first batch of each namespace, then the second of each, and so on.
 fn interleave_batches(
-    corpus: &Corpus,
-    namespaces: &[usize],
+    namespaces: &[NamedSource],
     batch_rows: u32,
-) -> Vec<(usize, Range<usize>)> {
+) -> Vec<(&NamedSource, Range<usize>)> {
     let batch_rows = batch_rows as usize;
     let mut batches = Vec::new();
-    for &index in namespaces {
-        let row_count = corpus.get_row_counts()[index] as usize;
+    for namespace in namespaces {
+        let row_count = namespace.1.get_row_count();
         let starts = (0..row_count).step_by(batch_rows);
-        batches.extend(starts.map(|start| (index, start..row_count.min(start + batch_rows))));
+        batches.extend(starts.map(|start| (namespace, start..row_count.min(start + batch_rows))));
     }
     batches.sort_by_key(|(_, rows)| rows.start);
     batches
@@ -113,22 +137,32 @@ fn interleave_batches(
 
 /// Waits until no namespace of the shard has compaction pending.
 pub(crate) async fn wait_until_settled(client: &Client, corpus: &Corpus) -> Result<()> {
-    let deadline = Instant::now() + SETTLE_TIMEOUT;
-    let wait = async |index| {
-        let name = corpus.get_name(index);
-        while !client.is_settled(&name).await? {
-            ensure!(Instant::now() < deadline, "{name} did not settle within {SETTLE_TIMEOUT:?}");
-            tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
-        }
-        Ok(())
-    };
+    let wait = async |index| wait_for_compaction(client, &corpus.get_name(index)).await;
     for_each_namespace("settling namespaces", corpus.get_shard_namespaces().collect(), wait).await
+}
+
+async fn wait_for_compaction(client: &Client, name: &str) -> Result<()> {
+    let deadline = Instant::now() + SETTLE_TIMEOUT;
+    while !client.is_settled(name).await? {
+        ensure!(Instant::now() < deadline, "{name} did not settle within {SETTLE_TIMEOUT:?}");
+        tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Runs `action` on many namespaces concurrently, under a progress bar.
 pub(crate) async fn for_each_namespace(
     label: &'static str,
     namespace_indexes: Vec<usize>,
+    action: impl AsyncFn(usize) -> Result<()>,
+) -> Result<()> {
+    run_concurrently(label, namespace_indexes, SMALL_REQUEST_CONCURRENCY, action).await
+}
+
+async fn run_concurrently(
+    label: &'static str,
+    namespace_indexes: Vec<usize>,
+    concurrency: usize,
     action: impl AsyncFn(usize) -> Result<()>,
 ) -> Result<()> {
     let progress = create_progress_bar(label, namespace_indexes.len() as u64);
@@ -138,5 +172,5 @@ pub(crate) async fn for_each_namespace(
         Ok(())
     };
     let indexes = stream::iter(namespace_indexes).map(Ok);
-    indexes.try_for_each_concurrent(SMALL_REQUEST_CONCURRENCY, &run_action).await
+    indexes.try_for_each_concurrent(concurrency, &run_action).await
 }
