@@ -33,6 +33,9 @@ pub enum EngineError {
     /// Compaction did not make room for the write before its deadline.
     #[error("namespace '{0}' has too many writes awaiting compaction")]
     CompactionBehind(NamespaceName),
+    /// The write waited too long behind other writes to its namespace.
+    #[error("namespace '{0}' receives writes faster than it commits them; send larger batches")]
+    CommitQueueFull(NamespaceName),
     /// The write's deadline passed before it could be committed.
     #[error("the write was not committed before its deadline")]
     DeadlineExceeded,
@@ -69,4 +72,28 @@ pub enum EngineError {
     /// A storage request failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+impl EngineError {
+    /// Reports whether the request is invalid for the state of its namespace.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::InvalidRequest(_)
+                | Self::NamespaceNotFound(_)
+                | Self::ReadOnly(_)
+                | Self::Index(IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. })
+        )
+    }
+
+    /// Reports whether the same operation may succeed later on this node.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::DeadlineExceeded
+                | Self::Ownership(OwnershipError::Unavailable(_))
+                | Self::UnknownOutcome(_)
+                | Self::Storage(StorageError::Overloaded { .. } | StorageError::Unavailable { .. })
+        )
+    }
 }

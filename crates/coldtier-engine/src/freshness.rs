@@ -55,7 +55,7 @@ impl Engine {
         let activated_at = self
             .ownership
             .get_activation_time(namespace.slot)
-            .filter(|_| !self.config.validate_reads);
+            .filter(|_| !self.config.validate_reads && !namespace.is_head_in_doubt());
         let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
         let is_recent = |confirmed_at: Instant| {
             consistency.max_staleness.is_some_and(|staleness| {

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::Segment;
-use coldtier_storage::{GetOutcome, Priority, RequestContext, StorageError};
+use coldtier_storage::{Priority, RequestContext, StorageError};
 use futures::future::{ready, try_join, try_join_all};
 
 use crate::commit::{
@@ -28,33 +28,24 @@ impl Engine {
         let context = create_context(name, Priority::Commit, options.deadline);
         let result =
             self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
-        if let Err(EngineError::NamespaceNotFound(_)) = result
-            && let Err(error) = self.unlist_absent_namespace(&namespace, &context).await
+        if matches!(result, Ok(_) | Err(EngineError::NamespaceNotFound(_)))
+            && let Err(error) = self.unlist_namespace(&namespace, &context).await
         {
-            tracing::warn!(namespace = %name, %error, "cannot delete the listing marker");
+            // Garbage collection and the sweep repeat this.
+            tracing::warn!(namespace = %name, %error, "cannot delete the listing markers");
         }
-        let outcome = result?;
-        // Unlist the name before replying. Garbage collection repeats this if it fails.
-        let incarnation = namespace.get_cached_head().stored.head.log.incarnation;
-        let marker_key = ObjectName::Marker(incarnation.saturating_sub(1)).get_key(name);
-        if let Err(error) = self.storage.delete(&marker_key, &context).await {
-            tracing::warn!(namespace = %name, %error, "cannot delete the listing marker");
-        }
-        Ok(outcome)
+        result
     }
 
-    /// Removes the marker of a first write that failed, ahead of the sweep.
-    async fn unlist_absent_namespace(
+    /// Deletes the markers of a deleted namespace, with those of failed and delayed writes.
+    async fn unlist_namespace(
         self: &Arc<Self>,
         namespace: &Namespace,
         context: &RequestContext,
     ) -> CommitResult<()> {
-        let incarnation = namespace.get_cached_head().stored.head.log.incarnation;
-        let marker_key = ObjectName::Marker(incarnation).get_key(&namespace.name);
-        match self.storage.get(&marker_key, None, context).await? {
-            GetOutcome::NotFound => Ok(()),
-            _ => self.sweep_namespace(&namespace.name, Vec::new()).await,
-        }
+        let markers = self.list_markers(&namespace.name, context).await?;
+        let stored = namespace.get_cached_head().stored;
+        self.delete_orphans(&namespace.name, &stored.head, markers, context).await
     }
 
     /// Makes the namespace refuse or accept writes.
@@ -92,9 +83,25 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<PreparedCopy> {
         let head = &destination_head.head;
-        check_empty(&destination.name, head)?;
+        let contents = match check_empty(&destination.name, head) {
+            Ok(()) => self.copy_contents(source, destination, head, context).await,
+            Err(_) => Err(CommitError::Stale),
+        };
+        match contents {
+            Err(CommitError::Failed(error)) if !error.is_refusal() => Err(error),
+            contents => Ok(PreparedCopy { contents, incarnation: head.log.incarnation }),
+        }
+    }
+
+    async fn copy_contents(
+        self: &Arc<Self>,
+        source: &Arc<Namespace>,
+        destination: &Namespace,
+        head: &Head,
+        context: &RequestContext,
+    ) -> CommitResult<Contents> {
         loop {
-            let stored = self.load_current_head(source, context).await?;
+            let stored = self.read_head(source, context).await?;
             let source_contents = stored.head.get_contents(&source.name)?;
             self.check_copy_size(&source.name, source_contents)?;
             let copies = (source_contents.segments.iter())
@@ -107,18 +114,18 @@ impl Engine {
                         segments,
                         ..Contents::new(source_contents.schema.clone(), now_ms)
                     };
-                    return Ok(PreparedCopy { contents, incarnation: head.log.incarnation });
+                    return Ok(contents);
                 }
                 Err(EngineError::Storage(
                     cause @ (StorageError::Unavailable { .. } | StorageError::Overloaded { .. }),
                 )) if self.runtime.now() >= context.deadline => {
                     let sizes = source_contents.segments.iter().map(HeadSegment::get_stored_bytes);
                     let (namespace, byte_count) = (source.name.clone(), sizes.sum());
-                    return Err(EngineError::CopyTimeout { namespace, byte_count, cause });
+                    return Err(EngineError::CopyTimeout { namespace, byte_count, cause }.into());
                 }
                 Err(error)
                     if self.reload_if_collected(source, &stored, &error, context).await? => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -221,14 +228,15 @@ impl Mutation for ReadOnlyChange {
 }
 
 struct PreparedCopy {
-    contents: Contents,
+    /// An error is returned by the commit, unless it finds a receipt or a destination with rows.
+    contents: CommitResult<Contents>,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
 }
 
 impl PreparedMutation for PreparedCopy {
-    fn get_new_segments(&self) -> &[HeadSegment] {
-        &self.contents.segments
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        self.contents.iter().flat_map(|contents| contents.segments.clone()).collect()
     }
 }
 
@@ -236,13 +244,14 @@ impl PreparedMutation for PreparedCopy {
 impl Mutation for PreparedCopy {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_empty(&scope.namespace.name, head)?;
-        check_generation(head, &self.contents.segments)?;
+        let contents = self.contents.clone()?;
+        check_generation(head, &contents.segments)?;
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
         head.remove_segments(scope.now_ms, |_| true);
-        head.contents = Some(self.contents.clone());
-        let row_counts = RowCounts { upserted: self.contents.count_rows(), ..RowCounts::default() };
+        let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
+        head.contents = Some(contents);
         Ok(WriteOutcome { row_counts, ..WriteOutcome::default() })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::{Priority, StorageError};
+use coldtier_storage::Priority;
 use parking_lot::Mutex;
 
 use crate::commit::{CommitError, CommitResult};
@@ -100,7 +100,7 @@ impl Engine {
                 self.resume_maintenance(name)
             }
             Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {}
-            Err(CommitError::Failed(error)) if is_transient(&error) => {
+            Err(CommitError::Failed(error)) if error.is_transient() => {
                 tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
                 self.schedule_maintenance(name, self.runtime.add_jitter(RETRY_DELAY));
             }
@@ -153,16 +153,4 @@ impl Engine {
         self.start_maintenance(&namespace);
         Ok(())
     }
-}
-
-fn is_transient(error: &EngineError) -> bool {
-    matches!(
-        error,
-        EngineError::DeadlineExceeded
-            | EngineError::Ownership(_)
-            | EngineError::UnknownOutcome(_)
-            | EngineError::Storage(
-                StorageError::Overloaded { .. } | StorageError::Unavailable { .. }
-            )
-    )
 }

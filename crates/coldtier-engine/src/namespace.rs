@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::NamespaceName;
-use crate::commit::PendingCommit;
+use crate::commit::CommitQueue;
 use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
@@ -32,13 +32,15 @@ pub(crate) struct Namespace {
     pub(crate) slot: u16,
     cached: Mutex<CachedHead>,
     invalidation_count: AtomicU64,
+    /// The sequence that this node's latest swap with an unknown outcome produces, or 0.
+    unknown_sequence: AtomicU64,
     /// Orders the namespaces of a handover.
     pub(crate) query_rate: Mutex<MovingRate<300>>,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
     /// Signalled when a newer head is installed.
     pub(crate) head_changed: Notify,
-    pub(crate) pending_commits: Mutex<Vec<PendingCommit>>,
+    pub(crate) commit_queue: Mutex<CommitQueue>,
     /// Held for the duration of a group commit, and while choosing compaction inputs.
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
     /// The ids of the inputs of running compactions.
@@ -67,10 +69,11 @@ impl Namespace {
             name,
             cached: Mutex::default(),
             invalidation_count: AtomicU64::new(0),
+            unknown_sequence: AtomicU64::new(0),
             query_rate: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
-            pending_commits: Mutex::default(),
+            commit_queue: Mutex::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             memory_share: MemoryShare::default(),
@@ -103,6 +106,21 @@ impl Namespace {
             self.head_changed.notify_waiters();
         }
         cached.stored.clone()
+    }
+
+    /// Reports whether a swap of this node may have replaced the cached head, or may still do so.
+    pub(crate) fn is_head_in_doubt(&self) -> bool {
+        self.unknown_sequence.load(Ordering::SeqCst) > self.cached.lock().stored.head.log.sequence
+    }
+
+    /// Records a swap to `sequence` with an unknown outcome. Returns whether it is the first.
+    pub(crate) fn record_unknown_swap(&self, sequence: u64) -> bool {
+        self.unknown_sequence.fetch_max(sequence, Ordering::SeqCst) < sequence
+    }
+
+    pub(crate) fn forget_unknown_swap(&self, sequence: u64) {
+        let ordering = Ordering::SeqCst;
+        let _ = self.unknown_sequence.compare_exchange(sequence, 0, ordering, ordering);
     }
 
     /// Makes the next request read the whole head. The head stays only to reject older ones.

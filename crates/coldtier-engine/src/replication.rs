@@ -120,8 +120,10 @@ impl Engine {
         known: &HeadVersion,
         activated_at: Instant,
     ) -> Option<HeadUpdate> {
-        let cached = self.registry.open_namespace(name).get_cached_head();
-        (cached.confirmed_at? > activated_at)
+        let namespace = self.registry.open_namespace(name);
+        let is_in_doubt = namespace.is_head_in_doubt();
+        let cached = namespace.get_cached_head();
+        (cached.confirmed_at? > activated_at && !is_in_doubt)
             .then(|| self.create_update(name, &cached.stored, known))
     }
 

@@ -100,7 +100,7 @@ impl Engine {
     }
 
     /// Deletes those of the listed `segments` that are orphans, and resumes pending maintenance.
-    pub(crate) async fn sweep_namespace(
+    async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
         segments: Vec<SegmentName>,
@@ -119,18 +119,28 @@ impl Engine {
         if head.contents.is_none() || head.log.incarnation > 0 {
             orphans.extend(self.list_markers(name, &context).await?);
         }
-        orphans.retain(|&object| !head.references_object(object));
-        if orphans.is_empty() {
-            return Ok(());
+        self.delete_orphans(name, head, orphans, &self.create_sweep_context()).await
+    }
+
+    /// Deletes those of `objects` that neither `head` nor any of its successors references.
+    pub(crate) async fn delete_orphans(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        mut objects: Vec<ObjectName>,
+        context: &RequestContext,
+    ) -> CommitResult<()> {
+        objects.retain(|&object| !head.references_object(object));
+        if !objects.iter().all(|&object| is_fenced(head, object)) {
+            let namespace = self.registry.open_namespace(name);
+            let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+            objects.retain(|&object| is_fenced(&head, object) && !head.references_object(object));
         }
-        let namespace = self.registry.open_namespace(name);
-        let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
-        orphans.retain(|&object| is_fenced(&head, object) && !head.references_object(object));
-        Ok(self.delete_objects(name, orphans, &self.create_sweep_context()).await?)
+        Ok(self.delete_objects(name, objects, context).await?)
     }
 
     /// A failed write leaves its marker behind, and a delayed PUT can restore a collected one.
-    async fn list_markers(
+    pub(crate) async fn list_markers(
         &self,
         name: &NamespaceName,
         context: &RequestContext,

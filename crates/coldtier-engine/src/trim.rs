@@ -7,12 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-
-use crate::commit::{CommitResult, CommitScope, Mutation};
+use crate::Engine;
+use crate::commit::{CommitResult, HeadRewrite};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
-use crate::{Engine, WriteOutcome};
 
 /// Above this size, indexes take a smaller share, which leaves room for what settling keeps.
 const NAMESPACE_BYTES_MAX: u64 = 32 << 20;
@@ -87,15 +85,5 @@ impl Engine {
             }
         }
         self.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop)
-    }
-}
-
-/// Changes nothing itself. Every swap drops expired receipts and empty segments.
-struct HeadRewrite;
-
-#[async_trait]
-impl Mutation for HeadRewrite {
-    async fn apply(&self, _: &CommitScope<'_>, _: &mut Head) -> CommitResult<WriteOutcome> {
-        Ok(WriteOutcome::default())
     }
 }

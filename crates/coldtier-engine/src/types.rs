@@ -27,17 +27,26 @@ pub struct Consistency {
 }
 
 /// The conditions under which a write may commit. Dropping the write's future withdraws it, unless
-/// its swap has been sent.
+/// its group is being applied.
 #[derive(Clone)]
 pub struct WriteOptions {
     /// Random bits that identify this attempt on every node.
     pub commit_id: u128,
     /// The client's `Idempotency-Key`.
     pub idempotency: Option<Idempotency>,
-    /// No swap first carries the write after this instant.
+    /// No group starts to apply the write after this instant.
     pub deadline: Instant,
     /// Checked before each swap.
     pub guard: Arc<dyn WriteGuard>,
+}
+
+/// When a write is bound to the schema and its segment is built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Preparation {
+    /// Before its commit, in parallel with other writes. Any of them may invalidate the result.
+    Concurrent,
+    /// Inside its commit, where no other write can intervene.
+    Serial,
 }
 
 /// Identifies a write across a client's retries.

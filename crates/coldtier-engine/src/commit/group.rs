@@ -17,7 +17,10 @@ use crate::{Engine, EngineError, Result, WriteOutcome};
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 
-/// The result of each mutation of a group.
+/// A group that has been applied for this long defers its other mutations to the next one.
+const APPLY_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// The result of each mutation of a group, up to the first deferred one.
 type GroupResults = Vec<CommitResult<Committed>>;
 
 impl PendingCommit {
@@ -29,26 +32,29 @@ impl PendingCommit {
         Ok(self.options.as_ref().map_or(Ok(()), |options| options.guard.check_write())?)
     }
 
-    fn send_reply(self, result: CommitResult<Committed>) {
+    pub(super) fn send_reply(self, result: CommitResult<Committed>) {
         // The caller may have stopped waiting.
         let _ = self.reply.send(result);
     }
 }
 
 impl Engine {
-    /// Answers every mutation of `group`. The caller holds the namespace's commit lock.
+    /// Answers the mutations of `group`, and returns those that it defers to the next group. The
+    /// caller holds the namespace's commit lock.
     pub(super) async fn commit_group(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         mut group: Vec<PendingCommit>,
-    ) {
+    ) -> Vec<PendingCommit> {
         loop {
             self.refuse_inadmissible(&mut group);
-            let Some(deadline) = group.iter().map(|pending| pending.deadline).max() else { return };
+            let Some(deadline) = group.iter().map(|pending| pending.deadline).max() else {
+                return group;
+            };
             let context = create_context(&namespace.name, Priority::Commit, deadline);
             let now_ms = self.runtime.get_unix_time_ms();
             let scope = CommitScope { engine: self, namespace, context: &context, now_ms };
-            let results = match self.attempt_commit(&scope, &group).await {
+            let results = match self.attempt_commit(&scope, &mut group).await {
                 Ok(None) => continue,
                 Ok(Some(results)) => {
                     self.start_maintenance(namespace);
@@ -63,7 +69,9 @@ impl Engine {
                     group.iter().map(|_| Err(error.clone())).collect()
                 }
             };
-            return group.into_iter().zip(results).for_each(|(p, result)| p.send_reply(result));
+            let deferred = group.split_off(results.len());
+            group.into_iter().zip(results).for_each(|(pending, result)| pending.send_reply(result));
+            return deferred;
         }
     }
 
@@ -82,17 +90,21 @@ impl Engine {
     async fn attempt_commit(
         self: &Arc<Self>,
         scope: &CommitScope<'_>,
-        group: &[PendingCommit],
+        group: &mut Vec<PendingCommit>,
     ) -> Result<Option<GroupResults>> {
         let CommitScope { namespace, context, .. } = *scope;
         let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
         let base = self.load_current_head(namespace, context).await?;
         let client_options = group.iter().filter_map(|pending| pending.options.as_ref());
         join_all(client_options.map(|options| options.guard.refresh_state())).await;
+        // The replay check follows the read of `base` and the choice of the group. No delay after it
+        // can reorder writes: a later one joins a later group, or makes this swap fail.
+        self.refuse_inadmissible(group);
 
+        let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut head = base.head.clone();
         let mut outcomes = Vec::with_capacity(group.len());
-        for pending in group {
+        for pending in group.iter() {
             let outcome = apply_pending(scope, pending, &base, &mut head).await;
             if let Err(CommitError::Failed(error)) = &outcome
                 && self.reload_if_collected(namespace, &base, error, context).await?
@@ -100,20 +112,25 @@ impl Engine {
                 return Ok(None);
             }
             outcomes.push(outcome);
+            if self.runtime.now() >= apply_deadline {
+                break;
+            }
         }
 
-        if outcomes.iter().any(Result::is_ok) {
+        // A lease excludes acknowledged swaps of other nodes, but not those with an unknown outcome.
+        // So a refusal needs a read of the head, or a swap if one of this node may still apply.
+        let has_refusal = (outcomes.iter())
+            .any(|outcome| matches!(outcome, Err(CommitError::Failed(e)) if e.is_refusal()));
+        if outcomes.iter().any(Result::is_ok) || (has_refusal && namespace.is_head_in_doubt()) {
             head.log.remove_expired_receipts(scope.now_ms);
             match self.compact_tail(scope, &mut head).await {
                 Err(CommitError::Failed(error)) => return Err(error),
                 Err(_) => return Ok(None),
                 Ok(()) => {}
             }
-            // These checks follow the read of `base`. A pause after them is harmless, because any
-            // write that is acknowledged meanwhile makes the swap fail.
             permit.wait_for_lease(context.deadline).await?;
             let now = self.runtime.now();
-            if group.iter().any(|pending| pending.check_admission(now).is_err()) {
+            if group[..outcomes.len()].iter().all(|pending| pending.check_admission(now).is_err()) {
                 return Ok(None);
             }
             let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
@@ -125,6 +142,8 @@ impl Engine {
             // Without the lease, a new owner may have cached the head from before the swap.
             let create_error = |error| EngineError::UnknownOutcome(format!("lease lost: {error}"));
             permit.wait_for_lease(deadline).await.map_err(create_error)?;
+        } else if has_refusal && self.read_head(namespace, context).await?.etag != base.etag {
+            return Ok(None);
         }
 
         let head = Arc::new(head);

@@ -2,6 +2,7 @@
 //! while a swap is in flight share the next one.
 
 mod group;
+mod queue;
 mod receipt;
 mod swap;
 
@@ -13,6 +14,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
+pub(crate) use self::queue::CommitQueue;
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
@@ -20,15 +22,22 @@ use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 /// The time in which a mutation without a client must commit.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Bounds the segments that one swap merges into the tail.
-const GROUP_SIZE_MAX: usize = 512;
-
 /// A change to a head.
 #[async_trait]
 pub(crate) trait Mutation: Send + Sync + 'static {
     /// Changes `head`, or fails and leaves it unchanged. It is applied again to a newer head after
     /// each rejected swap.
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome>;
+}
+
+/// Changes nothing itself. Every swap drops expired receipts and empty segments.
+pub(crate) struct HeadRewrite;
+
+#[async_trait]
+impl Mutation for HeadRewrite {
+    async fn apply(&self, _: &CommitScope<'_>, _: &mut Head) -> CommitResult<WriteOutcome> {
+        Ok(WriteOutcome::default())
+    }
 }
 
 /// What a [`Mutation`] may use.
@@ -79,36 +88,47 @@ pub(crate) struct PendingCommit {
     mutation: Arc<dyn Mutation>,
     /// `None` for maintenance, which changes no row and no `snapshot_version`.
     options: Option<WriteOptions>,
+    queued_at: Instant,
     deadline: Instant,
     reply: oneshot::Sender<CommitResult<Committed>>,
 }
 
 impl Engine {
-    /// Commits `mutation`. Dropping the future withdraws it, unless its swap has been sent.
+    /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied.
     pub(crate) async fn commit(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         mutation: Arc<dyn Mutation>,
         options: Option<WriteOptions>,
     ) -> CommitResult<Committed> {
-        let deadline =
-            options.as_ref().map_or(self.runtime.now() + MAINTENANCE_TIMEOUT, |o| o.deadline);
+        let queued_at = self.runtime.now();
+        let deadline = options.as_ref().map_or(queued_at + MAINTENANCE_TIMEOUT, |o| o.deadline);
         let (reply, receiver) = oneshot::channel();
-        namespace.pending_commits.lock().push(PendingCommit { mutation, options, deadline, reply });
-
-        // A task of its own, so that a cancelled caller cannot abandon the swap of a whole group.
-        let (engine, namespace) = (self.clone(), namespace.clone());
-        self.runtime.spawn(async move {
-            let _commit_guard = namespace.commit_lock.lock().await;
-            let group = {
-                let mut pending = namespace.pending_commits.lock();
-                let group_size = pending.len().min(GROUP_SIZE_MAX);
-                pending.drain(..group_size).collect()
-            };
-            engine.commit_group(&namespace, group).await;
-        });
+        let pending = PendingCommit { mutation, options, queued_at, deadline, reply };
+        if namespace.commit_queue.lock().push_commit(pending) {
+            self.start_commit_task(namespace.clone());
+        }
         let create_error = |_| EngineError::UnknownOutcome("the commit task stopped".into());
         receiver.await.map_err(create_error)?
+    }
+
+    /// Commits groups until the queue is empty. No cancelled caller can abandon a swap.
+    fn start_commit_task(self: &Arc<Self>, namespace: Arc<Namespace>) {
+        let engine = self.clone();
+        self.runtime.spawn(async move {
+            // After a panic, the next commit starts another task.
+            scopeguard::defer!(if std::thread::panicking() {
+                *namespace.commit_queue.lock() = CommitQueue::default();
+            });
+            let mut deferred = Vec::new();
+            loop {
+                let _commit_guard = namespace.commit_lock.lock().await;
+                let (name, now) = (&namespace.name, engine.runtime.now());
+                let group = namespace.commit_queue.lock().take_group(deferred, name, now);
+                let Some(group) = group else { return };
+                deferred = engine.commit_group(&namespace, group).await;
+            }
+        });
     }
 
     /// Commits a client's mutation. `prepare` does the work that need not hold up other writes,
@@ -130,7 +150,8 @@ impl Engine {
     }
 
     /// Prepares a client's mutation once and commits it. Returns `None` if it was not applied
-    /// because the result of `prepare` has become stale.
+    /// because the result of `prepare` has become stale. An error of `prepare` is returned as it
+    /// is, so a refusal that depends on the head must come from [`Mutation::apply`].
     pub(crate) async fn attempt_mutation<M: PreparedMutation, F: Future<Output = Result<M>>>(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -145,10 +166,10 @@ impl Engine {
             self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
         } else {
             let mutation = Arc::new(prepare(stored).await?);
-            self.stage_segments(&namespace.name, mutation.get_new_segments()).await;
+            self.stage_segments(&namespace.name, &mutation.get_new_segments()).await;
             let result = self.commit_with_backpressure(namespace, &mutation, options).await;
             if result.as_ref().is_err_and(CommitError::is_definite) {
-                self.discard_segments(&namespace.name, mutation.get_new_segments());
+                self.discard_segments(&namespace.name, &mutation.get_new_segments());
             }
             result
         };
@@ -183,8 +204,8 @@ impl Engine {
 /// A client's mutation, with the objects that were uploaded for it.
 pub(crate) trait PreparedMutation: Mutation {
     /// Returns the segments that only this mutation can add.
-    fn get_new_segments(&self) -> &[HeadSegment] {
-        &[]
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        Vec::new()
     }
 }
 

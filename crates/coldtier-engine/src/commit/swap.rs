@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use coldtier_storage::{RequestContext, SwapOutcome};
 
+use super::{CommitError, HeadRewrite};
 use crate::head::{Head, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A known outcome of a swap. An unknown one is [`EngineError::UnknownOutcome`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +25,34 @@ pub(super) enum SwapResult {
 impl Engine {
     /// Makes `head` the successor of `base`, in memory and in storage.
     pub(super) async fn swap_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        base: &StoredHead,
+        head: &mut Head,
+        context: &RequestContext,
+    ) -> Result<SwapResult> {
+        let result = self.send_swap(namespace, base, head, context).await;
+        if matches!(result, Err(EngineError::UnknownOutcome(_)))
+            && namespace.record_unknown_swap(head.log.sequence)
+        {
+            self.runtime.spawn(self.clone().fence_swap(namespace.clone(), head.log.sequence));
+        }
+        result
+    }
+
+    /// Swaps the head until it has reached `sequence`, so that the swap with an unknown outcome has
+    /// applied or never will. Meanwhile `namespace` is pinned, and with it the record of that swap.
+    async fn fence_swap(self: Arc<Self>, namespace: Arc<Namespace>, sequence: u64) {
+        while namespace.get_cached_head().stored.head.log.sequence < sequence {
+            match self.commit(&namespace, Arc::new(HeadRewrite), None).await {
+                Err(CommitError::Failed(error)) if !error.is_transient() => break,
+                _ => self.runtime.sleep(self.runtime.add_jitter(FENCE_RETRY_DELAY)).await,
+            }
+        }
+        namespace.forget_unknown_swap(sequence);
+    }
+
+    async fn send_swap(
         &self,
         namespace: &Namespace,
         base: &StoredHead,

@@ -125,9 +125,10 @@ impl Head {
         segments.map(ObjectName::Segment).chain(marker)
     }
 
-    /// Reports whether `object` is live or within its grace period.
+    /// Reports whether `object` is live, or a segment within its grace period.
     pub(crate) fn references_object(&self, object: ObjectName) -> bool {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object);
+        let garbage = garbage.filter(|object| matches!(object, ObjectName::Segment(_)));
         self.list_live_objects().chain(garbage).any(|referenced| referenced == object)
     }
 }

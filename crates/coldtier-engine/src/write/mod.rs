@@ -3,6 +3,7 @@
 
 mod resolve;
 mod rows;
+mod serial;
 
 use std::sync::Arc;
 
@@ -13,9 +14,10 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{Priority, RequestContext};
-use futures::future::try_join;
+use futures::future::{ready, try_join};
 
 use self::resolve::{Resolution, RowOperations, resolve_write};
+use self::serial::SerialWrite;
 use crate::commit::{
     CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
 };
@@ -26,7 +28,7 @@ use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
 use crate::segment_writer::{NewSegment, SegmentOutput, select_build_pool};
-use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome};
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
@@ -49,41 +51,54 @@ impl Engine {
         request: WriteRequest,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
+        let mut preparation = Preparation::Concurrent;
         loop {
-            if let Some(outcome) = self.attempt_write(name, request.clone(), &options, ()).await? {
-                return Ok(outcome);
+            match self.attempt_write(name, request.clone(), &options, preparation, ()).await? {
+                Some(outcome) => return Ok(outcome),
+                None => preparation = Preparation::Serial,
             }
         }
     }
 
-    /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as the upserts
-    /// are built. Returns `None` if the write was not applied and must be attempted again, which
-    /// follows a concurrent schema change, deletion or sweep.
+    /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as possible.
+    /// Returns `None` if the write was not applied and must be attempted with
+    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, or to confirm
+    /// that it is invalid.
     pub async fn attempt_write(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: WriteRequest,
         options: &WriteOptions,
+        preparation: Preparation,
         reservation: impl Send + 'static,
     ) -> Result<Option<WriteOutcome>> {
         let namespace = self.registry.open_namespace(name);
         let _active_write =
             ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
         let context = create_context(name, Priority::Commit, options.deadline);
-        let prepare =
-            |stored| self.prepare_write(&namespace, stored, request, reservation, &context);
-        self.attempt_mutation(&namespace, options, &context, prepare).await
+        let (namespace, context, request) = (&namespace, &context, Arc::new(request));
+        if preparation == Preparation::Serial {
+            let prepare = |_| ready(Ok(SerialWrite::new(request)));
+            return self.attempt_mutation(namespace, options, context, prepare).await;
+        }
+        let prepare = |stored: Arc<StoredHead>| async move {
+            self.prepare_write(namespace, &stored.head, request, reservation, context).await
+        };
+        match self.attempt_mutation(namespace, options, context, prepare).await {
+            // Only a commit verifies the head that a refusal depends on.
+            Err(error) if error.is_refusal() => Ok(None),
+            result => result,
+        }
     }
 
     async fn prepare_write(
         &self,
         namespace: &Namespace,
-        stored: Arc<StoredHead>,
-        request: WriteRequest,
+        head: &Head,
+        request: Arc<WriteRequest>,
         reservation: impl Send + 'static,
         context: &RequestContext,
     ) -> Result<PreparedWrite> {
-        let head = &stored.head;
         let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
         check_target(&namespace.name, head, may_create)?;
 
@@ -113,7 +128,7 @@ impl Engine {
 /// Returns the schema after `request`, its operations, and the segment of its upserts, if any.
 fn build_write(
     base_schema: Option<&Schema>,
-    request: WriteRequest,
+    request: Arc<WriteRequest>,
     version: FormatVersion,
     uncompressed_bytes_max: u64,
 ) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
@@ -134,8 +149,8 @@ fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<(
 }
 
 impl PreparedMutation for PreparedWrite {
-    fn get_new_segments(&self) -> &[HeadSegment] {
-        self.upserts.as_ref().map(|upserts| &upserts.segment).map_or(&[], std::slice::from_ref)
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        self.upserts.iter().map(|upserts| upserts.segment.clone()).collect()
     }
 }
 
@@ -150,9 +165,9 @@ impl Mutation for PreparedWrite {
         if !is_schema_valid || head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        check_generation(head, self.get_new_segments())?;
+        check_generation(head, &self.get_new_segments())?;
         namespace.write_activity.lock().latest_kind = self.get_kind();
-        engine.check_capacity(namespace, head, self.get_new_segments())?;
+        engine.check_capacity(namespace, head, &self.get_new_segments())?;
 
         let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
             self.resolve(scope, head.get_segments()).await?;

@@ -1,12 +1,14 @@
 //! Tests of the engine on an in-memory store, in virtual time.
 
 mod commit;
+mod commit_queue;
 mod compaction;
 mod freshness;
 mod garbage;
 mod harness;
 mod lifecycle;
 mod oracle;
+mod refusals;
 mod replication;
 mod snapshot_pins;
 mod writes;

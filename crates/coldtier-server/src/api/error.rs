@@ -112,6 +112,7 @@ impl From<EngineError> for ApiError {
             EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
+            | EngineError::CommitQueueFull(_)
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
             EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,

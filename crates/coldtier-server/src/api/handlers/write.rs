@@ -1,6 +1,6 @@
 //! The routes that commit.
 
-use coldtier_engine::{Idempotency, NamespaceName, WriteOptions};
+use coldtier_engine::{Idempotency, NamespaceName, Preparation, WriteOptions};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -22,15 +22,18 @@ pub(super) async fn write_namespace(
 ) -> Result<Vec<u8>> {
     let engine = &scope.api.engine;
     let options = build_write_options(scope).await?;
+    let mut preparation = Preparation::Concurrent;
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
         let reservation = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route).await?;
         match scope.parse_body(parse_write).await? {
             ParsedWrite::Rows(request, summary) => {
-                let attempt = engine.attempt_write(name, *request, &options, reservation);
-                if let Some(outcome) = attempt.await? {
-                    break (outcome, summary);
+                let attempt =
+                    engine.attempt_write(name, *request, &options, preparation, reservation);
+                match attempt.await? {
+                    Some(outcome) => break (outcome, summary),
+                    None => preparation = Preparation::Serial,
                 }
             }
             ParsedWrite::CopyFrom(source) => {

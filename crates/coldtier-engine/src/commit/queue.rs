@@ -1,0 +1,67 @@
+//! The mutations of a namespace that wait for a swap. See `journal/group-commit.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+use super::PendingCommit;
+use crate::{EngineError, NamespaceName};
+
+/// Bounds the segments that one swap merges into the tail.
+const GROUP_SIZE_MAX: usize = 512;
+
+/// A write that an earlier group had no room for is refused after this time in the queue.
+const QUEUE_DELAY_MAX: Duration = Duration::from_secs(1);
+
+/// This many of the newest writes may instead wait for half of their timeout, so that a few clients
+/// with slow writes are not refused.
+const SHORT_QUEUE_LENGTH: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct CommitQueue {
+    /// In order of arrival.
+    pending: VecDeque<PendingCommit>,
+    /// Whether a task takes groups until the queue is empty.
+    has_consumer: bool,
+    /// When the latest group was taken.
+    taken_at: Instant,
+}
+
+impl CommitQueue {
+    /// Returns whether the caller must start the task that takes groups.
+    pub(super) fn push_commit(&mut self, pending: PendingCommit) -> bool {
+        self.pending.push_back(pending);
+        !std::mem::replace(&mut self.has_consumer, true)
+    }
+
+    /// Takes back the `deferred` end of the previous group, refuses the writes that have waited too
+    /// long, and returns the next group. `None` ends the consumer.
+    pub(super) fn take_group(
+        &mut self,
+        deferred: Vec<PendingCommit>,
+        name: &NamespaceName,
+        now: Instant,
+    ) -> Option<Vec<PendingCommit>> {
+        let queue_length = deferred.len() + self.pending.len();
+        let queued = deferred.into_iter().chain(std::mem::take(&mut self.pending));
+        for (index, pending) in queued.enumerate() {
+            let delay_max = if queue_length - index > SHORT_QUEUE_LENGTH {
+                QUEUE_DELAY_MAX
+            } else {
+                (pending.deadline - pending.queued_at) / 2
+            };
+            // One slow swap is no overload: the next group may have room for all that waited for it.
+            let was_deferred = pending.queued_at <= self.taken_at;
+            if pending.options.is_some() && was_deferred && now - pending.queued_at > delay_max {
+                pending.send_reply(Err(EngineError::CommitQueueFull(name.clone()).into()));
+            } else {
+                self.pending.push_back(pending);
+            }
+        }
+        self.taken_at = now;
+        self.has_consumer = !self.pending.is_empty();
+        let group_size = self.pending.len().min(GROUP_SIZE_MAX);
+        self.has_consumer.then(|| self.pending.drain(..group_size).collect())
+    }
+}

@@ -1,0 +1,55 @@
+//! A write that is prepared inside its commit, so that schema changes cannot starve it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_index::model::WriteRequest;
+use parking_lot::Mutex;
+
+use super::PreparedWrite;
+use crate::WriteOutcome;
+use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, PreparedMutation};
+use crate::head::{Head, HeadSegment};
+
+pub(super) struct SerialWrite {
+    request: Arc<WriteRequest>,
+    /// Kept for the next application, after a rejected swap or backpressure.
+    prepared: Mutex<Option<Arc<PreparedWrite>>>,
+}
+
+impl SerialWrite {
+    pub(super) fn new(request: Arc<WriteRequest>) -> Self {
+        Self { request, prepared: Mutex::default() }
+    }
+}
+
+impl PreparedMutation for SerialWrite {
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        self.prepared.lock().iter().flat_map(|prepared| prepared.get_new_segments()).collect()
+    }
+}
+
+#[async_trait]
+impl Mutation for SerialWrite {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let earlier = self.prepared.lock().clone();
+        if let Some(earlier) = earlier {
+            match earlier.apply(scope, head).await {
+                Err(CommitError::Stale) => {
+                    *self.prepared.lock() = None;
+                    engine.discard_segments(&namespace.name, &earlier.get_new_segments());
+                }
+                result => return result,
+            }
+        }
+        // The marker of an incarnation that is not committed yet could outlive a failed swap.
+        if head.log.incarnation != namespace.get_cached_head().stored.head.log.incarnation {
+            return Err(CommitError::Stale);
+        }
+        let prepare = engine.prepare_write(namespace, head, self.request.clone(), (), context);
+        let prepared = Arc::new(prepare.await?);
+        *self.prepared.lock() = Some(prepared.clone());
+        prepared.apply(scope, head).await
+    }
+}
