@@ -46,6 +46,8 @@ pub(crate) enum ErrorKind {
     NotOwner,
     /// The write may have been applied.
     UnknownOutcome,
+    /// An earlier attempt of the write may have been applied, and no further retry can tell.
+    AmbiguousRetry,
 }
 
 impl ErrorKind {
@@ -64,7 +66,9 @@ impl ErrorKind {
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             Self::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
             Self::Unavailable | Self::NotOwner => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            Self::UnknownOutcome => (StatusCode::SERVICE_UNAVAILABLE, "unknown_outcome"),
+            Self::UnknownOutcome | Self::AmbiguousRetry => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unknown_outcome")
+            }
         }
     }
 }
@@ -81,6 +85,10 @@ impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
     pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into() }
+    }
+
+    pub(crate) fn get_kind(&self) -> ErrorKind {
+        self.kind
     }
 
     pub(super) fn reject_value(message: impl Display) -> Self {
@@ -144,6 +152,9 @@ impl IntoResponse for ApiError {
                 headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
             _ => {}
+        }
+        if self.kind == ErrorKind::AmbiguousRetry {
+            headers.insert("x-should-retry", HeaderValue::from_static("false"));
         }
         response.extensions_mut().insert(self.kind);
         response.extensions_mut().insert(self);

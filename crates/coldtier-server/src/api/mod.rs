@@ -13,6 +13,7 @@ mod metrics;
 mod openapi;
 mod request_layer;
 mod result_budget;
+mod retry;
 mod route;
 mod wire;
 
@@ -30,17 +31,21 @@ pub(crate) use error::{ApiError, ErrorKind};
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{Forwarded, add_request_layer};
+pub(crate) use retry::WriteAttempt;
 pub(crate) use route::{NamespaceOperation, Route};
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
+/// The SDKs' count of a request's earlier attempts.
+const RETRY_COUNT_HEADER: HeaderName = HeaderName::from_static("x-stainless-retry-count");
 
 /// The client's headers that a forwarded request must keep.
-pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 5] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 6] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
     IDEMPOTENCY_KEY_HEADER,
+    RETRY_COUNT_HEADER,
     REQUEST_ID_HEADER,
 ];
 

@@ -96,5 +96,5 @@ impl WriteGuard for ReplayGuard {
 }
 
 fn create_error(cause: impl std::fmt::Display) -> OwnershipError {
-    OwnershipError::Unavailable(format!("the write was not applied: {cause}"))
+    OwnershipError::Unavailable(format!("the write was refused: {cause}"))
 }

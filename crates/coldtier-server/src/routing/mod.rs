@@ -33,7 +33,9 @@ use coldtier_runtime::Runtime;
 use http::request::Parts;
 use tower::ServiceExt;
 
-use crate::api::{self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route};
+use crate::api::{
+    self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route, WriteAttempt,
+};
 use backlog::Backlog;
 pub(crate) use fairness::Fairness;
 pub use fairness::FairnessConfig;
@@ -151,7 +153,10 @@ async fn route_request(State(routing): State<Arc<Routing>>, request: Request) ->
     let request = NamespaceRequest { parts, body, key_slot: name.compute_slot(), name };
     match (is_write, header) {
         (false, _) => routing.route_read(request, header).await,
-        (true, None) => routing.route_write(request).await.into_response(),
+        (true, None) => {
+            let attempt = WriteAttempt::from_headers(&request.parts.headers);
+            attempt.qualify_refusal(routing.route_write(request).await.into_response())
+        }
         (true, Some(header)) => routing.serve_forwarded_write(request, header).await,
     }
 }

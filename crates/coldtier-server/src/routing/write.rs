@@ -12,7 +12,7 @@ use coldtier_engine::{EngineError, OwnershipError, WriteOptions};
 use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, ErrorKind};
+use crate::api::{ApiError, ErrorKind, WriteAttempt};
 
 /// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
@@ -51,7 +51,7 @@ impl Routing {
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
         }
-        let message = "the write was not applied: no owner accepted it before its deadline";
+        let message = "no owner accepted the write before its deadline";
         Err(ApiError::new(ErrorKind::Unavailable, message))
     }
 
@@ -142,9 +142,10 @@ impl Routing {
         request: NamespaceRequest,
         header: ForwardHeader,
     ) -> Response {
+        let attempt = WriteAttempt::from_headers(&request.parts.headers);
         let error = match self.accept_forwarded_write(&request, header).await {
             Ok(options) => match self.write_locally(&request, options).await {
-                Some(response) => return response,
+                Some(response) => return attempt.qualify_refusal(response),
                 None => OwnershipError::NotOwner,
             },
             Err(error) => error,

@@ -9,6 +9,7 @@ use crate::api::IDEMPOTENCY_KEY_HEADER;
 use crate::api::auth::Permission;
 use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
+use crate::api::retry::{WriteAttempt, count_conditional_rows};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
     parse_schema_update, parse_write,
@@ -29,10 +30,15 @@ pub(super) async fn write_namespace(
         let reservation = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route).await?;
         match scope.parse_body(parse_write).await? {
             ParsedWrite::Rows(request, summary) => {
+                let conditional_rows = count_conditional_rows(&request);
                 let attempt =
                     engine.attempt_write(name, *request, &options, preparation, reservation);
                 match attempt.await? {
-                    Some(outcome) => break (outcome, summary),
+                    Some(outcome) => {
+                        WriteAttempt::from_headers(&scope.parts.headers)
+                            .check_conditions(conditional_rows, outcome.row_counts)?;
+                        break (outcome, summary);
+                    }
                     None => preparation = Preparation::Serial,
                 }
             }

@@ -278,6 +278,11 @@ impl Client {
         self.send_json(Request::post(&self.path).header("Idempotency-Key", key), body).await
     }
 
+    /// Sends a write as the SDKs do after a failed attempt.
+    pub(crate) async fn send_unkeyed_retry(&self, body: Value) -> Result<Value, String> {
+        self.send_json(Request::post(&self.path).header("x-stainless-retry-count", 1), body).await
+    }
+
     pub(crate) async fn send_query(&self, body: Value) -> Result<Value, String> {
         self.send_json(Request::post(format!("{}/query", self.path)), body).await
     }

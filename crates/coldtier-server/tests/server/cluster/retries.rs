@@ -85,3 +85,45 @@ async fn min_snapshot_version_overrides_the_stale_head_of_a_former_owner() {
     let uncommitted = json!({"min_snapshot_version": 1000});
     assert_eq!(other.read_value_with(uncommitted).await, Err("invalid_request".into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn unkeyed_retry_of_a_conditional_write_returns_its_true_result_or_an_error() {
+    let cluster = TestCluster::start(2).await;
+    let (rows, condition) = (json!([{"id": 1, "value": 1}]), json!(["value", "Eq", 0]));
+    let writes = [
+        json!({"upsert_rows": rows, "upsert_condition": condition}),
+        json!({"patch_rows": rows, "patch_condition": condition}),
+        json!({"deletes": [1], "delete_condition": condition}),
+        json!({"patch_by_filter": {"filters": condition, "patch": {"value": 1}}}),
+    ];
+    for client in [0, 1].map(|index| cluster.create_client(index, "locks")) {
+        for write in &writes {
+            client.write_value(0).await.unwrap();
+            assert_eq!(client.send_unkeyed_retry(write.clone()).await.unwrap()["rows_affected"], 1);
+            let retry = client.send_unkeyed_retry(write.clone()).await;
+            assert_eq!(retry, Err("unknown_outcome".into()), "{write}");
+            assert_eq!(client.send_write(write.clone()).await.unwrap()["rows_affected"], 0);
+        }
+        let file_save = json!({"delete_by_filter": condition, "upsert_rows": rows});
+        assert_eq!(client.send_unkeyed_retry(file_save).await.unwrap()["rows_affected"], 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_retry_does_not_deny_the_earlier_attempt() {
+    let cluster = TestCluster::start(2).await;
+    let clients = [0, 1].map(|index| cluster.create_client(index, "retried"));
+    clients[0].send_keyed_write("key", build_upsert(1)).await.unwrap();
+    cluster.set_storage_fault(0..2, Some(StorageFault::Refuse));
+    // The owner fails the first retries, and the node that receives them refuses the later ones.
+    for _ in 0..2 {
+        let retries = clients.iter().map(async |client| {
+            let keyed = client.send_keyed_write("key", build_upsert(1));
+            tokio::join!(keyed, client.send_unkeyed_retry(build_upsert(1)))
+        });
+        let expected = Err("unknown_outcome".into());
+        assert_eq!(join_all(retries).await, vec![(expected.clone(), expected); 2]);
+        sleep(Duration::from_secs(3)).await;
+    }
+    assert_eq!(clients[0].write_value(2).await, Err("unavailable".into()));
+}
