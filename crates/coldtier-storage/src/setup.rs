@@ -2,10 +2,8 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use coldtier_runtime::Runtime;
-use futures::future::join_all;
 use url::Url;
 
 use crate::{
@@ -15,10 +13,8 @@ use crate::{
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
 const IDLE_CONNECTIONS_MAX: usize = 768;
 const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 32;
-/// The buckets share these. They cover the first rounds of six cold queries.
-const INITIAL_CONNECTIONS: usize = 48;
-const INITIAL_CONNECTIONS_PER_BUCKET_MIN: usize = 3;
-const INITIAL_CONNECTIONS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The GETs of a hybrid query's largest round. A spare is replaced within milliseconds.
+const SPARE_CONNECTIONS_PER_BUCKET: usize = 20;
 
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -84,15 +80,11 @@ pub enum SetupError {
 impl StoreArgs {
     /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
-        let mut backends = Vec::new();
+        let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
         for config in self.parse_configs(|name| std::env::var(name).ok())? {
-            backends.push(Arc::new(S3Backend::new(&config)?));
+            buckets.push(Arc::new(S3Backend::new(&config)?));
         }
-        let buckets: Vec<_> = backends.iter().map(|backend| backend.clone() as _).collect();
         verify_store(&buckets, runtime).await?;
-        let count = (INITIAL_CONNECTIONS / backends.len()).max(INITIAL_CONNECTIONS_PER_BUCKET_MIN);
-        let requests = join_all(backends.iter().map(|backend| backend.open_connections(count)));
-        runtime.run_until(runtime.now() + INITIAL_CONNECTIONS_TIMEOUT, requests).await.ok();
         Ok(Arc::new(BucketRouter::new(buckets)))
     }
 
@@ -121,6 +113,7 @@ impl StoreArgs {
             credentials,
             max_idle_connections: (IDLE_CONNECTIONS_MAX / self.stores.len().max(1))
                 .max(IDLE_CONNECTIONS_PER_BUCKET_MIN),
+            spare_connection_count: SPARE_CONNECTIONS_PER_BUCKET,
         };
         let mut locations = HashSet::new();
         let parse = |store: &String| {

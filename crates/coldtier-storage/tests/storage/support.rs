@@ -37,6 +37,7 @@ pub(crate) fn create_s3_backend(endpoint: &str, bucket: &str, secret: &str) -> A
 pub(crate) fn create_s3_config(endpoint: &str, bucket: &str, secret: &str) -> S3Config {
     S3Config {
         max_idle_connections: 256,
+        spare_connection_count: 2,
         bucket: bucket.into(),
         prefix: format!("test/{:016x}", rand::random::<u64>()),
         endpoint: Some(endpoint.into()),

@@ -2,6 +2,7 @@
 
 mod connector;
 mod credentials;
+mod spares;
 mod transport;
 
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::task::{Context, Poll};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::{FutureExt, join_all, poll_fn};
+use futures::future::{FutureExt, poll_fn};
 use http::Uri;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -26,6 +27,7 @@ use tower::BoxError;
 use self::connector::create_connector;
 pub use self::credentials::S3Credentials;
 use self::credentials::create_provider;
+use self::spares::add_spares;
 use self::transport::{Transport, convert_error};
 use super::{
     BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver,
@@ -33,8 +35,6 @@ use super::{
 };
 use crate::{Priority, SetupError};
 
-/// No object has this key.
-const WARM_UP_KEY: &str = "warm-up";
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
 
@@ -55,6 +55,8 @@ pub struct S3Config {
     pub credentials: S3Credentials,
     /// The most connections that stay open without a request.
     pub max_idle_connections: usize,
+    /// The unused connections that are kept open, so that no query waits for a handshake.
+    pub spare_connection_count: usize,
 }
 
 /// A [`Backend`] for one S3 bucket.
@@ -70,7 +72,7 @@ pub struct S3Backend {
 }
 
 impl S3Backend {
-    /// Creates a backend without sending a request.
+    /// Creates a backend, and starts its background tasks on the current Tokio runtime.
     pub fn new(config: &S3Config) -> Result<Self, SetupError> {
         Self::create_clients(config).map_err(|error| SetupError::InvalidStore {
             store: format!("s3://{}/{}", config.bucket, config.prefix),
@@ -98,17 +100,15 @@ impl S3Backend {
             builder.clone().with_http_connector(transport).build()
         };
         Ok(Self {
-            data_client: create_client(connector.clone())?,
+            data_client: create_client(add_spares(
+                connector.clone(),
+                &uri,
+                config.spare_connection_count,
+            ))?,
             lease_client: create_client(connector.clone())?,
             bulk_client: create_client(connector)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })
-    }
-
-    /// Opens about `connection_count` connections, so that the first queries need no handshake.
-    pub async fn open_connections(&self, connection_count: usize) {
-        let Ok(path) = self.resolve_path(WARM_UP_KEY) else { return };
-        join_all((0..connection_count).map(|_| self.data_client.get(&path))).await;
     }
 
     fn resolve_path(&self, key: &str) -> Result<Path, BackendError> {
