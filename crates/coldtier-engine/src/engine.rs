@@ -5,11 +5,11 @@ use coldtier_storage::{BlockCache, Priority, RequestContext, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compaction::Compactor;
-use crate::maintenance::MaintenanceTimers;
-use crate::query_memory::QueryMemory;
+use crate::maintenance::{MaintenanceTimers, sweep};
+use crate::query::memory::QueryMemory;
+use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
-use crate::snapshot_pins::SnapshotPins;
-use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership, sweep};
+use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership};
 
 /// The namespaces of one node.
 pub struct Engine {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::compaction::policy;
 use crate::head::{HeadSegment, StoredHead};
-use crate::trim::estimate_trimmable_bytes;
+use crate::maintenance::trim::estimate_trimmable_bytes;
 use crate::{Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
 
 impl Engine {

@@ -14,7 +14,7 @@ use crate::commit::CommitQueue;
 use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
-use crate::query_memory::MemoryShare;
+use crate::query::memory::MemoryShare;
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;

@@ -1,17 +1,20 @@
 //! HTTP API, forwarding, authentication and metrics.
 
+mod admission;
 pub mod api;
+mod handover;
 mod listener;
-mod memory_governor;
 mod node;
 mod reload;
+mod replication;
 mod routing;
 mod serve;
 mod socket;
 mod tls;
 mod transport;
 
+pub use admission::FairnessConfig;
 pub use node::{Node, NodeConfig};
-pub use routing::{ClientConnection, FairnessConfig};
+pub use routing::ClientConnection;
 pub use serve::{ServeArgs, ServeError, serve};
 pub use tls::{TlsArgs, TlsError};

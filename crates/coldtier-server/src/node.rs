@@ -14,11 +14,11 @@ use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig}
 use futures::future::RemoteHandle;
 use serde_json::json;
 
+use crate::admission::memory_governor::read_resident_bytes;
+use crate::admission::{Fairness, FairnessConfig};
 use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
-use crate::memory_governor::read_resident_bytes;
-use crate::routing::{
-    self, ClusterOwnership, Fairness, FairnessConfig, Replicas, Routing, RoutingMetrics,
-};
+use crate::replication::Replicas;
+use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
 
 /// The settings of a [`Node`].
 #[derive(Clone)]

@@ -14,9 +14,9 @@ use http::uri::Authority;
 use tokio::net::{TcpSocket, lookup_host};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::admission::memory_governor::{limit_build_threads, start_governor};
 use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
-use crate::memory_governor::{limit_build_threads, start_governor};
 use crate::routing::build_control_router;
 use crate::socket::ConnectionLimits;
 use crate::transport::HttpTransport;

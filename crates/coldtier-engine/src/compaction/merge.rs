@@ -13,9 +13,9 @@ use futures::future;
 use roaring::RoaringBitmap;
 
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_generation};
-use crate::executor::Executor;
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
+use crate::query::executor::Executor;
 use crate::segment_writer::{NewSegment, SegmentOutput};
 use crate::{Engine, EngineError, Result, WriteOutcome};
 

@@ -3,17 +3,11 @@
 //! A request passes [`inspect_arrival`] before its body is read, then the API's request layer,
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
-mod backlog;
-mod fairness;
 mod forward;
 mod guard;
-mod handover;
-mod inheritance;
 mod ownership;
 mod peer;
-mod pending_reads;
 mod read;
-mod replicas;
 mod write;
 
 use std::sync::Arc;
@@ -33,19 +27,17 @@ use coldtier_runtime::Runtime;
 use http::request::Parts;
 use tower::ServiceExt;
 
+use crate::admission::{Backlog, Fairness};
 use crate::api::{
     self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route, WriteAttempt,
 };
-use backlog::Backlog;
-pub(crate) use fairness::Fairness;
-pub use fairness::FairnessConfig;
+use crate::replication::{PendingReads, Replicas};
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
 use guard::Admission;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
+pub(crate) use peer::PeerMessage;
 use peer::{PEER_PATH, handle_peer_message};
-use pending_reads::PendingReads;
-pub(crate) use replicas::Replicas;
 
 /// The largest message is a list of namespaces to hand over.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;

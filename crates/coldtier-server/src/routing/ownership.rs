@@ -8,7 +8,7 @@ use coldtier_cluster::{AdmissionError, Cluster, PermitError};
 use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
 use coldtier_runtime::{Instant, Runtime};
 
-use super::Replicas;
+use crate::replication::Replicas;
 
 pub(crate) struct ClusterOwnership {
     pub(crate) runtime: Runtime,

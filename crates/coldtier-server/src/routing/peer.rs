@@ -13,15 +13,15 @@ use coldtier_runtime::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::replicas::HeadCheck;
 use super::{Routing, receive_peer_body};
 use crate::api::{ApiError, ErrorKind};
+use crate::replication::HeadCheck;
 
 /// The route of [`PeerMessage`].
 pub(super) const PEER_PATH: &str = "/internal/namespaces";
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum PeerMessage {
+pub(crate) enum PeerMessage {
     /// Asks for the active namespaces of some slots. The reply is a `Vec<ActiveNamespace>`.
     ListNamespaces { slot_indexes: BTreeSet<usize> },
     /// Announces that `namespaces` move to the receiver within `timeout`. The reply is `()`, and is sent
@@ -70,7 +70,7 @@ fn encode_message(message: &impl Serialize) -> Bytes {
 
 impl Routing {
     /// Returns the reply of `peer` to `message`, or `None` if there is none by `deadline`.
-    pub(super) async fn send_message<T: DeserializeOwned>(
+    pub(crate) async fn send_message<T: DeserializeOwned>(
         &self,
         peer: &Member,
         message: &PeerMessage,

@@ -17,9 +17,9 @@ use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::Admission;
-use super::replicas::{CheckOutcome, SERVERS_HEADER};
 use super::{ClientConnection, NamespaceRequest, Routing};
 use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
+use crate::replication::{CheckOutcome, SERVERS_HEADER};
 
 /// The interval at which the owner of an unanswered read is probed. With the probe's timeout of
 /// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
@@ -329,7 +329,7 @@ impl Routing {
         None
     }
 
-    pub(super) async fn wait_until_unavailable(&self, peer: &Member) {
+    pub(crate) async fn wait_until_unavailable(&self, peer: &Member) {
         loop {
             self.runtime.sleep(STALL_CHECK_INTERVAL).await;
             if !self.cluster.is_available(peer).await {

@@ -29,7 +29,7 @@ impl Default for Backlog {
 impl Backlog {
     /// Waits for the turn of a client's read, if the node `was_paused` just before its arrival or
     /// still has a backlog.
-    pub(super) async fn admit_read(
+    pub(crate) async fn admit_read(
         &self,
         was_paused: bool,
         now: Instant,

@@ -12,15 +12,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Holds a [`ServerList`] as JSON, in the responses of a hot namespace to peers.
-pub(in crate::routing) const SERVERS_HEADER: HeaderName =
-    HeaderName::from_static("x-coldtier-servers");
+pub(crate) const SERVERS_HEADER: HeaderName = HeaderName::from_static("x-coldtier-servers");
 
 /// In a large cluster, a node forwards a query of a hot namespace only every few seconds.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The nodes that take the forwarded queries of one namespace.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::routing) struct ServerList {
+pub(crate) struct ServerList {
     pub(super) servers: Vec<Incarnation>,
     /// A server whose load of the namespace exceeds this many cores forwards its clients' queries.
     pub(super) load_max: f64,
@@ -28,19 +27,16 @@ pub(in crate::routing) struct ServerList {
 
 impl ServerList {
     /// Returns whether `node`, whose load of the namespace is `load`, should answer its clients.
-    pub(in crate::routing) fn has_capacity(&self, node: Incarnation, load: f64) -> bool {
+    pub(crate) fn has_capacity(&self, node: Incarnation, load: f64) -> bool {
         self.has_server(node) && load <= self.load_max
     }
 
-    pub(in crate::routing) fn has_server(&self, node: Incarnation) -> bool {
+    pub(crate) fn has_server(&self, node: Incarnation) -> bool {
         self.servers.contains(&node)
     }
 
     /// Returns the servers that are members of `map` and are not draining.
-    pub(in crate::routing) fn iter_members<'a>(
-        &self,
-        map: &'a RoutingMap,
-    ) -> impl Iterator<Item = &'a Member> {
+    pub(crate) fn iter_members<'a>(&self, map: &'a RoutingMap) -> impl Iterator<Item = &'a Member> {
         let members = self.servers.iter().filter_map(|&server| map.find_member(server));
         members.filter(|member| !member.is_draining)
     }
@@ -48,14 +44,10 @@ impl ServerList {
 
 /// The latest list of each hot namespace, and when it expires.
 #[derive(Default)]
-pub(in crate::routing) struct Directory(Mutex<BTreeMap<NamespaceName, (Arc<ServerList>, Instant)>>);
+pub(crate) struct Directory(Mutex<BTreeMap<NamespaceName, (Arc<ServerList>, Instant)>>);
 
 impl Directory {
-    pub(in crate::routing) fn get_list(
-        &self,
-        name: &NamespaceName,
-        now: Instant,
-    ) -> Option<Arc<ServerList>> {
+    pub(crate) fn get_list(&self, name: &NamespaceName, now: Instant) -> Option<Arc<ServerList>> {
         let entries = self.0.lock();
         let (list, expires_at) = entries.get(name)?;
         (now < *expires_at).then(|| list.clone())
@@ -70,12 +62,7 @@ impl Directory {
     }
 
     /// Adds the list of namespace `name` to the `headers` of a response to a peer.
-    pub(in crate::routing) fn write_header(
-        &self,
-        name: &NamespaceName,
-        headers: &mut HeaderMap,
-        now: Instant,
-    ) {
+    pub(crate) fn write_header(&self, name: &NamespaceName, headers: &mut HeaderMap, now: Instant) {
         let json = self.get_list(name, now).and_then(|list| serde_json::to_vec(&*list).ok());
         if let Some(value) = json.and_then(|json| HeaderValue::try_from(json).ok()) {
             headers.insert(SERVERS_HEADER, value);
@@ -83,12 +70,7 @@ impl Directory {
     }
 
     /// Adopts the list in the `headers` of a peer's response, or its absence.
-    pub(in crate::routing) fn read_header(
-        &self,
-        name: &NamespaceName,
-        headers: &HeaderMap,
-        now: Instant,
-    ) {
+    pub(crate) fn read_header(&self, name: &NamespaceName, headers: &HeaderMap, now: Instant) {
         let value = headers.get(SERVERS_HEADER);
         let list = value.and_then(|value| serde_json::from_slice(value.as_bytes()).ok());
         self.set_list(name, list, now);

@@ -1,6 +1,11 @@
 //! Schedules the compaction and garbage collection that a namespace needs after writes. Once both
 //! are done, the namespace has no task, timer or storage request.
 
+mod garbage;
+mod marker_sweep;
+pub(crate) mod sweep;
+pub(crate) mod trim;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

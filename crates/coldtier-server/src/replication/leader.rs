@@ -11,8 +11,7 @@ use futures::future::join_all;
 use super::Replicas;
 use super::follower::{HeadCheck, HeadCheckReply};
 use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
-use crate::routing::Routing;
-use crate::routing::peer::PeerMessage;
+use crate::routing::{PeerMessage, Routing};
 
 /// The interval between decisions, each of which adds at most one replica.
 const DECISION_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,7 +38,7 @@ impl Replicas {
     }
 
     /// Waits until the replicas of namespace `name` have loaded `object`, or should have.
-    pub(in crate::routing) async fn stage_object(
+    pub(crate) async fn stage_object(
         &self,
         runtime: &Runtime,
         name: &NamespaceName,
@@ -83,7 +82,7 @@ impl Drop for Staging<'_> {
 
 impl Routing {
     /// Starts managing the replicas of namespace `name`, if this node owns it.
-    pub(in crate::routing) fn start_leader(self: &Arc<Self>, name: &NamespaceName) {
+    pub(crate) fn start_leader(self: &Arc<Self>, name: &NamespaceName) {
         let mut sets = self.replicas.sets.lock();
         if sets.contains_key(name) || !self.is_owner(name) {
             return;
@@ -104,18 +103,18 @@ impl Routing {
     }
 
     /// Returns the cores that reads keep busy, plus a reserve for each hot namespace of this node.
-    pub(in crate::routing) fn estimate_node_load(&self) -> f64 {
+    pub(crate) fn estimate_node_load(&self) -> f64 {
         let owned_count = self.replicas.sets.lock().len();
         let hot_count = owned_count + self.replicas.followers.lock().len();
         self.fairness.sum_read_loads() + hot_count as f64 * self.fairness.config.target_load
     }
 
     /// Returns whether this node manages the replicas of `name` and has loaded it.
-    pub(in crate::routing) fn is_loaded_owner(&self, name: &NamespaceName) -> bool {
+    pub(crate) fn is_loaded_owner(&self, name: &NamespaceName) -> bool {
         self.replicas.update_set(name, |set| set.is_owner_loaded) == Some(true)
     }
 
-    pub(in crate::routing) fn is_owner(&self, name: &NamespaceName) -> bool {
+    pub(crate) fn is_owner(&self, name: &NamespaceName) -> bool {
         let slot = self.cluster.get_map().get_slot(name.compute_slot());
         slot.owner == Some(self.cluster.get_incarnation())
     }
@@ -174,7 +173,7 @@ impl Routing {
         self.replicas.update_set(name, |set| set.add_replica(candidate.incarnation, now))
     }
 
-    pub(in crate::routing) async fn answer_head_check(
+    pub(crate) async fn answer_head_check(
         self: &Arc<Self>,
         HeadCheck { name, known, replica, report }: HeadCheck,
     ) -> coldtier_engine::Result<HeadCheckReply> {

@@ -1,12 +1,19 @@
 //! The query path: load a head, then run the query's plan on its snapshot.
 
+mod cost;
+pub(crate) mod executor;
+mod explain;
+pub(crate) mod memory;
+mod recall;
+pub(crate) mod snapshot_pins;
+
 use std::sync::Arc;
 
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
-use crate::query_cost::is_expensive;
+use crate::query::cost::is_expensive;
 use crate::read_budget::ReadBudget;
 use crate::{
     Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,

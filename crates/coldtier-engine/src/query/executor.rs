@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::query_memory::{MemoryAccount, Reservation};
+use crate::query::memory::{MemoryAccount, Reservation};
 use crate::read_budget::ReadBudget;
 use crate::{Engine, EngineError, NamespaceName, Result};
 

@@ -7,7 +7,7 @@ use coldtier_index::plan::{EmptyCache, Plan, Round};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
-use crate::executor::count_distinct_bytes;
+use crate::query::executor::count_distinct_bytes;
 use crate::{Engine, NamespaceName, Result};
 
 impl Engine {

@@ -16,8 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::directory::ServerList;
 use super::set::Report;
-use crate::routing::Routing;
-use crate::routing::peer::PeerMessage;
+use crate::routing::{PeerMessage, Routing};
 
 /// The intervals between checks without queries, and while objects are loading.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,7 +34,7 @@ const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
-pub(in crate::routing) enum CheckOutcome {
+pub(crate) enum CheckOutcome {
     /// The head of this sequence is current, and its objects are cached.
     Confirmed(u64),
     /// The current head has an object that is not cached yet, so another node is faster.
@@ -54,7 +53,7 @@ pub(super) enum Follower {
 
 /// A replica's request for the current head.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::routing) struct HeadCheck {
+pub(crate) struct HeadCheck {
     pub(super) name: NamespaceName,
     pub(super) known: HeadVersion,
     pub(super) replica: Incarnation,
@@ -62,7 +61,7 @@ pub(in crate::routing) struct HeadCheck {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(in crate::routing) struct HeadCheckReply {
+pub(crate) struct HeadCheckReply {
     pub(super) update: HeadUpdate,
     pub(super) servers: Option<ServerList>,
     pub(super) staged_objects: Vec<SegmentObject>,
@@ -81,7 +80,7 @@ struct FollowerState<'a> {
 impl Routing {
     /// If this node is a loaded replica of `name`, joins the next check. Its outcome is absent if
     /// the owner did not answer.
-    pub(in crate::routing) fn join_head_check(
+    pub(crate) fn join_head_check(
         &self,
         name: &NamespaceName,
     ) -> Option<oneshot::Receiver<CheckOutcome>> {
@@ -96,7 +95,7 @@ impl Routing {
 
     /// Follows namespace `name` until the owner removes this node or stays silent. Returns `false`
     /// if this node has no cores to spare.
-    pub(in crate::routing) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
+    pub(crate) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
         if self.fairness.is_node_busy() {
             return false;
         }
@@ -115,7 +114,7 @@ impl Routing {
         true
     }
 
-    pub(in crate::routing) fn is_follower(&self, name: &NamespaceName) -> bool {
+    pub(crate) fn is_follower(&self, name: &NamespaceName) -> bool {
         self.replicas.followers.lock().contains_key(name)
     }
 

@@ -8,7 +8,7 @@ use coldtier_storage::{SwapOutcome, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::head::{Head, ObjectName};
-use crate::sweep::{LIST_PAGE_SIZE, fence_orphans};
+use crate::maintenance::sweep::{LIST_PAGE_SIZE, fence_orphans};
 use crate::{Engine, NamespaceName, Result};
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;

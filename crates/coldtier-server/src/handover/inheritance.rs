@@ -9,8 +9,7 @@ use std::time::Duration;
 use coldtier_cluster::Predecessor;
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName};
 
-use super::Routing;
-use super::peer::PeerMessage;
+use crate::routing::{PeerMessage, Routing};
 
 /// After this long without a reply, storage is the faster source.
 const INHERIT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -18,7 +17,7 @@ const INHERIT_TIMEOUT: Duration = Duration::from_millis(100);
 impl Routing {
     /// During a handover to this node, returns the sequence of a cached head that includes every
     /// write acknowledged before this call.
-    pub(super) async fn inherit_head(&self, name: &NamespaceName, key_slot: u16) -> Option<u64> {
+    pub(crate) async fn inherit_head(&self, name: &NamespaceName, key_slot: u16) -> Option<u64> {
         // Outside a handover, this is the only cost.
         self.cluster.find_predecessor(key_slot)?;
         // The lease must hold after the instant that the request confirms.
@@ -38,7 +37,7 @@ impl Routing {
         Some(sequence)
     }
 
-    pub(super) fn export_tenure_head(
+    pub(crate) fn export_tenure_head(
         &self,
         name: &NamespaceName,
         known: &HeadVersion,

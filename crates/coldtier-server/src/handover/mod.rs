@@ -3,6 +3,8 @@
 //! Nothing here affects an answer: if a message is lost, the first queries are cold. Other joins
 //! and drains change which slots move, so a node repeats its prediction until the map is unchanged.
 
+mod inheritance;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +15,7 @@ use coldtier_runtime::Instant;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 
-use super::Routing;
-use super::peer::PeerMessage;
+use crate::routing::{PeerMessage, Routing};
 
 /// Bounds a message to about 4 MiB. The least queried namespaces are left out.
 const NAMESPACE_COUNT_MAX: usize = 32_768;
@@ -125,7 +126,7 @@ impl Routing {
     }
 
     /// Returns the most queried `namespaces` that belong to `slot_indexes`.
-    pub(super) fn select_namespaces(
+    pub(crate) fn select_namespaces(
         &self,
         namespaces: &[ActiveNamespace],
         slot_indexes: &BTreeSet<usize>,
@@ -142,7 +143,7 @@ impl Routing {
 
     /// Caches `namespaces` until `deadline`, the most queried first, and revalidates them when their
     /// slots arrive.
-    pub(super) async fn preload_namespaces(
+    pub(crate) async fn preload_namespaces(
         self: &Arc<Self>,
         mut namespaces: Vec<ActiveNamespace>,
         deadline: Instant,

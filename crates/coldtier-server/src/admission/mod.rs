@@ -1,5 +1,8 @@
 //! Keeps one namespace's requests from delaying the others'. See `journal/fairness.md`.
 
+mod backlog;
+pub(crate) mod memory_governor;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +12,7 @@ use coldtier_runtime::{CpuAccount, Instant, Runtime};
 use parking_lot::Mutex;
 
 use crate::api::{ApiError, ErrorKind};
+pub(crate) use backlog::Backlog;
 
 /// A read is refused if its namespace's reads have been waiting this long for a core.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(500);
@@ -45,12 +49,12 @@ impl FairnessConfig {
     }
 
     /// Returns the load above which an account yields to the others.
-    pub(super) fn get_heavy_load(&self) -> f64 {
+    pub(crate) fn get_heavy_load(&self) -> f64 {
         self.target_load / 2.0
     }
 
     /// Returns the total load above which a node has no cores to spare for a hot namespace.
-    pub(super) fn get_busy_load(&self) -> f64 {
+    pub(crate) fn get_busy_load(&self) -> f64 {
         self.core_count as f64 / 2.0
     }
 }
@@ -59,7 +63,7 @@ impl FairnessConfig {
 /// of their own, so that they do not queue behind their namespace's reads.
 pub(crate) struct Fairness {
     runtime: Runtime,
-    pub(super) config: FairnessConfig,
+    pub(crate) config: FairnessConfig,
     read_accounts: Mutex<AccountTable>,
     write_accounts: Mutex<AccountTable>,
 }
@@ -76,35 +80,35 @@ impl Fairness {
     }
 
     /// Returns the cores that the reads of namespace `name` keep busy on this node.
-    pub(super) fn get_read_load(&self, name: &NamespaceName) -> f64 {
+    pub(crate) fn get_read_load(&self, name: &NamespaceName) -> f64 {
         let table = self.read_accounts.lock();
         let account = table.accounts.get(name);
         account.map_or(0.0, |account| account.get_load(self.runtime.now()))
     }
 
     /// Returns whether a new read of namespace `name` would wait long for a core.
-    pub(super) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
+    pub(crate) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
         let (table, now) = (self.read_accounts.lock(), self.runtime.now());
         table.accounts.get(name).is_some_and(|account| account.get_queue_delay(now) > BACKLOG_DELAY)
     }
 
     /// Returns whether the reads of namespace `name` use many cores, or would if they got them.
-    pub(super) fn is_namespace_hot(&self, name: &NamespaceName) -> bool {
+    pub(crate) fn is_namespace_hot(&self, name: &NamespaceName) -> bool {
         self.get_read_load(name) > self.config.get_heavy_load() || self.has_read_backlog(name)
     }
 
     /// Returns whether the reads of all namespaces leave too few cores for another replica.
-    pub(super) fn is_node_busy(&self) -> bool {
+    pub(crate) fn is_node_busy(&self) -> bool {
         self.sum_read_loads() > self.config.get_busy_load()
     }
 
-    pub(super) fn sum_read_loads(&self) -> f64 {
+    pub(crate) fn sum_read_loads(&self) -> f64 {
         let (table, now) = (self.read_accounts.lock(), self.runtime.now());
         table.accounts.values().map(|account| account.get_load(now)).sum()
     }
 
     /// Runs the `handler` of a read on behalf of namespace `name`.
-    pub(super) async fn run_read<F: Future>(
+    pub(crate) async fn run_read<F: Future>(
         &self,
         name: &NamespaceName,
         handler: F,
@@ -123,7 +127,7 @@ impl Fairness {
     }
 
     /// Runs the `handler` of a write on behalf of namespace `name`. Its deadline bounds the queue.
-    pub(super) async fn run_write<F: Future>(&self, name: &NamespaceName, handler: F) -> F::Output {
+    pub(crate) async fn run_write<F: Future>(&self, name: &NamespaceName, handler: F) -> F::Output {
         let account = self.charge_request(&self.write_accounts, name, self.runtime.now());
         self.runtime.run_accounted(&account, handler).await
     }

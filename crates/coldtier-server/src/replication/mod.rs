@@ -7,6 +7,7 @@
 mod directory;
 mod follower;
 mod leader;
+mod pending_reads;
 mod set;
 
 use std::collections::BTreeMap;
@@ -16,15 +17,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use directory::Directory;
-pub(super) use directory::SERVERS_HEADER;
+pub(crate) use directory::SERVERS_HEADER;
 use follower::Follower;
-pub(super) use follower::{CheckOutcome, HeadCheck};
+pub(crate) use follower::{CheckOutcome, HeadCheck};
+pub(crate) use pending_reads::PendingReads;
 use set::ReplicaSet;
 
 /// The hot namespaces that this node knows of.
 #[derive(Default)]
 pub(crate) struct Replicas {
-    pub(super) directory: Directory,
+    pub(crate) directory: Directory,
     /// The namespaces that this node owns. Each has a leader task, which removes the entry.
     sets: Mutex<BTreeMap<NamespaceName, ReplicaSet>>,
     /// Signalled when a replica has reported its state.

@@ -4,6 +4,9 @@
 //! was sent. Segments are immutable, so they need no such guarantee. An update holds only the
 //! segments and deletions that the receiver lacks.
 
+pub(crate) mod preload;
+pub(crate) mod working_set;
+
 use std::error::Error;
 use std::sync::Arc;
 

@@ -11,7 +11,7 @@ const COUNTER_COUNT: usize = 4096;
 pub(crate) struct PendingReads(Vec<AtomicUsize>);
 
 /// One of the [`PendingReads`], until it is dropped.
-pub(super) struct PendingRead<'a>(&'a AtomicUsize);
+pub(crate) struct PendingRead<'a>(&'a AtomicUsize);
 
 impl Default for PendingReads {
     fn default() -> Self {
@@ -20,13 +20,13 @@ impl Default for PendingReads {
 }
 
 impl PendingReads {
-    pub(super) fn add_read(&self, key_slot: u16, peer: &Member) -> PendingRead<'_> {
+    pub(crate) fn add_read(&self, key_slot: u16, peer: &Member) -> PendingRead<'_> {
         let counter = self.get_counter(key_slot, peer);
         counter.fetch_add(1, Ordering::Relaxed);
         PendingRead(counter)
     }
 
-    pub(super) fn count_reads(&self, key_slot: u16, peer: &Member) -> usize {
+    pub(crate) fn count_reads(&self, key_slot: u16, peer: &Member) -> usize {
         self.get_counter(key_slot, peer).load(Ordering::Relaxed)
     }
 
