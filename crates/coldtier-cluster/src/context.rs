@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::keys::MAP_KEY;
 use coldtier_storage::{
-    ETag, GetOutcome, Priority, RequestContext, Storage, StorageError, SwapOutcome,
+    ETag, GetOutcome, RequestClass, RequestContext, Storage, StorageError, SwapOutcome,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -165,5 +165,5 @@ impl Context {
 
 /// A reply that takes longer than a lease duration would give an expired lease.
 fn create_request_context(sent_at: Instant) -> RequestContext {
-    RequestContext::new(Priority::Lease, 0, sent_at + LEASE_DURATION)
+    RequestContext::new(RequestClass::Lease, 0, sent_at + LEASE_DURATION)
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use coldtier_runtime::{Instant, Runtime};
-use coldtier_storage::{BlockCache, Priority, RequestContext, Storage};
+use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compaction::Compactor;
@@ -79,15 +79,19 @@ impl Engine {
 
     /// Creates the context of storage requests that a reader of `name` waits for.
     pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
-        create_context(name, Priority::Query, self.runtime.now() + self.config.query_timeout)
+        create_context(
+            name,
+            RequestClass::Foreground,
+            self.runtime.now() + self.config.query_timeout,
+        )
     }
 }
 
 /// Creates the context of storage requests on behalf of namespace `name`.
 pub(crate) fn create_context(
     name: &NamespaceName,
-    priority: Priority,
+    class: RequestClass,
     deadline: Instant,
 ) -> RequestContext {
-    RequestContext::new(priority, xxh3_64(name.as_str().as_bytes()), deadline)
+    RequestContext::new(class, xxh3_64(name.as_str().as_bytes()), deadline)
 }

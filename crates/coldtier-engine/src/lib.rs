@@ -19,7 +19,6 @@ mod name;
 mod namespace;
 mod ownership;
 mod query;
-mod read_budget;
 mod registry;
 mod replication;
 mod segment_writer;

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::Segment;
-use coldtier_storage::{Priority, RequestContext, StorageError};
+use coldtier_storage::{RequestClass, RequestContext, StorageError};
 use futures::future::{ready, try_join, try_join_all};
 
 use crate::commit::{
@@ -25,7 +25,7 @@ impl Engine {
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
-        let context = create_context(name, Priority::Commit, options.deadline);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
         let result =
             self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
         if matches!(result, Ok(_) | Err(EngineError::NamespaceNotFound(_)))
@@ -56,7 +56,7 @@ impl Engine {
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
-        let context = create_context(name, Priority::Commit, options.deadline);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |_| ready(Ok(ReadOnlyChange { read_only }));
         self.commit_write(&namespace, &options, &context, prepare).await
     }
@@ -70,7 +70,7 @@ impl Engine {
     ) -> Result<WriteOutcome> {
         let source = self.registry.open_namespace(source);
         let namespace = self.registry.open_namespace(destination);
-        let context = create_context(destination, Priority::Commit, options.deadline);
+        let context = create_context(destination, RequestClass::Foreground, options.deadline);
         let prepare = |stored| self.prepare_copy(&source, &namespace, stored, &context);
         self.commit_write(&namespace, &options, &context, prepare).await
     }

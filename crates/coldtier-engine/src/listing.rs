@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use coldtier_storage::{Priority, RequestContext, keys};
+use coldtier_storage::{RequestClass, RequestContext, keys};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +32,8 @@ impl Engine {
             return Ok(NamespacePage { names: Vec::new(), next_cursor: None });
         }
         let deadline = self.runtime.now() + self.config.query_timeout;
-        let context = RequestContext::new(Priority::Query, xxh3_64(prefix.as_bytes()), deadline);
+        let context =
+            RequestContext::new(RequestClass::Foreground, xxh3_64(prefix.as_bytes()), deadline);
         let start_shard = |shard_prefix| Shard {
             last_key: cursor.map(|name| format!("{shard_prefix}{name}!{SUFFIX_AFTER_MARKERS}")),
             key_prefix: format!("{shard_prefix}{prefix}"),

@@ -9,7 +9,7 @@ use coldtier_cluster::{PeerTransport, TransportError};
 use coldtier_engine::NamespaceName;
 use coldtier_runtime::Runtime;
 use coldtier_server::{Node, NodeConfig};
-use coldtier_storage::{Backend, BackendError, MemoryBackend, Priority, backend};
+use coldtier_storage::{Backend, BackendError, MemoryBackend, RequestClass, backend};
 use futures::future::pending;
 use http::{Request, Response};
 
@@ -66,8 +66,8 @@ struct Isolation(Arc<MemoryBackend>);
 #[async_trait]
 impl Backend for Isolation {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
-        match request.priority {
-            Priority::Lease => pending().await,
+        match request.class {
+            RequestClass::Lease => pending().await,
             _ => self.0.apply_request(request),
         }
     }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use coldtier_runtime::{Runtime, SystemPlatform};
 use coldtier_simstore::{Profile, SimulatedStore};
-use coldtier_storage::{CachedObject, Priority, Storage, StorageConfig, UploadSource};
+use coldtier_storage::{CachedObject, RequestClass, Storage, StorageConfig, UploadSource};
 use support::{Client, KEY, MIB, create_s3_backend, generate_bytes, wait_for_prefetch};
 use tokio::runtime::Builder;
 
@@ -46,7 +46,7 @@ async fn measure_tiers(store: &SimulatedStore, directory: &Path) {
     };
 
     let (source, start) = (UploadSource::Bytes(generate_bytes(0, LENGTH)), Instant::now());
-    let context = client.create_context(Priority::Commit);
+    let context = client.create_context(RequestClass::Foreground);
     client.create_cache(0, None).upload(KEY, source, &context).await.unwrap();
     println!("upload: {:.0?}", start.elapsed());
 
@@ -107,7 +107,10 @@ async fn time_fetches(
     let mut durations = Vec::new();
     for _ in 0..fetch_count {
         let (ranges, start) = (generate_ranges(), Instant::now());
-        object.fetch_ranges(&ranges, &client.create_context(Priority::Query)).await.unwrap();
+        object
+            .fetch_ranges(&ranges, &client.create_context(RequestClass::Foreground))
+            .await
+            .unwrap();
         durations.push(start.elapsed());
     }
     durations.sort();

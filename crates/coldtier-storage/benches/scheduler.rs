@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::backend::Request;
-use coldtier_storage::{BackendError, Priority, RequestContext, Storage, StorageConfig};
+use coldtier_storage::{BackendError, RequestClass, RequestContext, Storage, StorageConfig};
 use futures::future::try_join_all;
 use model_store::{Behavior, LATENCY, ModelStore};
 use rand::rngs::SmallRng;
@@ -98,7 +98,8 @@ async fn run_scenario(
 /// Returns the query's latency if it succeeded.
 async fn run_query(storage: &Storage, runtime: &Runtime, tenant: u64) -> Option<Duration> {
     let start = runtime.now();
-    let context = RequestContext::new(Priority::Query, tenant, start + Duration::from_secs(10));
+    let context =
+        RequestContext::new(RequestClass::Foreground, tenant, start + Duration::from_secs(10));
     for request_count in ROUNDS {
         try_join_all((0..request_count).map(|_| storage.get(KEY, None, &context))).await.ok()?;
     }
@@ -108,7 +109,7 @@ async fn run_query(storage: &Storage, runtime: &Runtime, tenant: u64) -> Option<
 async fn run_prefetch(storage: &Storage, runtime: &Runtime) {
     for _ in 0..PREFETCH_REQUEST_COUNT {
         let context =
-            RequestContext::new(Priority::Prefetch, 0, runtime.now() + Duration::from_secs(30));
+            RequestContext::new(RequestClass::Bulk, 0, runtime.now() + Duration::from_secs(30));
         if storage.get(KEY, None, &context).await.is_err() {
             return;
         }

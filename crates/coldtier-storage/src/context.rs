@@ -1,48 +1,25 @@
-//! The caller's identity, priority and deadline.
+//! The caller's class, tenant and deadline.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use coldtier_runtime::{BlockingClass, Instant};
 
-const DEFAULT_REQUEST_COST: u64 = 1 << 20;
-
-/// The scheduling class of a request, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// The routing map. Never queued, and sent on connections of its own.
+/// Selects the connections, limits and budgets of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestClass {
+    /// The routing map. It is never queued.
     Lease,
-    /// A read that a client waits for.
-    Query,
-    /// A read or write that a commit waits for.
-    Commit,
-    /// A query's read of an object that an earlier query is still loading. The cache assigns it.
-    LaterQuery,
-    /// A read that fills the cache.
-    Prefetch,
-    /// Compaction and garbage collection. Reads do not fill the cache.
-    Compaction,
+    /// A request that a client waits for: a query or a commit.
+    Foreground,
+    /// Cache loads, compaction and garbage collection.
+    Bulk,
 }
 
-impl Priority {
-    /// Returns the pool that reads and verifies blocks at this priority.
+impl RequestClass {
+    /// Returns the pool that reads and writes cached blocks for this class.
     pub(crate) fn select_disk_pool(self) -> BlockingClass {
-        if self == Self::Compaction { BlockingClass::BulkDisk } else { BlockingClass::Disk }
-    }
-
-    pub(crate) fn get_name(self) -> &'static str {
-        match self {
-            Self::Lease => "lease",
-            Self::Query | Self::LaterQuery => "query",
-            Self::Commit => "commit",
-            Self::Prefetch => "prefetch",
-            Self::Compaction => "compaction",
-        }
-    }
-
-    /// Returns whether no client waits for requests of this priority.
-    pub(crate) fn is_background(self) -> bool {
-        self >= Self::Prefetch
+        if self == Self::Bulk { BlockingClass::BulkDisk } else { BlockingClass::Disk }
     }
 }
 
@@ -50,34 +27,20 @@ impl Priority {
 #[derive(Clone, Debug)]
 pub struct RequestContext {
     /// The scheduling class.
-    pub priority: Priority,
-    /// Queued requests of one priority are served in turn by tenant.
+    pub class: RequestClass,
+    /// Queued requests are served in turn by tenant.
     pub tenant: u64,
     /// Every call returns by this instant.
     pub deadline: Instant,
-    /// The unneeded bytes that a foreground round reads to save one request.
-    pub request_cost: u64,
-    /// An earlier query of the same tenant is known to be loading its objects.
-    pub follows_other_query: bool,
-    /// A lower bound on the length to which a round may extend its GETs.
-    pub read_length_min: u64,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
+    pub(crate) is_deferred: bool,
 }
 
 impl RequestContext {
     /// Creates a context with new counters.
-    pub fn new(priority: Priority, tenant: u64, deadline: Instant) -> Self {
-        let request_cost = DEFAULT_REQUEST_COST;
-        Self {
-            priority,
-            tenant,
-            deadline,
-            request_cost,
-            follows_other_query: false,
-            read_length_min: 0,
-            counters: Arc::default(),
-        }
+    pub fn new(class: RequestClass, tenant: u64, deadline: Instant) -> Self {
+        Self { class, tenant, deadline, counters: Arc::default(), is_deferred: false }
     }
 }
 

@@ -26,7 +26,7 @@ pub use cache::{
     BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, PipeReader, PipeWriter,
     UploadSource, create_upload_pipe,
 };
-pub use context::{Priority, RequestContext, RequestCounters};
+pub use context::{RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
 pub use metrics::{OperationMetrics, StorageMetrics};
 pub use scheduler::StorageConfig;

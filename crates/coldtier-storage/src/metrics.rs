@@ -34,8 +34,6 @@ pub struct StorageMetrics {
     pub retry_count: u64,
     /// Attempts that duplicated a slow read.
     pub hedge_count: u64,
-    /// Reads that were planned only to save bandwidth, by not merging ranges.
-    pub split_read_count: u64,
     /// Requests that the scheduler refused because of overload.
     pub overload_count: u64,
     /// Requests in flight now.

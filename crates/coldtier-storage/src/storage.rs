@@ -205,10 +205,6 @@ impl Storage {
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 
-    pub(crate) fn record_split_reads(&self, read_count: usize) {
-        self.scheduler.record_split_reads(read_count);
-    }
-
     /// Returns which resources are scarce for reads of `key` now.
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         self.scheduler.get_pressure(key)

@@ -12,7 +12,7 @@ use coldtier_runtime::Runtime;
 use futures::future::{join_all, try_join, try_join_all};
 
 use crate::{
-    Backend, BackendError, ETag, GetOutcome, Priority, RequestContext, SetupError, Storage,
+    Backend, BackendError, ETag, GetOutcome, RequestClass, RequestContext, SetupError, Storage,
     StorageConfig, StorageError, SwapOutcome,
 };
 
@@ -34,7 +34,7 @@ pub async fn verify_store(
     let open_bucket = |(backend, position): (&Arc<dyn Backend>, usize)| Bucket {
         position,
         storage: Storage::new(backend.clone(), runtime.clone(), StorageConfig::default()),
-        context: RequestContext::new(Priority::Commit, 0, deadline),
+        context: RequestContext::new(RequestClass::Foreground, 0, deadline),
     };
     let buckets: Vec<Bucket> = buckets.iter().zip(1..).map(open_bucket).collect();
     loop {

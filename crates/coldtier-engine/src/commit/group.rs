@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::Priority;
+use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
 use super::swap::SwapResult;
@@ -51,7 +51,7 @@ impl Engine {
             let Some(deadline) = group.iter().map(|pending| pending.deadline).max() else {
                 return group;
             };
-            let context = create_context(&namespace.name, Priority::Commit, deadline);
+            let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
             let now_ms = self.runtime.get_unix_time_ms();
             let scope = CommitScope { engine: self, namespace, context: &context, now_ms };
             let results = match self.attempt_commit(&scope, &mut group).await {
@@ -134,7 +134,7 @@ impl Engine {
                 return Ok(None);
             }
             let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
-            let context = create_context(&namespace.name, Priority::Commit, deadline);
+            let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
             if self.swap_head(namespace, &base, &mut head, &context).await? == SwapResult::Rejected
             {
                 return Ok(None);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use coldtier_index::model::Schema;
 use coldtier_runtime::BlockingClass;
-use coldtier_storage::Priority;
+use coldtier_storage::RequestClass;
 
 pub(crate) use self::compactor::Compactor;
 use self::policy::WriteKind;
@@ -128,7 +128,7 @@ impl Compaction {
             let deadline =
                 engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
             engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
-            let context = create_context(&namespace.name, Priority::Compaction, deadline);
+            let context = create_context(&namespace.name, RequestClass::Bulk, deadline);
             let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
             Arc::new(engine.merge_segments(namespace, schema, inputs, pool, &context).await?)
         };

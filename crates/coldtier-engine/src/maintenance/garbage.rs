@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_storage::{Priority, RequestContext};
+use coldtier_storage::{RequestClass, RequestContext};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::commit::{CommitResult, CommitScope, Mutation};
@@ -58,7 +58,7 @@ impl Engine {
         let (engine, name, objects) = (self.clone(), name.clone(), objects.collect());
         self.runtime.spawn(async move {
             let deadline = engine.runtime.now() + DISCARD_TIMEOUT;
-            let context = create_context(&name, Priority::Compaction, deadline);
+            let context = create_context(&name, RequestClass::Bulk, deadline);
             if let Err(error) = engine.delete_objects(&name, objects, &context).await {
                 tracing::debug!(namespace = %name, %error, "cannot discard an unused segment");
             }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::Priority;
+use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 
 use crate::commit::{CommitError, CommitResult};
@@ -149,9 +149,9 @@ impl Engine {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
         let namespace = self.registry.open_namespace(name);
-        let context = create_context(name, Priority::Commit, deadline);
+        let context = create_context(name, RequestClass::Foreground, deadline);
         let stored = self.load_current_head(&namespace, &context).await?;
-        let context = create_context(name, Priority::Compaction, deadline);
+        let context = create_context(name, RequestClass::Bulk, deadline);
         self.collect_garbage(&namespace, &stored.head.log, &context).await?;
         self.trim_namespace(&namespace).await?;
         let _commit_guard = namespace.commit_lock.lock().await;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{ObjectEntry, Priority, RequestContext, keys};
+use coldtier_storage::{ObjectEntry, RequestClass, RequestContext, keys};
 use parking_lot::Mutex;
 
 use crate::commit::{CommitResult, CommitScope, Mutation};
@@ -152,7 +152,7 @@ impl Engine {
     }
 
     pub(crate) fn create_sweep_context(&self) -> RequestContext {
-        RequestContext::new(Priority::Compaction, 0, self.runtime.now() + REQUEST_TIMEOUT)
+        RequestContext::new(RequestClass::Bulk, 0, self.runtime.now() + REQUEST_TIMEOUT)
     }
 }
 

@@ -14,7 +14,6 @@ use futures::future::try_join_all;
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::query::memory::{MemoryAccount, Reservation};
-use crate::read_budget::ReadBudget;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// The cached objects of one snapshot.
@@ -38,8 +37,6 @@ pub(crate) struct Executor {
     context: RequestContext,
     /// The pool that computes; `None` is the calling task.
     pool: Option<BlockingClass>,
-    /// Without a budget, a request has the default cost.
-    pub(crate) budget: Option<ReadBudget>,
     /// Without an account, the caller bounds the memory of its plans.
     pub(crate) memory_account: Option<MemoryAccount>,
     /// The rounds that waited for object storage.
@@ -60,7 +57,6 @@ impl Engine {
             objects: Arc::new(SegmentObjects(objects.collect())),
             context: context.clone(),
             pool,
-            budget: None,
             memory_account: None,
             round_trip_count: 0,
         }
@@ -160,11 +156,6 @@ impl Executor {
         mut plan: Plan<'static, T>,
     ) -> Result<Plan<'static, T>> {
         let counters = &self.context.counters;
-        if let Some(budget) = self.budget {
-            let needed_bytes = count_round_bytes(round);
-            self.context.request_cost = budget.compute_request_cost(counters, needed_bytes);
-            self.context.read_length_min = budget.get_read_length_min();
-        }
         let earlier_wait_count = counters.count_storage_waits();
         let fetches = round
             .iter()

@@ -14,7 +14,6 @@ use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
 use crate::query::cost::is_expensive;
-use crate::read_budget::ReadBudget;
 use crate::{
     Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,
 };
@@ -28,7 +27,7 @@ impl Engine {
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
         let namespace = self.registry.open_namespace(name);
-        let mut context = self.create_query_context(name);
+        let context = self.create_query_context(name);
         namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
@@ -37,14 +36,10 @@ impl Engine {
             if let Some(version) = consistency.pinned_version {
                 loaded.stored = self.renew_pin(name, version, loaded.stored)?;
             }
-            // The queries that share the read of a head resume in any order.
-            context.follows_other_query =
-                loaded.round_trip_count > 0 && context.counters.get_request_count() == 0;
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
-            executor.budget = Some(ReadBudget::new(&request, contents));
             executor.memory_account = Some(self.open_memory_account(&namespace));
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             let result = executor

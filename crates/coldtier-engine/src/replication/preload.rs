@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_storage::{CachedObject, Priority};
+use coldtier_storage::{CachedObject, RequestClass};
 use serde::{Deserialize, Serialize};
 
 use crate::engine::create_context;
@@ -47,7 +47,7 @@ impl Engine {
     /// Loads the head and the segments of namespace `name` at prefetch priority, and waits for them.
     pub async fn preload_namespace(&self, name: &NamespaceName) -> Result<()> {
         let deadline = self.runtime.now() + self.config.query_timeout;
-        let context = create_context(name, Priority::Prefetch, deadline);
+        let context = create_context(name, RequestClass::Bulk, deadline);
         let stored = self.read_head(&self.registry.open_namespace(name), &context).await?;
         self.preload_segments(name, stored.head.get_segments()).await;
         Ok(())

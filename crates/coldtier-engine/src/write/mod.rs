@@ -13,7 +13,7 @@ use coldtier_index::model::{IndexError, Schema, WriteRequest};
 use coldtier_index::segment::FormatVersion;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
-use coldtier_storage::{Priority, RequestContext};
+use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{ready, try_join};
 
 use self::resolve::{Resolution, RowOperations, resolve_write};
@@ -75,7 +75,7 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         let _active_write =
             ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
-        let context = create_context(name, Priority::Commit, options.deadline);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
         let (namespace, context, request) = (&namespace, &context, Arc::new(request));
         if preparation == Preparation::Serial {
             let prepare = |_| ready(Ok(SerialWrite::new(request)));

@@ -75,7 +75,7 @@ async fn reader_of_a_collected_segment_reloads_the_head() {
 
 #[tokio::test(start_paused = true)]
 async fn missing_segment_is_an_error_that_names_it() {
-    use coldtier_storage::Priority;
+    use coldtier_storage::RequestClass;
     use coldtier_storage::backend::{Operation, Request};
 
     let node = TestNode::start_owner().await;
@@ -84,7 +84,7 @@ async fn missing_segment_is_an_error_that_names_it() {
     let request = Request {
         key: key.clone(),
         operation: Operation::Delete,
-        priority: Priority::Commit,
+        class: RequestClass::Foreground,
         observer: None,
     };
     node.store.objects.apply_request(request).unwrap();

@@ -135,7 +135,6 @@ fn list_storage_metrics(storage: &StorageMetrics) -> Vec<Metric> {
     let counters = [
         ("storage_retries", "Storage requests that followed a failure", storage.retry_count),
         ("storage_hedges", "Storage requests that duplicated a slow read", storage.hedge_count),
-        ("storage_split_reads", "Storage reads added to save bandwidth", storage.split_read_count),
         ("storage_overloads", "Storage requests that the node refused", storage.overload_count),
     ];
     let gauges = [

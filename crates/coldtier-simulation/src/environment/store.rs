@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
-use coldtier_storage::{Backend, BackendError, Priority};
+use coldtier_storage::{Backend, BackendError, RequestClass};
 use futures::future::pending;
 use tokio::sync::oneshot;
 
@@ -39,7 +39,7 @@ pub(crate) enum StorageFault {
 
 /// The requests that a [`FaultRule`] covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RequestClass {
+pub(crate) enum RequestScope {
     All,
     Map,
     Data,
@@ -50,20 +50,20 @@ pub(crate) enum RequestClass {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct FaultRule {
     pub(crate) node_index: Option<usize>,
-    pub(crate) class: RequestClass,
+    pub(crate) class: RequestScope,
     pub(crate) fault: StorageFault,
     pub(crate) probability: f64,
 }
 
 impl FaultRule {
     fn covers_request(&self, node_index: usize, request: &Request) -> bool {
-        let is_data = request.priority != Priority::Lease;
+        let is_data = request.class != RequestClass::Lease;
         self.node_index.is_none_or(|index| index == node_index)
             && match self.class {
-                RequestClass::All => true,
-                RequestClass::Map => !is_data,
-                RequestClass::Data => is_data,
-                RequestClass::DataWrites => is_data && is_write(request),
+                RequestScope::All => true,
+                RequestScope::Map => !is_data,
+                RequestScope::Data => is_data,
+                RequestScope::DataWrites => is_data && is_write(request),
             }
     }
 }
@@ -82,7 +82,7 @@ pub(crate) struct StoreClient {
 impl Backend for StoreClient {
     async fn execute(&self, request: Request) -> Outcome {
         let (world, node_index) = (self.world.clone(), self.node_index);
-        if request.priority != Priority::Lease {
+        if request.class != RequestClass::Lease {
             world.hosts[node_index].storage_activity.notify_waiters();
         }
         // The process can be paused between its last check and the send.
@@ -91,7 +91,7 @@ impl Backend for StoreClient {
         // A task of the environment, so that the request applies even if its sender dies.
         let (sender, receiver) = oneshot::channel();
         self.world.spawn_task(async move {
-            let is_data = request.priority != Priority::Lease;
+            let is_data = request.class != RequestClass::Lease;
             if let Some(outcome) = serve_request(&world, request, fault).await {
                 drop(sender.send(outcome));
                 if is_data {

@@ -8,7 +8,7 @@ use futures::join;
 use super::incident::Incident;
 use crate::clients::{send_probes, send_stuck_write};
 use crate::environment::executor::PauseScope;
-use crate::environment::store::{FaultRule, RequestClass, StorageFault};
+use crate::environment::store::{FaultRule, RequestScope, StorageFault};
 use crate::world::World;
 
 /// Covers a takeover.
@@ -26,7 +26,7 @@ impl Incident<'_> {
         // A write whose upload hangs can be overtaken on an owner that keeps running.
         let rule = FaultRule {
             node_index: self.world.find_owner(namespace_index),
-            class: RequestClass::DataWrites,
+            class: RequestScope::DataWrites,
             fault: StorageFault::LoseRequest,
             probability: random.choose_item(&[0.0, 0.5, 1.0]),
         };
@@ -50,10 +50,10 @@ impl Incident<'_> {
         let World { network, random, executor, .. } = &**self.world;
         let links = self.list_links(|link| link.0 == self.node_index || link.1 == self.node_index);
         network.block_links(&links);
-        let slow_map = self.create_rule(RequestClass::Map, StorageFault::DelayResponse, 0.3);
+        let slow_map = self.create_rule(RequestScope::Map, StorageFault::DelayResponse, 0.3);
         self.apply_rule_during(slow_map, self.wait_for_new_owner()).await;
 
-        let lost_map = self.create_rule(RequestClass::Map, StorageFault::LoseRequest, 0.9);
+        let lost_map = self.create_rule(RequestScope::Map, StorageFault::LoseRequest, 0.9);
         let duration = HANDOVER_DURATION + random.choose_item(&[Duration::ZERO, self.duration]);
         join!(
             self.apply_rule_during(lost_map, executor.sleep_for(duration)),
@@ -115,13 +115,13 @@ impl Incident<'_> {
             false => self.world.find_owner(self.namespace_index).unwrap_or(self.node_index),
         };
         let slow_swaps =
-            self.create_rule(RequestClass::DataWrites, StorageFault::DelayRequest, 0.7);
+            self.create_rule(RequestScope::DataWrites, StorageFault::DelayRequest, 0.7);
         let probes = send_probes(self.world, self.namespace_index, entry_index, HANDOVER_DURATION);
         self.apply_rule_during(slow_swaps, probes).await;
     }
 
     /// Returns a rule for all of this node's requests of `class` with `probability`, or for none.
-    fn create_rule(self, class: RequestClass, fault: StorageFault, probability: f64) -> FaultRule {
+    fn create_rule(self, class: RequestScope, fault: StorageFault, probability: f64) -> FaultRule {
         let probability = f64::from(u8::from(self.world.random.sample_bool(probability)));
         FaultRule { node_index: Some(self.node_index), class, fault, probability }
     }

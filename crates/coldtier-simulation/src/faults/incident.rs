@@ -9,7 +9,7 @@ use super::STORAGE_FAULTS;
 use crate::environment::disk::DiskState;
 use crate::environment::executor::PauseScope;
 use crate::environment::network::Link;
-use crate::environment::store::{FaultRule, RequestClass};
+use crate::environment::store::{FaultRule, RequestScope};
 use crate::world::World;
 
 /// The target and the length of one fault.
@@ -105,7 +105,7 @@ impl Incident<'_> {
     }
 
     pub(super) fn sample_rule(self, node_index: Option<usize>) -> FaultRule {
-        use RequestClass::*;
+        use RequestScope::*;
         let random = &self.world.random;
         FaultRule {
             node_index,

@@ -10,7 +10,7 @@ use futures::future::{FutureExt, join_all};
 
 use self::incident::Incident;
 use crate::environment::executor::PauseScope;
-use crate::environment::store::{FaultRule, RequestClass, StorageFault};
+use crate::environment::store::{FaultRule, RequestScope, StorageFault};
 use crate::world::World;
 
 const STORAGE_FAULTS: [StorageFault; 11] = {
@@ -96,7 +96,7 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
     let background_faults = STORAGE_FAULTS.into_iter().filter(|_| random.sample_bool(share));
     let create_rule = |fault| {
         let probability = random.choose_item(&[0.005, 0.02, 0.1]);
-        FaultRule { node_index: None, class: RequestClass::All, fault, probability }
+        FaultRule { node_index: None, class: RequestScope::All, fault, probability }
     };
     *world.storage_rules.lock() = background_faults.map(create_rule).collect();
     let share = random.choose_item(&[0.0, 0.15, 0.4, 0.4]);

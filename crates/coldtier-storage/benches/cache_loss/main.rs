@@ -14,7 +14,7 @@ use bytes::Bytes;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_simstore::SharedLink;
 use coldtier_storage::{
-    Backend, BlockCache, BucketRouter, CacheConfig, MemoryBackend, Priority, RequestContext,
+    Backend, BlockCache, BucketRouter, CacheConfig, MemoryBackend, RequestClass, RequestContext,
     Storage, StorageConfig, StorageMetrics, UploadSource,
 };
 use futures::future::{join_all, try_join_all};
@@ -196,7 +196,8 @@ async fn main() {
 async fn encode_segment(size: Size) -> Bytes {
     let (backend, runtime) =
         (Arc::new(MemoryBackend::new()), Runtime::new(VirtualPlatform::new(1)));
-    let context = RequestContext::new(Priority::Commit, 0, runtime.now() + Duration::from_secs(60));
+    let context =
+        RequestContext::new(RequestClass::Foreground, 0, runtime.now() + Duration::from_secs(60));
     let storage = Storage::new(backend.clone(), runtime, StorageConfig::default());
     let cache = BlockCache::new(storage, CacheConfig { memory_capacity: 0, disk: None });
     let source = UploadSource::Bytes(vec![0; size.get_segment_length() as usize].into());

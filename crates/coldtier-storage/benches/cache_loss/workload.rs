@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use coldtier_runtime::Runtime;
-use coldtier_storage::{BlockCache, Priority, RequestContext, Storage, StorageError};
+use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage, StorageError};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -74,7 +74,8 @@ impl Namespace {
     pub(crate) async fn execute_query(&self, mut random: SmallRng) -> Result<(), StorageError> {
         let (node, head) = self.replicas.choose(&mut random).unwrap();
         let Node { runtime, storage, cache } = &**node;
-        let context = RequestContext::new(Priority::Query, self.id, runtime.now() + QUERY_TIMEOUT);
+        let context =
+            RequestContext::new(RequestClass::Foreground, self.id, runtime.now() + QUERY_TIMEOUT);
         let key = self.get_key();
         head.get_or_try_init(async || storage.get(&key, None, &context).await.map(drop)).await?;
         if self.size == Size::Small {

@@ -17,7 +17,7 @@ pub use memory::MemoryBackend;
 pub use router::BucketRouter;
 pub use s3::{S3Backend, S3Config, S3Credentials};
 
-use crate::Priority;
+use crate::RequestClass;
 
 /// An object store. Implementations never retry, and leave timeouts to the caller.
 #[async_trait]
@@ -73,7 +73,7 @@ pub struct Request {
     /// The action on `key`.
     pub operation: Operation,
     /// Selects the connection pool.
-    pub priority: Priority,
+    pub class: RequestClass,
     /// A backend that streams the response of a GET reports to it.
     pub observer: Option<Arc<dyn ProgressObserver>>,
 }

@@ -72,9 +72,6 @@ impl Demand {
             self.earliest_deadlines.clear();
         }
         let is_scarce = pressure.bandwidth.is_scarce();
-        if context.follows_other_query && !is_scarce {
-            return false;
-        }
         let (deadline, deadlines) = (context.deadline, &mut self.earliest_deadlines);
         deadlines.retain(|&other| other != deadline);
         let rank = deadlines.partition_point(|&other| other < deadline);

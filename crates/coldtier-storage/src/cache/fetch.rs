@@ -16,10 +16,10 @@ use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
 use super::pages::{Block, align_range};
-use super::planner::CostModel;
+use super::planner::{CostModel, plan_foreground_reads};
 use super::shared_read::{Fill, PendingRead, PendingReads, ReadKind, SharedRead};
-use crate::scheduler::{Pressure, REQUEST_OVERHEAD_BYTES, ReadStage};
-use crate::{BackendError, Priority, RequestContext, StorageError};
+use crate::scheduler::{Pressure, ReadStage};
+use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
 /// A foreground miss on an object up to this size reads all of it, in one GET.
 const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
@@ -34,12 +34,6 @@ const PENDING_READS_MAX: usize = 256;
 const CHUNK_WAIT: Duration = Duration::from_millis(300);
 /// After this time the store is faster than a stalled disk.
 const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
-/// Beyond this many GETs, a round on a hot object reads longer ranges.
-const HOT_ROUND_READS_MAX: usize = 16;
-/// Saving bytes splits a round into at most this many GETs, since it waits for the slowest one.
-const SPLIT_READS_MAX: usize = 48;
-/// 80 ms at the rate of a connection when every node has lost its cache.
-const SPLIT_READ_LENGTH: u64 = 400_000;
 
 /// The GETs that one round waits for.
 struct RoundReads {
@@ -84,8 +78,8 @@ impl CachedObject {
         self.object.pending_reads.lock().remove_finished();
         let blocks = index_blocks(blocks.map_err(|_| self.build_timeout_error())??);
         let get_bytes = |range: &Range<u64>| {
-            let is_shared =
-                context.priority == Priority::Query && get_length(range) >= SHARED_COPY_LENGTH_MIN;
+            let is_shared = context.class == RequestClass::Foreground
+                && get_length(range) >= SHARED_COPY_LENGTH_MIN;
             let shared = if is_shared { self.get_range(range.clone()) } else { None };
             shared.unwrap_or_else(|| assemble_range(&blocks, range))
         };
@@ -144,11 +138,10 @@ impl CachedObject {
             return Ok(blocks);
         }
         self.object.prefetch.lock().record_miss();
-        if context.priority.is_background() {
-            let is_compaction = context.priority == Priority::Compaction;
-            let fill = if is_compaction { Fill::Nothing } else { Fill::MemoryAndDisk };
-            let reads = CostModel::BACKGROUND.plan_reads(&missing).into_iter();
-            let reads = reads.map(|range| self.spawn_read(range, fill, &token, context).read);
+        if context.class == RequestClass::Bulk {
+            let reads = CostModel::BULK.plan_reads(&missing).into_iter();
+            let reads =
+                reads.map(|range| self.spawn_read(range, Fill::Nothing, &token, context).read);
             blocks.extend(try_join_all(reads).await?.into_iter().flatten());
             return Ok(blocks);
         }
@@ -235,12 +228,12 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> Vec<Range<u64>> {
         let Some(disk) = &self.tiers.disk else { return ranges };
-        let pool = context.priority.select_disk_pool();
+        let pool = context.class.select_disk_pool();
         let found = disk.read_blocks(self.object.id, &ranges, deadline, pool).await;
         context
             .counters
             .record_disk_bytes(found.iter().map(|block| block.bytes.len() as u64).sum());
-        if context.priority != Priority::Compaction {
+        if context.class != RequestClass::Bulk {
             self.tiers.memory.insert_blocks(token, &found);
         }
         blocks.extend_from_slice(&found);
@@ -266,21 +259,16 @@ impl CachedObject {
             ranges = normalize_ranges(ranges);
         }
         let now = self.tiers.storage.get_runtime().now();
-        let has_demand =
-            context.priority == Priority::Query && self.object.get_length() > SMALL_OBJECT_LENGTH;
+        let has_demand = context.class == RequestClass::Foreground
+            && self.object.get_length() > SMALL_OBJECT_LENGTH;
         let is_later =
             has_demand && !self.object.demand.lock().register_query(context, pressure, now);
-        let (mut kind, priority) = match is_later {
-            true => (ReadKind::Later, Priority::LaterQuery),
-            false => (ReadKind::Urgent, context.priority),
-        };
-        let context = &RequestContext { priority, ..context.clone() };
+        let mut kind = if is_later { ReadKind::Later } else { ReadKind::Urgent };
+        let context = &RequestContext { is_deferred: is_later, ..context.clone() };
         let (missing, mut joined) = join_reads(&pending, kind, &ranges);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let (mut reads, split_count) =
-            plan_round(&missing, context, pressure, pending.sum_promoted_bytes() > 0);
-        self.tiers.storage.record_split_reads(split_count);
+        let mut reads = plan_foreground_reads(&missing, pressure.is_throttled);
         if has_demand {
             self.object.demand.lock().record_requests(reads.len(), now);
         }
@@ -294,7 +282,7 @@ impl CachedObject {
             reads = grid.plan_reads(&normalize_ranges(missing));
             // One chunk holds the index, which every query needs before it can ask for rows.
             if reads.len() == 1 && !pressure.is_bucket_throttled {
-                reads = CostModel::BACKGROUND.plan_reads(&reads);
+                reads = CostModel::BULK.plan_reads(&reads);
             }
         }
         let start_read = |range| {
@@ -315,53 +303,6 @@ impl CachedObject {
         let error = BackendError::Unknown("no response before the deadline".into());
         StorageError::from_backend(&self.object.key, error)
     }
-}
-
-/// Saves bytes while bandwidth is the scarcest resource, and requests while those are. Returns the
-/// reads, and the number of them that only save bytes.
-fn plan_round(
-    ranges: &[Range<u64>],
-    context: &RequestContext,
-    pressure: Pressure,
-    is_hot: bool,
-) -> (Vec<Range<u64>>, usize) {
-    let Pressure { is_throttled, is_connection_limited, bandwidth, .. } = pressure;
-    let factor = match context.priority {
-        _ if is_throttled => 1.0,
-        Priority::LaterQuery if bandwidth.is_congested => 0.0,
-        _ => bandwidth.request_cost_factor,
-    };
-    let min_cost = REQUEST_OVERHEAD_BYTES.min(context.request_cost);
-    let mut request_cost = min_cost.max((context.request_cost as f64 * factor) as u64);
-    let is_request_limited = is_throttled || (is_connection_limited && !bandwidth.is_congested);
-    // A round that exceeds the limits on what is in flight waits for a second round trip.
-    let round_requests_max = if is_request_limited { 0 } else { pressure.round_requests_max };
-    let create_model = |cost| {
-        CostModel::for_foreground(ranges, cost, is_request_limited)
-            .allow_length(context.read_length_min)
-            .limit_bytes(ranges, pressure.round_bytes_max, round_requests_max)
-    };
-    let merged_reads = create_model(context.request_cost).plan_reads(ranges);
-    // All of a hot object is being read, and one query must not use up its partition's requests.
-    if is_hot && merged_reads.len() > HOT_ROUND_READS_MAX && !bandwidth.is_scarce() {
-        let model = CostModel::for_foreground(ranges, context.request_cost, true);
-        return (model.plan_reads(ranges), 0);
-    }
-    // A bottleneck gives each connection the same rate, so the longest GET ends the round.
-    let byte_count: u64 = ranges.iter().map(get_length).sum();
-    let max_length = match bandwidth.is_scarce() && context.priority != Priority::LaterQuery {
-        true => SPLIT_READ_LENGTH.max(2 * byte_count / SPLIT_READS_MAX as u64),
-        false => u64::MAX,
-    };
-    while request_cost < context.request_cost {
-        let reads = create_model(request_cost).limit_length(max_length).plan_reads(ranges);
-        if reads.len() <= SPLIT_READS_MAX {
-            let split_count = reads.len().saturating_sub(merged_reads.len());
-            return (reads, split_count);
-        }
-        request_cost *= 2;
-    }
-    (merged_reads, 0)
 }
 
 /// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.

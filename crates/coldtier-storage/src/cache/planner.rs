@@ -8,23 +8,42 @@ use std::ops::Range;
 use super::extent_map::get_length;
 use super::pages::PAGE_SIZE;
 
-/// The longest GET is a third of its round's bytes, within this range: 15 to 19 ms at 90 MB/s.
-const FOREGROUND_READ_LENGTHS: Range<u64> = 1_350_000..1_750_000;
-const SMALL_ROUND_REQUEST_COUNT: u64 = 3;
-/// A medium round has this many GETs, until they take 22 ms.
-const MEDIUM_ROUND_REQUEST_COUNT: u64 = 7;
-const MEDIUM_READ_LENGTH_MAX: u64 = 2_000_000;
-/// A round that needs more GETs of that length than this lengthens them further, up to 70 ms.
-const LARGE_ROUND_REQUEST_COUNT: u64 = 20;
-const FOREGROUND_READ_LENGTH_MAX: u64 = 6 << 20;
-/// Shorter gaps between ranges are usually read, so they count toward a medium or large round.
-const READ_GAP_LENGTH_MAX: u64 = 256 << 10;
+/// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
+const REQUEST_COST_BYTES: u64 = 100_000;
+/// A round waits for its slowest GET, so the cost is multiplied by the first of these factors that
+/// gives at most [`ROUND_REQUEST_COUNT`] times as many GETs, or else by the last.
+const COST_FACTORS: [u64; 4] = [1, 2, 4, 8];
+const ROUND_REQUEST_COUNT: u64 = 16;
+/// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
+const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
+/// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
+pub(super) const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
+/// Transfer takes about as long as the first byte.
+pub(super) const READ_LENGTH_MAX: u64 = 8 << 20;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
 const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
-/// Scales the length and the request cost while requests are the scarce resource.
-const PRESSURE_FACTOR: u64 = 3;
-/// Transfer takes about as long as the first byte.
-const BACKGROUND_READ_LENGTH: u64 = 8 << 20;
+
+/// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
+pub(super) fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
+    let even_length = ranges.iter().map(get_length).sum::<u64>() / ROUND_REQUEST_COUNT;
+    let plan_with_cost = |request_cost: u64| {
+        let length =
+            even_length.max(request_cost * 3 / 2).clamp(FOREGROUND_READ_LENGTH, READ_LENGTH_MAX);
+        CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
+            .plan_reads(ranges)
+    };
+    if is_throttled {
+        return plan_with_cost(THROTTLED_REQUEST_COST_BYTES);
+    }
+    let mut reads = Vec::new();
+    for factor in COST_FACTORS {
+        reads = plan_with_cost(factor * REQUEST_COST_BYTES);
+        if reads.len() as u64 <= factor * ROUND_REQUEST_COUNT {
+            break;
+        }
+    }
+    reads
+}
 
 /// The parameters of a plan.
 #[derive(Clone, Copy, Debug)]
@@ -36,67 +55,8 @@ pub(super) struct CostModel {
 }
 
 impl CostModel {
-    pub(super) const BACKGROUND: Self =
-        Self { max_length: BACKGROUND_READ_LENGTH, request_cost: 2 << 20 };
-
-    /// Returns the model of a round that a client waits for.
-    pub(super) fn for_foreground(
-        ranges: &[Range<u64>],
-        request_cost: u64,
-        is_request_limited: bool,
-    ) -> Self {
-        let byte_count: u64 = ranges.iter().map(get_length).sum();
-        let gaps = ranges.windows(2).map(|pair| pair[1].start - pair[0].end);
-        let read_bytes = byte_count + gaps.filter(|&gap| gap <= READ_GAP_LENGTH_MAX).sum::<u64>();
-        let length = byte_count
-            .div_ceil(SMALL_ROUND_REQUEST_COUNT)
-            .clamp(FOREGROUND_READ_LENGTHS.start, FOREGROUND_READ_LENGTHS.end)
-            .max(read_bytes.div_ceil(MEDIUM_ROUND_REQUEST_COUNT).min(MEDIUM_READ_LENGTH_MAX))
-            .max(read_bytes.div_ceil(LARGE_ROUND_REQUEST_COUNT))
-            .min(FOREGROUND_READ_LENGTH_MAX);
-        let factor = if is_request_limited { PRESSURE_FACTOR } else { 1 };
-        Self {
-            max_length: (factor * length).next_multiple_of(PAGE_SIZE),
-            request_cost: factor * request_cost,
-        }
-    }
-
-    /// Returns this model with GETs of at most `max_length` bytes.
-    pub(super) fn limit_length(self, max_length: u64) -> Self {
-        Self { max_length: self.max_length.min(max_length).next_multiple_of(PAGE_SIZE), ..self }
-    }
-
-    /// Lets GETs reach `length`, within the limit of a foreground read.
-    pub(super) fn allow_length(self, length: u64) -> Self {
-        let length = length.min(FOREGROUND_READ_LENGTH_MAX).next_multiple_of(PAGE_SIZE);
-        Self { max_length: self.max_length.max(length), ..self }
-    }
-
-    /// Lowers the request cost until the GETs of `ranges` total at most `max_bytes`, unless that
-    /// takes more than `max_count` of them.
-    pub(super) fn limit_bytes(self, ranges: &[Range<u64>], max_bytes: u64, max_count: u64) -> Self {
-        let Some(mut spare_bytes) = max_bytes.checked_sub(ranges.iter().map(get_length).sum())
-        else {
-            return self;
-        };
-        // Reading a gap saves at most one GET, so no plan reads one above the request cost.
-        let mut gaps: Vec<_> = ranges.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
-        gaps.sort_unstable();
-        for &gap in &gaps {
-            if gap > spare_bytes {
-                let request_cost = self.request_cost.min(gap - 1);
-                let extent_count = 1 + gaps.iter().filter(|&&other| other >= gap).count() as u64;
-                let request_count = extent_count + max_bytes / self.max_length;
-                return if request_count <= max_count {
-                    Self { request_cost, ..self }
-                } else {
-                    self
-                };
-            }
-            spare_bytes -= gap;
-        }
-        self
-    }
+    pub(super) const BULK: Self =
+        Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
 
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
@@ -165,24 +125,7 @@ mod tests {
         plans.map(|reads| compute_cost(&reads)).min().unwrap()
     }
 
-    #[test]
-    fn byte_limit_is_ignored_if_it_takes_too_many_requests() {
-        let ranges: Vec<_> =
-            (0..10).map(|index| 4 * index * PAGE_SIZE..(4 * index + 1) * PAGE_SIZE).collect();
-        let count_reads = |max_count| {
-            MODEL.limit_bytes(&ranges, 10 * PAGE_SIZE, max_count).plan_reads(&ranges).len()
-        };
-        assert_eq!([count_reads(10), count_reads(9)], [10, 1]);
-    }
-
     proptest! {
-        #[test]
-        fn plan_is_within_a_feasible_byte_limit(ranges in generate_ranges(4), spare_pages in 0..40u64) {
-            let max_bytes = ranges.iter().map(get_length).sum::<u64>() + spare_pages * PAGE_SIZE;
-            let reads = MODEL.limit_bytes(&ranges, max_bytes, u64::MAX).plan_reads(&ranges);
-            prop_assert!(reads.iter().map(get_length).sum::<u64>() <= max_bytes);
-        }
-
         #[test]
         fn plan_has_the_least_cost(ranges in generate_ranges(4)) {
             prop_assert_eq!(compute_cost(&MODEL.plan_reads(&ranges)), find_least_cost(&ranges));

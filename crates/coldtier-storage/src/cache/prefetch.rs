@@ -18,7 +18,7 @@ use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{align_range, split_at_multiples};
 use super::shared_read::{Fill, PendingRead, ReadKind};
-use crate::{Priority, RequestContext, StorageError};
+use crate::{RequestClass, RequestContext, StorageError};
 
 /// Further prefetches are dropped. The next miss on their objects requests them again.
 const ACTIVE_OBJECTS_MAX: usize = 1024;
@@ -242,7 +242,8 @@ impl CachedObject {
         let missing = self.find_missing(slice::from_ref(&chunk), &pending);
         let range = missing.first()?.start..missing.last()?.end;
         let deadline = self.tiers.storage.get_runtime().now() + READ_TIMEOUT;
-        let context = RequestContext::new(Priority::Prefetch, self.object.id as u64, deadline);
+        let context = RequestContext::new(RequestClass::Bulk, self.object.id as u64, deadline);
+        let context = RequestContext { is_deferred: true, ..context };
         self.record_fill(&range);
         let read = self.spawn_read(range, fill, token, &context);
         pending.register_read(&read, ReadKind::Chunk);

@@ -134,7 +134,7 @@ impl CachedObject {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
-                disk.queue_write(token, blocks.clone(), context.priority.select_disk_pool());
+                disk.queue_write(token, blocks.clone(), context.class.select_disk_pool());
             }
             Ok(blocks)
         };
@@ -173,10 +173,7 @@ impl CachedObject {
             let decoded = if is_inline {
                 decode()
             } else {
-                storage
-                    .get_runtime()
-                    .run_blocking(context.priority.select_disk_pool(), decode)
-                    .await
+                storage.get_runtime().run_blocking(context.class.select_disk_pool(), decode).await
             };
             attempt_count += 1;
             if decoded.is_ok() || attempt_count == VERIFY_ATTEMPTS_MAX {

@@ -127,11 +127,6 @@ impl Admission {
         });
     }
 
-    /// Returns whether queries use over half of the connections.
-    pub(super) fn is_request_limited(&self) -> bool {
-        2 * self.connections.count_queries() > self.config.max_in_flight_requests
-    }
-
     /// Returns the numbers of requests in flight and in the queues.
     pub(super) fn count_requests(&self) -> (u64, u64) {
         let gates = self.partitions.iter().flatten().flatten().chain([&self.connections]);

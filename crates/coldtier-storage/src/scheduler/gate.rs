@@ -150,11 +150,6 @@ impl Gate {
         state.dispatch_waiters();
     }
 
-    pub(super) fn count_queries(&self) -> u64 {
-        let [query, _, later_query, ..] = self.0.lock().usages;
-        query.requests + later_query.requests
-    }
-
     pub(super) fn sum_in_flight_bytes(&self) -> u64 {
         sum_usages(&self.0.lock().usages).bytes
     }

@@ -23,14 +23,14 @@ use parking_lot::Mutex;
 
 use self::admission::{Admission, Partition, Permits};
 use self::bandwidth::BandwidthEstimate;
-pub(crate) use self::bandwidth::{REQUEST_OVERHEAD_BYTES, WaitingQuery};
+pub(crate) use self::bandwidth::WaitingQuery;
 use self::gate::{Claim, Class, Permit};
 use self::health::{Health, Throttling};
 use self::outage::OutageDetector;
 pub(crate) use self::read_status::{ReadStage, ReadStatus};
 use self::transfer::Transfer;
 use crate::backend::{Operation, Request, Response};
-use crate::{Backend, BackendError, Priority, RequestContext, StorageMetrics};
+use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics};
 
 /// A read is hedged if it receives nothing in the time after which one of this length would be.
 const HEDGED_PART_BYTES: u64 = 256 << 10;
@@ -69,11 +69,6 @@ pub(crate) struct Pressure {
     pub(crate) is_throttled: bool,
     /// Any partition of the bucket did.
     pub(crate) is_bucket_throttled: bool,
-    /// Queries use over half of the connections.
-    pub(crate) is_connection_limited: bool,
-    /// The shares of the limits on bytes and requests in flight that one object's round aims for.
-    pub(crate) round_bytes_max: u64,
-    pub(crate) round_requests_max: u64,
     pub(crate) bandwidth: BandwidthEstimate,
 }
 
@@ -99,20 +94,20 @@ struct Call<'a> {
 impl Call<'_> {
     /// Completes when a client waits for the request.
     async fn wait_for_client(&self) {
-        if self.context.priority.is_background() {
+        if self.context.class == RequestClass::Bulk {
             self.status.promotion.wait().await;
         }
     }
 
     fn create_claim(&self) -> Claim {
-        let RequestContext { priority, tenant, deadline, ref counters, .. } = *self.context;
-        let class = match priority {
+        let RequestContext { class, tenant, deadline, ref counters, .. } = *self.context;
+        let class = match class {
             _ if self.status.promotion.initialized() => Class::Promoted,
-            Priority::Lease | Priority::Query => Class::Query,
-            Priority::Commit => Class::Commit,
-            Priority::LaterQuery => Class::LaterQuery,
-            Priority::Prefetch => Class::Prefetch,
-            Priority::Compaction => Class::Compaction,
+            RequestClass::Foreground if self.context.is_deferred => Class::LaterQuery,
+            RequestClass::Foreground if !policy::is_read(&self.operation) => Class::Commit,
+            RequestClass::Lease | RequestClass::Foreground => Class::Query,
+            RequestClass::Bulk if self.context.is_deferred => Class::Prefetch,
+            RequestClass::Bulk => Class::Compaction,
         };
         let is_admitted = counters.count_storage_waits() > 0;
         Claim { class, tenant, deadline, bytes: self.expected_bytes, is_admitted }
@@ -148,7 +143,7 @@ impl Scheduler {
             call.wait_for_client().await;
             self.outage_detector.wait_for_outage(key).await
         };
-        let is_data_read = policy::is_read(&call.operation) && context.priority != Priority::Lease;
+        let is_data_read = policy::is_read(&call.operation) && context.class != RequestClass::Lease;
         let outcome = tokio::select! {
             biased;
             outcome = self.send_with_retries(&call) => outcome,
@@ -180,19 +175,12 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn record_split_reads(&self, read_count: usize) {
-        self.metrics.lock().split_read_count += read_count as u64;
-    }
-
     pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
         let partition = self.select_partition(key, true);
         let throttling = self.health.lock().get_throttling(partition, self.runtime.now());
         Pressure {
             is_throttled: throttling == Throttling::Active,
             is_bucket_throttled: throttling != Throttling::None,
-            round_bytes_max: self.admission.config.max_in_flight_bytes / 16 * 15,
-            round_requests_max: self.admission.config.max_in_flight_requests / 8 * 7,
-            is_connection_limited: self.admission.is_request_limited(),
             bandwidth: self.admission.bandwidth.estimate_bandwidth(partition.bucket_index),
         }
     }
@@ -220,7 +208,7 @@ impl Scheduler {
         call: &Call<'_>,
         kept_permit: Option<Permit<'a>>,
     ) -> Result<Option<Permits<'a>>, BackendError> {
-        if call.context.priority == Priority::Lease {
+        if call.context.class == RequestClass::Lease {
             return Ok(None);
         }
         let acquire = async {
@@ -263,7 +251,7 @@ impl Scheduler {
         let now = self.runtime.now();
         // The budget protects a failing store. A throttling store protects itself.
         let is_exempt =
-            *error == BackendError::Throttled || call.context.priority == Priority::Lease;
+            *error == BackendError::Throttled || call.context.class == RequestClass::Lease;
         let is_allowed = now + delay < call.context.deadline
             && (is_exempt || self.health.lock().try_spend_retry(now));
         self.metrics.lock().retry_count += u64::from(is_allowed);
@@ -283,8 +271,8 @@ impl Scheduler {
             outcome = &mut first => return outcome,
             () = self.wait_for_hedge_time(call, &transfer) => {}
         }
-        let _permits = match call.context.priority {
-            Priority::Lease => None,
+        let _permits = match call.context.class {
+            RequestClass::Lease => None,
             _ => match self.admit_hedge(call) {
                 None => return first.await,
                 permits => permits,
@@ -339,7 +327,7 @@ impl Scheduler {
         let request = Request {
             key: call.key.to_owned(),
             operation: call.operation.clone(),
-            priority: call.context.priority,
+            class: call.context.class,
             observer: Some(transfer.clone()),
         };
         let outcome = tokio::select! {

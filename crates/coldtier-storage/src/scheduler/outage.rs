@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::Outcome;
 use crate::backend::{Operation, Request};
-use crate::{Backend, BackendError, Priority};
+use crate::{Backend, BackendError, RequestClass};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A read fails at this many consecutive checks that find a silence of `OUTAGE_THRESHOLD`: 1.4 s
@@ -103,8 +103,12 @@ impl OutageDetector {
         let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);
         let (detector, key) = (self.clone(), format!("{prefix}/{PROBE_OBJECT_NAME}"));
         let operation = Operation::Get { range: None, if_none_match: None };
-        let request =
-            Request { key: key.clone(), operation, priority: Priority::Query, observer: None };
+        let request = Request {
+            key: key.clone(),
+            operation,
+            class: RequestClass::Foreground,
+            observer: None,
+        };
         self.runtime.spawn(async move {
             let Self { backend, runtime, .. } = &*detector;
             let deadline = runtime.now() + PROBE_TIMEOUT;

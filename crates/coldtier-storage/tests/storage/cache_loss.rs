@@ -2,8 +2,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
-use coldtier_storage::{BackendError, CachedObject, Priority};
-use futures::future::{join_all, try_join_all};
+use coldtier_storage::{BackendError, CachedObject, RequestClass};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY};
@@ -40,7 +40,8 @@ async fn queries_of_a_hot_object_share_large_reads() {
 #[tokio::test(start_paused = true)]
 async fn first_query_never_waits_for_a_large_read() {
     let fixture = Fixture::new(LENGTH).await;
-    let (object, first) = (fixture.open_uncached(), fixture.client.create_context(Priority::Query));
+    let (object, first) =
+        (fixture.open_uncached(), fixture.client.create_context(RequestClass::Foreground));
     object.fetch_ranges(&[7 * MIB..7 * MIB + 1], &first).await.unwrap();
     let second_round = async {
         sleep(LATENCY / 4).await;
@@ -53,25 +54,13 @@ async fn first_query_never_waits_for_a_large_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn query_that_follows_another_does_not_count_as_first() {
-    let fixture = Fixture::new(LENGTH).await;
-    let (object, first) = (fixture.open_uncached(), fixture.client.create_context(Priority::Query));
-    let mut second = fixture.client.create_context(Priority::Query);
-    second.follows_other_query = true;
-    let reads = [(list_rows(1), second), (list_rows(0), first)];
-    let fetches = reads.iter().map(|(ranges, context)| object.fetch_ranges(ranges, context));
-    try_join_all(fetches).await.unwrap();
-    assert_eq!(reads.map(|(_, context)| context.counters.get_request_count()), [4, 8]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn queries_of_a_hot_object_promote_its_prefetch() {
     let fixture = Fixture::new(LENGTH).await;
     fixture.store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
     fixture
         .client
         .storage
-        .get(KEY, None, &fixture.client.create_context(Priority::Query))
+        .get(KEY, None, &fixture.client.create_context(RequestClass::Foreground))
         .await
         .unwrap();
     fixture.store.take_requests();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_simstore::{Profile, SimulatedStore};
 use coldtier_storage::{
-    Backend, BucketRouter, ETag, GetOutcome, MemoryBackend, Priority, S3Backend, StorageError,
+    Backend, BucketRouter, ETag, GetOutcome, MemoryBackend, RequestClass, S3Backend, StorageError,
     SwapOutcome, UploadSource, keys, verify_store,
 };
 use futures::future::join_all;
@@ -63,7 +63,7 @@ async fn run_suite(connect: Connect<'_>) {
 }
 
 async fn check_conditional_requests(client: &Client, connect: Connect<'_>) {
-    let (storage, context) = (&client.storage, &client.create_context(Priority::Lease));
+    let (storage, context) = (&client.storage, &client.create_context(RequestClass::Lease));
     for key in &[".", "..", "a.b-c_D"].map(keys::get_head_key) {
         assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
         let SwapOutcome::Committed(first) = swap_once(connect, key, "1".into(), None).await else {
@@ -94,7 +94,7 @@ async fn swap_once(
     expected: Option<&ETag>,
 ) -> SwapOutcome {
     let client = Client::new(connect());
-    client.storage.swap(key, body, expected, &client.create_context(Priority::Commit)).await
+    client.storage.swap(key, body, expected, &client.create_context(RequestClass::Foreground)).await
 }
 
 async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
@@ -107,7 +107,8 @@ async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
             outcomes.iter().take_while(|&outcome| *outcome == SwapOutcome::Rejected).count();
         outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
         let [SwapOutcome::Committed(etag)] = &outcomes[..] else { panic!("winners: {outcomes:?}") };
-        let stored = client.storage.get(key, None, &client.create_context(Priority::Lease)).await;
+        let stored =
+            client.storage.get(key, None, &client.create_context(RequestClass::Lease)).await;
         let bytes = vec![round, winner as u8].into();
         assert_eq!(stored, Ok(GetOutcome::Found { bytes, etag: etag.clone() }));
         expected = Some(etag.clone());
@@ -115,7 +116,7 @@ async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
 }
 
 async fn check_listing(client: &Client) {
-    let (storage, context) = (&client.storage, &client.create_context(Priority::Commit));
+    let (storage, context) = (&client.storage, &client.create_context(RequestClass::Foreground));
     let all_keys = ["x0/..!1", "x0/a!1", "x0/a!2", "x0/a-b!1", "x0/b/c", "x1/a!1"];
     for key in all_keys {
         storage.put(key, Bytes::new(), context).await.unwrap();
@@ -133,7 +134,8 @@ async fn check_listing(client: &Client) {
 }
 
 async fn check_immutable_object(client: &Client, length: u64) {
-    let (cache, context) = (client.create_cache(0, None), &client.create_context(Priority::Commit));
+    let (cache, context) =
+        (client.create_cache(0, None), &client.create_context(RequestClass::Foreground));
     let contents = generate_bytes(length, length);
     let [source, copy, absent] =
         ["a", "b", "c"].map(|name| keys::get_object_key(name, &length.to_string()));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coldtier_storage::{CachedObject, Priority};
+use coldtier_storage::{CachedObject, RequestClass};
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY};
@@ -21,10 +21,6 @@ async fn time_first_query(fixture: &Fixture, ranges: &[Range<u64>]) -> Duration 
     let start = Instant::now();
     fixture.check_fetch(&fixture.open_uncached(), ranges).await;
     start.elapsed()
-}
-
-async fn is_splitting_reads(fixture: &Fixture) -> bool {
-    fixture.count_requests(&fixture.open_uncached(), &[0..100, MIB / 2..MIB / 2 + 100]).await > 1
 }
 
 #[tokio::test(start_paused = true)]
@@ -45,21 +41,6 @@ async fn prefetch_of_other_nodes_uses_a_bucket_without_delaying_a_query() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn queries_skip_unneeded_bytes_only_during_congestion() {
-    let fixture = Fixture::new(16 * MIB).await;
-    let count_requests = async || {
-        let ranges = [0..100, MIB / 2..MIB / 2 + 100];
-        fixture.count_requests(&fixture.open_uncached(), &ranges).await
-    };
-    fixture.store.limit_bandwidth(60);
-    assert_eq!(count_requests().await, 1);
-    time_first_query(&fixture, &[0..5 * MIB]).await;
-    assert_eq!(count_requests().await, 2);
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(count_requests().await, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn slow_transfer_is_neither_hedged_nor_restarted_nor_an_outage() {
     let fixture = Fixture::new(8 * MIB).await;
     fixture.store.limit_bandwidth(1);
@@ -67,7 +48,7 @@ async fn slow_transfer_is_neither_hedged_nor_restarted_nor_an_outage() {
         true => Behavior::NORMAL,
         false => Behavior::HANG,
     });
-    let context = fixture.client.create_context(Priority::Query);
+    let context = fixture.client.create_context(RequestClass::Foreground);
     let storage = &fixture.client.storage;
     let read_later = async {
         sleep(Duration::from_secs(1)).await;
@@ -81,60 +62,10 @@ async fn slow_transfer_is_neither_hedged_nor_restarted_nor_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn saturated_link_is_remembered_until_it_carries_more() {
-    let fixture = Fixture::new(128 * MIB).await;
-    for (megabytes_per_second, expected_count) in [(60, 2), (2000, 1)] {
-        fixture.store.limit_bandwidth(megabytes_per_second);
-        for object in [(); 2].map(|()| fixture.open_uncached()) {
-            object.prefetch(&[0..128 * MIB]);
-            wait_for_prefetch(&object).await;
-        }
-        sleep(Duration::from_secs(3600)).await;
-        let ranges = [0..100, MIB / 2..MIB / 2 + 100];
-        assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, expected_count);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn stalled_read_is_hedged_during_congestion() {
     let fixture = Fixture::new(16 * MIB).await;
     fixture.store.limit_bandwidth(60);
     time_first_query(&fixture, &[0..5 * MIB]).await;
     fixture.store.set_behaviors([Behavior::HANG]);
     assert!(time_first_query(&fixture, &[0..100]).await < 4 * LATENCY);
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_slow_read_is_not_congestion() {
-    let fixture = Fixture::new(16 * MIB).await;
-    fixture.store.limit_bandwidth(20);
-    time_first_query(&fixture, &[0..MIB]).await;
-    assert!(!is_splitting_reads(&fixture).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn slow_transfers_are_congestion_only_if_the_node_runs_on_time() {
-    for is_node_delayed in [false, true] {
-        let fixture = Fixture::new(16 * MIB).await;
-        fixture.store.limit_bandwidth(200);
-        // Advancing the clock in steps makes every task late, as a shortage of CPU does.
-        let delay_tasks = async {
-            loop {
-                tokio::time::advance(Duration::from_millis(20)).await;
-            }
-        };
-        tokio::select! {
-            _ = time_first_query(&fixture, &[0..16 * MIB]) => {}
-            () = delay_tasks, if is_node_delayed => {}
-        }
-        assert_eq!(is_splitting_reads(&fixture).await, !is_node_delayed);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn first_query_takes_more_connections_during_congestion() {
-    let fixture = Fixture::new(16 * MIB).await;
-    fixture.store.limit_bandwidth(60);
-    time_first_query(&fixture, &[0..5 * MIB]).await;
-    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &[0..MIB]).await, 3);
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use coldtier_storage::{Priority, RequestContext, StorageError};
+use coldtier_storage::{RequestClass, RequestContext, StorageError};
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -59,7 +59,7 @@ async fn round_merges_near_ranges_and_splits_long_ones() {
     let mut ranges: Vec<_> = rows.map(|start| start..start + 2000).collect();
     ranges.push(32 * MIB..37 * MIB);
     let (object, start) = (fixture.open_uncached(), Instant::now());
-    assert_eq!(fixture.count_requests(&object, &ranges).await, 6 + 3);
+    assert_eq!(fixture.count_requests(&object, &ranges).await, 6 + 4);
     assert!(start.elapsed() <= LATENCY + Duration::from_millis(20));
     assert_eq!(fixture.count_requests(&object, &ranges).await, 0);
 }
@@ -68,7 +68,7 @@ async fn round_merges_near_ranges_and_splits_long_ones() {
 async fn throttled_partition_gets_fewer_requests() {
     let fixture = Fixture::new(16 * MIB).await;
     let ranges: Vec<_> = (0..16).map(|index| index * MIB..index * MIB + 100).collect();
-    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 8);
+    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 16);
     fixture.store.set_behaviors([Behavior::Fail(coldtier_storage::BackendError::Throttled)]);
     fixture.check_fetch(&fixture.open_uncached(), &[0..1]).await;
     assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 4);
@@ -109,8 +109,11 @@ async fn shared_read_survives_cancellation_of_its_initiator() {
 async fn waiter_outlives_the_deadline_of_the_initiator() {
     let fixture = Fixture::new(8 * MIB).await;
     let object = fixture.open_uncached();
-    let context =
-        RequestContext::new(Priority::Query, 0, fixture.client.runtime.now() + LATENCY / 2);
+    let context = RequestContext::new(
+        RequestClass::Foreground,
+        0,
+        fixture.client.runtime.now() + LATENCY / 2,
+    );
     let (initiator, _) = tokio::join!(biased; object.fetch_ranges(&[0..10], &context), fixture.check_fetch(&object, &[0..10]));
     assert!(matches!(initiator, Err(StorageError::Unavailable { .. })));
 }
@@ -123,7 +126,7 @@ async fn corruption_is_retried_and_then_names_the_key() {
     let stored = fixture.store.memory.get_object(KEY).unwrap();
     let mut changed = stored.to_vec();
     changed[9000] ^= 1;
-    let context = fixture.client.create_context(Priority::Query);
+    let context = fixture.client.create_context(RequestClass::Foreground);
     for corrupt in [changed.into(), stored.slice(..9000)] {
         fixture.store.memory.put_object(KEY, corrupt);
         let result = fixture.open_uncached().fetch_ranges(&[0..10], &context).await;
@@ -138,7 +141,7 @@ async fn scans_do_not_evict_the_working_set() {
     let fixture = Fixture::new(32 * MIB).await;
     let cache = fixture.client.create_cache(4 * MIB, None);
     let object = fixture.open_object(&cache);
-    let context = fixture.client.create_context(Priority::Compaction);
+    let context = fixture.client.create_context(RequestClass::Bulk);
     object.fetch_ranges(&[0..MIB], &context).await.unwrap();
     assert_eq!(cache.get_metrics().memory_bytes, 0);
     fixture.check_fetch(&object, &[0..100]).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{Backend, BucketRouter, GetOutcome, Priority, StorageError};
+use coldtier_storage::{Backend, BucketRouter, GetOutcome, RequestClass, StorageError};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +22,7 @@ fn create_buckets() -> (Client, Arc<ModelStore>, [String; 2]) {
 }
 
 async fn read_object(client: &Client, key: &str) -> Result<GetOutcome, StorageError> {
-    client.storage.get(key, None, &client.create_context(Priority::Query)).await
+    client.storage.get(key, None, &client.create_context(RequestClass::Foreground)).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use coldtier_storage::Priority;
+use coldtier_storage::RequestClass;
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY};
@@ -25,8 +25,8 @@ async fn loads_100_mb_within_a_second_and_only_once() {
 #[tokio::test(start_paused = true)]
 async fn query_does_not_wait_for_a_prefetch_of_the_same_range() {
     let fixture = Fixture::new(8 * MIB).await;
-    fixture.store.set_script(|request| match request.priority {
-        Priority::Prefetch => Behavior::HANG,
+    fixture.store.set_script(|request| match request.class {
+        RequestClass::Bulk => Behavior::HANG,
         _ => Behavior::NORMAL,
     });
     let object = fixture.open_uncached();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldtier_simstore::{Fault, FaultKind, Profile, SimulatedStore};
 use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
 use coldtier_storage::{
-    BackendError, GetOutcome, ObjectEntry, Priority, S3Backend, S3Config, SwapOutcome,
+    BackendError, GetOutcome, ObjectEntry, RequestClass, S3Backend, S3Config, SwapOutcome,
 };
 use http::StatusCode;
 
@@ -22,7 +22,7 @@ async fn swap_is_resent_only_after_a_definite_failure() {
         let key = format!("0000/{:x}", rand::random::<u64>());
         admin.set_faults(&[Fault { remaining_count: Some(1), ..Fault::new(kind) }]).await.unwrap();
         admin.reset_counters().await.unwrap();
-        let context = client.create_context(Priority::Commit);
+        let context = client.create_context(RequestClass::Foreground);
         let outcome = client.storage.swap(&key, "head".into(), None, &context).await;
         (outcome, admin.get_counters().await.unwrap().total.request_count)
     };
@@ -43,7 +43,8 @@ async fn truncated_body_is_read_again() {
     let directory = tempfile::tempdir().unwrap();
     let store = SimulatedStore::start_local(directory.path(), Profile::Instant).await.unwrap();
     let client = Client::new(create_s3_backend(&store.get_endpoint(), "bucket", "secret"));
-    let (contents, context) = (generate_bytes(0, 100_000), client.create_context(Priority::Query));
+    let (contents, context) =
+        (generate_bytes(0, 100_000), client.create_context(RequestClass::Foreground));
     client.storage.put(KEY, contents.clone(), &context).await.unwrap();
     let fault = Fault { remaining_count: Some(2), ..Fault::new(FaultKind::TruncateBody) };
     store.create_admin_client().unwrap().set_faults(&[fault]).await.unwrap();
@@ -58,7 +59,7 @@ async fn refused_connection_is_a_definite_failure() {
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
     let client = Client::new(create_s3_backend(&endpoint, "bucket", "secret"));
-    let context = client.create_context(Priority::Commit);
+    let context = client.create_context(RequestClass::Foreground);
     let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::NotApplied(_)), "{outcome:?}");
 }
@@ -97,14 +98,16 @@ async fn listing_continues_after_empty_truncated_pages() {
     let config = create_s3_config(&endpoint.await, "bucket", "secret");
     let backend = S3Backend::new(&S3Config { prefix: String::new(), ..config }).unwrap();
     let client = Client::new(Arc::new(backend));
-    let entries =
-        client.storage.list("x0/", None, 10, &client.create_context(Priority::Query)).await;
+    let entries = client
+        .storage
+        .list("x0/", None, 10, &client.create_context(RequestClass::Foreground))
+        .await;
     assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0 }]));
 }
 
 async fn send_swap(endpoint: &str) -> Result<Response, BackendError> {
     let operation = Operation::Put { body: "head".into(), condition: PutCondition::IfAbsent };
     let request =
-        Request { key: KEY.into(), operation, priority: Priority::Commit, observer: None };
+        Request { key: KEY.into(), operation, class: RequestClass::Foreground, observer: None };
     create_s3_backend(endpoint, "bucket", "secret").execute(request).await
 }

@@ -2,7 +2,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_storage::{
-    BackendError, GetOutcome, Priority, RequestContext, StorageConfig, StorageError, SwapOutcome,
+    BackendError, GetOutcome, RequestClass, RequestContext, StorageConfig, StorageError,
+    SwapOutcome,
 };
 use futures::FutureExt;
 use futures::future::join_all;
@@ -28,11 +29,11 @@ fn create_limited_client(
 async fn time_get(
     client: &Client,
     key: &str,
-    priority: Priority,
+    class: RequestClass,
     tenant: u64,
 ) -> (Result<GetOutcome, StorageError>, Duration) {
     let (start, context) =
-        (Instant::now(), RequestContext { tenant, ..client.create_context(priority) });
+        (Instant::now(), RequestContext::new(class, tenant, client.runtime.now() + TIMEOUT));
     (client.storage.get(key, None, &context).await, start.elapsed())
 }
 
@@ -41,10 +42,10 @@ async fn hung_store_fails_by_the_deadline() {
     let store = ModelStore::new();
     store.set_script(|_| Behavior::HANG);
     let client = Client::new(store.clone());
-    let (result, duration) = time_get(&client, KEY, Priority::Query, 0).await;
+    let (result, duration) = time_get(&client, KEY, RequestClass::Foreground, 0).await;
     assert!(matches!(result, Err(StorageError::Unavailable { .. })) && duration <= TIMEOUT);
     store.take_requests();
-    let context = client.create_context(Priority::Commit);
+    let context = client.create_context(RequestClass::Foreground);
     let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     assert!(
@@ -59,7 +60,7 @@ async fn hung_store_fails_by_the_deadline() {
 async fn swap_is_not_sent_after_its_deadline() {
     let store = ModelStore::new();
     let client = Client::new(store.clone());
-    let context = client.create_context(Priority::Commit);
+    let context = client.create_context(RequestClass::Foreground);
     tokio::time::sleep(TIMEOUT).await;
     let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::NotApplied(_)));
@@ -77,7 +78,7 @@ async fn swap_stops_at_the_first_attempt_that_could_apply() {
     let client = Client::new(store.clone());
     let outcome = client
         .storage
-        .swap(KEY, "head".into(), None, &client.create_context(Priority::Commit))
+        .swap(KEY, "head".into(), None, &client.create_context(RequestClass::Foreground))
         .await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     let metrics = client.storage.get_metrics();
@@ -92,11 +93,11 @@ async fn retry_budget_bounds_the_load_on_a_failing_store() {
     let store = ModelStore::new();
     store.set_script(|_| Behavior::Fail(BackendError::Unknown("status 500".into())));
     let client = Client::new(store.clone());
-    join_all((0..2000).map(|_| time_get(&client, KEY, Priority::Query, 0))).await;
+    join_all((0..2000).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0))).await;
     assert!(store.take_requests().len() < 2250);
     store.set_behaviors([]);
     assert_eq!(
-        time_get(&client, KEY, Priority::Query, 0).await,
+        time_get(&client, KEY, RequestClass::Foreground, 0).await,
         (Ok(GetOutcome::NotFound), LATENCY)
     );
 }
@@ -105,13 +106,13 @@ async fn retry_budget_bounds_the_load_on_a_failing_store() {
 async fn slow_reads_are_hedged_within_a_budget() {
     let store = ModelStore::new();
     let client = Client::new(store.clone());
-    for priority in [Priority::Query, Priority::Lease] {
+    for class in [RequestClass::Foreground, RequestClass::Lease] {
         store.set_behaviors([Behavior::HANG]);
-        let (result, duration) = time_get(&client, KEY, priority, 0).await;
+        let (result, duration) = time_get(&client, KEY, class, 0).await;
         assert!(result.is_ok() && duration < 4 * LATENCY);
     }
     store.set_script(|_| Behavior::Answer(6 * LATENCY));
-    join_all((0..200).map(|_| time_get(&client, KEY, Priority::Query, 0))).await;
+    join_all((0..200).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0))).await;
     assert!(client.storage.get_metrics().hedge_count <= 20);
 }
 
@@ -121,7 +122,7 @@ async fn constant_latency_causes_no_hedge() {
     store.memory.put_object(KEY, "head".into());
     let client = Client::new(store);
     for _ in 0..500 {
-        time_get(&client, KEY, Priority::Query, 0).await.0.unwrap();
+        time_get(&client, KEY, RequestClass::Foreground, 0).await.0.unwrap();
     }
     assert_eq!(client.storage.get_metrics().hedge_count, 0);
 }
@@ -131,11 +132,11 @@ async fn throttling_delays_only_background_requests_of_that_partition() {
     let store = ModelStore::new();
     store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
     let client = Client::new(store.clone());
-    time_get(&client, "00aa/a", Priority::Query, 0).await.0.unwrap();
+    time_get(&client, "00aa/a", RequestClass::Foreground, 0).await.0.unwrap();
     let ((_, query), (_, same_partition), (_, other_partition)) = tokio::join!(
-        time_get(&client, "00bb/a", Priority::Query, 0),
-        time_get(&client, "00bb/a", Priority::Prefetch, 0),
-        time_get(&client, "10aa/a", Priority::Prefetch, 0),
+        time_get(&client, "00bb/a", RequestClass::Foreground, 0),
+        time_get(&client, "00bb/a", RequestClass::Bulk, 0),
+        time_get(&client, "10aa/a", RequestClass::Bulk, 0),
     );
     assert_eq!((query, other_partition), (LATENCY, LATENCY));
     assert!(same_partition > 2 * LATENCY);
@@ -144,9 +145,9 @@ async fn throttling_delays_only_background_requests_of_that_partition() {
 #[tokio::test(start_paused = true)]
 async fn background_backlog_delays_no_query() {
     let client = create_limited_client(&ModelStore::new(), 4, 1000);
-    let backlog = [Priority::Prefetch, Priority::Compaction].repeat(100);
-    let priorities = backlog.into_iter().chain([Priority::Query; 4]);
-    let results = join_all(priorities.map(|priority| time_get(&client, KEY, priority, 0))).await;
+    let backlog = [RequestClass::Bulk, RequestClass::Bulk].repeat(100);
+    let priorities = backlog.into_iter().chain([RequestClass::Foreground; 4]);
+    let results = join_all(priorities.map(|class| time_get(&client, KEY, class, 0))).await;
     assert!(results[200..].iter().all(|(_, duration)| *duration == LATENCY));
     assert!(results.iter().all(|(result, _)| result.is_ok()));
 }
@@ -155,15 +156,19 @@ async fn background_backlog_delays_no_query() {
 async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
     let client = create_limited_client(&ModelStore::new(), 8, 80);
     let mut backlog =
-        Box::pin(join_all((0..200).map(|_| time_get(&client, KEY, Priority::Query, 1))));
+        Box::pin(join_all((0..200).map(|_| time_get(&client, KEY, RequestClass::Foreground, 1))));
     assert!(backlog.as_mut().now_or_never().is_none());
     let metrics = client.storage.get_metrics();
     assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (8, 80));
     let (results, query, commit, lease) = tokio::join!(
         backlog,
-        time_get(&client, KEY, Priority::Query, 2),
-        time_get(&client, KEY, Priority::Commit, 1),
-        time_get(&client, KEY, Priority::Lease, 1),
+        time_get(&client, KEY, RequestClass::Foreground, 2),
+        async {
+            let (start, context) =
+                (Instant::now(), client.create_context(RequestClass::Foreground));
+            (client.storage.put(KEY, "head".into(), &context).await.unwrap(), start.elapsed())
+        },
+        time_get(&client, KEY, RequestClass::Lease, 1),
     );
     assert_eq!((query.1, commit.1, lease.1), (2 * LATENCY, LATENCY, LATENCY));
     let refusal = (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO);
@@ -174,18 +179,18 @@ async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
 #[tokio::test(start_paused = true)]
 async fn full_queue_refuses_only_callers_that_have_cost_nothing() {
     let client = create_limited_client(&ModelStore::new(), 2, 4);
-    let admitted = client.create_context(Priority::Query);
+    let admitted = client.create_context(RequestClass::Foreground);
     client.storage.get(KEY, None, &admitted).await.unwrap();
-    let backlog = join_all((0..6).map(|_| time_get(&client, KEY, Priority::Query, 0)));
+    let backlog = join_all((0..6).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0)));
     let (_, refused, later_round) = tokio::join!(
         biased;
         backlog,
-        time_get(&client, KEY, Priority::Query, 0),
+        time_get(&client, KEY, RequestClass::Foreground, 0),
         join_all((0..8).map(|_| client.storage.get(KEY, None, &admitted))),
     );
     assert_eq!(refused, (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO));
     assert!(later_round.iter().all(Result::is_ok));
-    assert_eq!(time_get(&client, KEY, Priority::Query, 0).await.1, LATENCY);
+    assert_eq!(time_get(&client, KEY, RequestClass::Foreground, 0).await.1, LATENCY);
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,7 +202,8 @@ async fn throttled_partition_is_paced_and_recovers() {
         false => Behavior::NORMAL,
     });
     let client = Client::new(store.clone());
-    let send_burst = || join_all((0..100).map(|_| time_get(&client, KEY, Priority::Query, 0)));
+    let send_burst =
+        || join_all((0..100).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0)));
     assert!(send_burst().await.iter().all(|(result, _)| result.is_ok()));
     assert!(client.storage.get_metrics().get.throttle_count < 200);
     assert!(send_burst().await.iter().all(|(_, duration)| *duration == LATENCY));
@@ -206,8 +212,9 @@ async fn throttled_partition_is_paced_and_recovers() {
 #[tokio::test(start_paused = true)]
 async fn cancellation_releases_permits_and_queue_entries() {
     let client = create_limited_client(&ModelStore::new(), 2, 100);
-    let requests =
-        join_all((0..20).map(|tenant| time_get(&client, KEY, Priority::Query, tenant % 3)));
+    let requests = join_all(
+        (0..20).map(|tenant| time_get(&client, KEY, RequestClass::Foreground, tenant % 3)),
+    );
     assert!(tokio::time::timeout(LATENCY * 3 / 2, requests).await.is_err());
     let metrics = client.storage.get_metrics();
     assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (0, 0));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::{
-    Backend, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, Priority, RequestContext,
+    Backend, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, RequestClass, RequestContext,
     S3Backend, S3Config, S3Credentials, Storage, StorageConfig, UploadSource,
 };
 use rand::rngs::SmallRng;
@@ -66,8 +66,8 @@ impl Client {
         Self { storage: Storage::new(backend, runtime.clone(), config), runtime }
     }
 
-    pub(crate) fn create_context(&self, priority: Priority) -> RequestContext {
-        RequestContext::new(priority, 0, self.runtime.now() + TIMEOUT)
+    pub(crate) fn create_context(&self, class: RequestClass) -> RequestContext {
+        RequestContext::new(class, 0, self.runtime.now() + TIMEOUT)
     }
 
     pub(crate) fn create_cache(
@@ -92,8 +92,10 @@ impl Fixture {
     pub(crate) async fn new(length: u64) -> Self {
         let store = ModelStore::new();
         let (client, contents) = (Client::new(store.clone()), generate_bytes(length, length));
-        let (source, context) =
-            (UploadSource::Bytes(contents.clone()), client.create_context(Priority::Commit));
+        let (source, context) = (
+            UploadSource::Bytes(contents.clone()),
+            client.create_context(RequestClass::Foreground),
+        );
         client.create_cache(0, None).upload(KEY, source, &context).await.unwrap();
         store.take_requests();
         Self { store, client, contents }
@@ -118,7 +120,7 @@ impl Fixture {
         object: &CachedObject,
         ranges: &[Range<u64>],
     ) -> RequestContext {
-        let context = self.client.create_context(Priority::Query);
+        let context = self.client.create_context(RequestClass::Foreground);
         let results = object.fetch_ranges(ranges, &context).await.unwrap();
         let expected: Vec<_> = ranges.iter().map(|range| self.slice_contents(range)).collect();
         assert!(results == expected, "wrong bytes for {ranges:?}");

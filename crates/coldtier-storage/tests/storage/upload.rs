@@ -1,7 +1,9 @@
 use std::io::Write;
 
 use coldtier_storage::backend::Operation;
-use coldtier_storage::{BackendError, Priority, StorageError, UploadSource, create_upload_pipe};
+use coldtier_storage::{
+    BackendError, RequestClass, StorageError, UploadSource, create_upload_pipe,
+};
 use tokio::task::spawn_blocking;
 
 use crate::model_store::{Behavior, ModelStore};
@@ -20,7 +22,7 @@ async fn piped_upload_fills_both_tiers_despite_a_lost_completion() {
     let ((mut writer, reader), source) = (create_upload_pipe(LENGTH), contents.clone());
     spawn_blocking(move || writer.write_all(&source).and_then(|()| writer.finish()));
     let cache = client.create_cache(64 * MIB, Some((directory.path(), 64 * MIB)));
-    let context = client.create_context(Priority::Compaction);
+    let context = client.create_context(RequestClass::Bulk);
     cache.upload(KEY, UploadSource::Pipe(reader), &context).await.unwrap();
     run_background_tasks().await;
     assert!(cache.open(KEY, LENGTH).get_range(0..LENGTH).unwrap() == contents);
@@ -38,7 +40,7 @@ async fn failed_upload_is_aborted_and_uncached() {
     });
     let client = Client::new(store.clone());
     let (cache, context) =
-        (client.create_cache(64 * MIB, None), client.create_context(Priority::Commit));
+        (client.create_cache(64 * MIB, None), client.create_context(RequestClass::Foreground));
     let result = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
     assert!(matches!(result, Err(StorageError::Unavailable { .. })));
     assert!(matches!(
@@ -57,7 +59,8 @@ async fn upload_is_aborted_after_its_deadline() {
         _ => Behavior::NORMAL,
     });
     let client = Client::new(store.clone());
-    let (cache, context) = (client.create_cache(0, None), client.create_context(Priority::Commit));
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Foreground));
     cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap_err();
     assert!(client.runtime.now() >= context.deadline);
     let last_operation = store.take_requests().pop().unwrap().operation;
@@ -69,7 +72,7 @@ async fn upload_is_aborted_if_its_writer_does_not_finish() {
     let store = ModelStore::new();
     let client = Client::new(store.clone());
     let (cache, context) =
-        (client.create_cache(64 * MIB, None), client.create_context(Priority::Compaction));
+        (client.create_cache(64 * MIB, None), client.create_context(RequestClass::Bulk));
     let (mut writer, reader) = create_upload_pipe(LENGTH);
     spawn_blocking(move || writer.write_all(&generate_bytes(0, LENGTH)));
     let result = cache.upload(KEY, UploadSource::Pipe(reader), &context).await;
@@ -83,7 +86,7 @@ async fn upload_is_aborted_if_its_writer_does_not_finish() {
 #[tokio::test(start_paused = true)]
 async fn object_of_another_length_is_corrupt() {
     let client = Client::new(ModelStore::new());
-    let context = client.create_context(Priority::Query);
+    let context = client.create_context(RequestClass::Foreground);
     let source = UploadSource::Bytes(generate_bytes(0, LENGTH));
     client.create_cache(MIB, None).upload(KEY, source, &context).await.unwrap();
     let object = client.create_cache(MIB, None).open(KEY, LENGTH - 1);

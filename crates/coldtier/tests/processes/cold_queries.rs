@@ -38,9 +38,9 @@ const BUDGETS: [Budget; 3] = [
     Budget {
         row_count: 20_000,
         round_trip_count: 3,
-        request_count: 16,
-        hybrid_request_count: 24,
-        megabytes: 10.0,
+        request_count: 22,
+        hybrid_request_count: 28,
+        megabytes: 5.0,
     },
 ];
 

@@ -12,7 +12,7 @@ use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
 use coldtier_storage::keys::MAP_KEY;
-use coldtier_storage::{Backend, BackendError, MemoryBackend, Priority, backend};
+use coldtier_storage::{Backend, BackendError, MemoryBackend, RequestClass, backend};
 use futures::future::{BoxFuture, FutureExt, pending};
 use http::{Request, Response};
 use parking_lot::Mutex;
@@ -187,7 +187,7 @@ impl PeerTransport for Endpoint {
 impl Backend for Endpoint {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
-        if request.priority != Priority::Lease {
+        if request.class != RequestClass::Lease {
             self.environment.requested_keys.lock().push(request.key.clone());
         }
         let fault = *self.process.storage_fault.lock();

@@ -33,7 +33,7 @@ use super::{
     BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver,
     PutCondition, Request, Response,
 };
-use crate::{Priority, SetupError};
+use crate::{RequestClass, SetupError};
 
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
@@ -142,16 +142,16 @@ impl S3Backend {
 #[async_trait]
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
-        let Request { key, operation, priority, observer } = request;
+        let Request { key, operation, class, observer } = request;
         let client = match &operation {
-            _ if priority == Priority::Lease => &self.lease_client,
+            _ if class == RequestClass::Lease => &self.lease_client,
             _ if operation.is_bulk_upload() => &self.bulk_client,
             _ => &self.data_client,
         };
         let path = &self.resolve_path(&key)?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
-                get_object(client, path, range, if_none_match, priority, observer.as_deref()).await
+                get_object(client, path, range, if_none_match, class, observer.as_deref()).await
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
             Operation::List { start_after, page_token, limit } => {
@@ -188,7 +188,7 @@ async fn get_object(
     path: &Path,
     range: Option<Range<u64>>,
     if_none_match: Option<ETag>,
-    priority: Priority,
+    class: RequestClass,
     observer: Option<&dyn ProgressObserver>,
 ) -> object_store::Result<Response> {
     let mut options = GetOptions {
@@ -196,7 +196,7 @@ async fn get_object(
         if_none_match: if_none_match.map(|etag| etag.to_string()),
         ..Default::default()
     };
-    options.extensions.insert(priority);
+    options.extensions.insert(class);
     match client.get_opts(path, options).await {
         Ok(mut result) => {
             let etag = require_etag(result.meta.e_tag.take())?;

@@ -19,7 +19,7 @@ use object_store::client::{
 };
 
 use super::connector::Connector;
-use crate::{BackendError, Priority};
+use crate::{BackendError, RequestClass};
 
 /// Lets a store's request log tell query reads from prefetch. S3 ignores it.
 const PRIORITY_HEADER: &str = "x-coldtier-priority";
@@ -55,10 +55,13 @@ impl HttpConnector for Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let Some(&priority) = request.extensions().get::<Priority>() {
-            request
-                .headers_mut()
-                .insert(PRIORITY_HEADER, HeaderValue::from_static(priority.get_name()));
+        if let Some(&class) = request.extensions().get::<RequestClass>() {
+            let priority = match class {
+                RequestClass::Lease => "lease",
+                RequestClass::Foreground => "query",
+                RequestClass::Bulk => "prefetch",
+            };
+            request.headers_mut().insert(PRIORITY_HEADER, HeaderValue::from_static(priority));
         }
         let response = self.0.request(request).await.map_err(|error| match error.is_connect() {
             true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
