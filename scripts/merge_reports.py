@@ -22,9 +22,10 @@ HISTOGRAM_UNITS_PER_MS = 10
 PER_MILLE_RANKS = {"p50_ms": 500, "p90_ms": 900, "p99_ms": 990, "p999_ms": 999, "max_ms": 1000}
 SUMMED_RESULTS = {"query_rate", "query_rate_per_core"}
 SLOWEST_QUERY_COUNT = 40
+CACHE_LOSS_GROUPS = ["first_queries", "later_queries"]
 HEADLINE_GROUPS = {
     "warm query p99": ["warm_queries"],
-    "worse p99 of first and later queries": ["first_queries", "later_queries"],
+    "worse p99 of first and later queries": CACHE_LOSS_GROUPS,
     "query p99 in the worst phase": ["live_node_queries"],
 }
 PRINTED_FIELDS = [
@@ -106,7 +107,11 @@ def compute_query_cost(window: Report) -> Report:
 
 
 def compute_headline(name: str, results: Report) -> float | None:
-    groups = [window[group] for window in list_windows(results) for group in HEADLINE_GROUPS[name]]
+    groups = [
+        window[group]
+        for window in list_windows(results)
+        for group in (CACHE_LOSS_GROUPS if window.get("drop_caches") else HEADLINE_GROUPS[name])
+    ]
     percentiles = [group["p99_ms"] for group in groups if group["count"] > 0]
     return None if None in percentiles else max(percentiles, default=None)
 

@@ -1,7 +1,7 @@
 //! The `coldtier bench` command.
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
@@ -136,4 +136,10 @@ pub(crate) fn parse_write_ratio(text: &str) -> Result<f64, String> {
 pub(crate) fn parse_bounded(text: &str, maximum: f64) -> Result<f64, String> {
     let value = text.parse().ok().filter(|value| (0.0..=maximum).contains(value));
     value.ok_or_else(|| format!("expected a number from 0 to {maximum}, got `{text}`"))
+}
+
+pub(crate) fn parse_future_time(text: &str) -> Result<SystemTime> {
+    let (time, now) = (humantime::parse_rfc3339_weak(text)?, SystemTime::now());
+    ensure!(time > now, "expected a time after {}", humantime::format_rfc3339_seconds(now));
+    Ok(time)
 }

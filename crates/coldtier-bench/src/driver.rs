@@ -27,6 +27,7 @@ const BRANCH_SWITCH_PROBABILITY: f64 = 0.01;
 /// Attempts to find files that no write in flight has.
 const EDIT_ATTEMPT_COUNT: usize = 32;
 const RESTORE_CONCURRENCY: usize = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A query to send.
 #[derive(Clone, Debug)]
@@ -51,6 +52,8 @@ pub struct Driver {
     /// can replay them only if they have no file in common.
     rows_in_flight: Mutex<FxHashMap<usize, Vec<Range<usize>>>>,
     write_count: AtomicU32,
+    /// The number of requests that are not yet in `history`, by scheduled time.
+    pending_counts: Mutex<BTreeMap<Duration, usize>>,
 }
 
 impl Driver {
@@ -63,6 +66,7 @@ impl Driver {
             history: Mutex::default(),
             rows_in_flight: Mutex::default(),
             write_count: AtomicU32::new(0),
+            pending_counts: Mutex::default(),
         }
     }
 
@@ -81,6 +85,13 @@ impl Driver {
         std::mem::take(&mut self.history.lock())
     }
 
+    /// Waits until every started request that was scheduled before `time` has its record.
+    pub async fn wait_for_records(&self, time: Duration) {
+        while self.pending_counts.lock().range(..time).next().is_some() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Sends a query that was due at `scheduled`, and returns its index in the history.
     /// `is_sample` decides whether to keep the response for the oracle.
     pub async fn execute_query(
@@ -90,6 +101,7 @@ impl Driver {
         is_sample: impl FnOnce(&Performance) -> bool,
     ) -> usize {
         let PlannedQuery { namespace_index, class, query } = planned;
+        let _pending = PendingRequest::new(self, scheduled);
         let (node_index, name) = (self.client.choose_node(), self.corpus.get_name(namespace_index));
         let sent = self.get_time();
         let result = self.client.send_query(node_index, &name, &query).await;
@@ -117,6 +129,7 @@ impl Driver {
     ) {
         let source = self.corpus.get_source(namespace_index);
         let Some(rows) = self.reserve_rows(namespace_index, &*source, random) else { return };
+        let _pending = PendingRequest::new(self, scheduled);
         let revision = self.write_count.fetch_add(1, Ordering::Relaxed) + 1;
         let (node_index, name) = (self.client.choose_node(), self.corpus.get_name(namespace_index));
         let body = encode_edit(source, rows.clone(), revision).await;
@@ -179,6 +192,28 @@ impl Driver {
         })?;
         reserved.push(rows.clone());
         Some(rows)
+    }
+}
+
+/// Counts a request in `Driver::pending_counts` until it is dropped.
+struct PendingRequest<'a> {
+    driver: &'a Driver,
+    scheduled: Duration,
+}
+
+impl<'a> PendingRequest<'a> {
+    fn new(driver: &'a Driver, scheduled: Duration) -> Self {
+        *driver.pending_counts.lock().entry(scheduled).or_default() += 1;
+        Self { driver, scheduled }
+    }
+}
+
+impl Drop for PendingRequest<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.driver.pending_counts.lock();
+        if let Some(count @ 2..) = counts.remove(&self.scheduled) {
+            counts.insert(self.scheduled, count - 1);
+        }
     }
 }
 

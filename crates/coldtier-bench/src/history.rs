@@ -122,6 +122,12 @@ impl WriteRecord {
 }
 
 impl History {
+    /// Appends the records of requests that finished later.
+    pub fn append_history(&mut self, later: Self) {
+        self.queries.extend(later.queries);
+        self.writes.extend(later.writes);
+    }
+
     /// Returns the queries scheduled in `window`.
     pub fn get_queries(&self, window: &Range<Duration>) -> Vec<&QueryRecord> {
         self.queries.iter().filter(|query| window.contains(&query.timing.scheduled)).collect()

@@ -3,15 +3,16 @@
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use coldtier_simstore::{AdminClient, Counters, LogEntry, LogQuery, Profile, Settings};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, ensure};
+use coldtier_simstore::{AdminClient, AdminError, Counters, LogEntry, LogQuery, Profile, Settings};
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 
 /// Longer than a prefetch read takes, so that a silent log means that none is running.
 const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 /// Stands in for the idle check when there is no log.
 const UNOBSERVED_IDLE_DELAY: Duration = Duration::from_secs(2);
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Request totals over all shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -98,12 +99,25 @@ impl Stores {
 
     /// Sets the profile, and divides its limits for `node_count` nodes among the shards.
     pub(crate) async fn set_profile(&self, profile: Profile, node_count: NonZeroU32) -> Result<()> {
-        for shard in &self.shards {
-            let shard_count = u32::try_from(self.shards.len())?.try_into()?;
+        let shard_count = u32::try_from(self.shards.len())?.try_into()?;
+        self.update_shards(async |shard| {
             let settings = shard.get_settings().await?;
-            shard.set_settings(&Settings { profile, node_count, shard_count, ..settings }).await?;
-        }
-        Ok(())
+            shard.set_settings(&Settings { profile, node_count, shard_count, ..settings }).await
+        })
+        .await
+    }
+
+    /// Calls `update` for all shards at once. A failed call does not cancel the others.
+    pub(crate) async fn update_shards(
+        &self,
+        update: impl AsyncFn(&AdminClient) -> Result<(), AdminError>,
+    ) -> Result<()> {
+        let update_shard = async |(index, shard)| {
+            let result =
+                async { anyhow::Ok(tokio::time::timeout(UPDATE_TIMEOUT, update(shard)).await??) };
+            result.await.with_context(|| format!("store shard {index}"))
+        };
+        join_all(self.shards.iter().enumerate().map(update_shard)).await.into_iter().collect()
     }
 
     /// Returns the totals since the shards started.

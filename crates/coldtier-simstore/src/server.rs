@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::service::Service;
-use crate::simulation::{Accounting, Simulation};
+use crate::simulation::{Accounting, Connection, Simulation};
 use crate::store::Store;
 use crate::{AdminClient, AdminError, Profile, Settings};
 
@@ -91,7 +92,12 @@ impl SimulatedStore {
             .await
             .map_err(|source| StartError::Listen { address: args.listen, source })?;
         let simulation = Mutex::new(Simulation::new(args.settings));
-        let service = Arc::new(Service { store, simulation, accounting: Accounting::new() });
+        let service = Arc::new(Service {
+            store,
+            simulation,
+            accounting: Accounting::new(),
+            lists: Mutex::default(),
+        });
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(listener, service));
         Ok(Self { address, tasks, closed })
@@ -154,9 +160,17 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
 
 async fn serve_connection(stream: TcpStream, service: Arc<Service>) {
     stream.set_nodelay(true).ok();
-    let handler = service_fn(|request| service.clone().handle_request(request));
-    if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(stream), handler).await
-    {
+    let connection = Connection::new();
+    let handler = service_fn(|request| service.clone().handle_request(request, &connection));
+    let mut serving = pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), handler));
+    let result = tokio::select! {
+        result = &mut serving => result,
+        () = connection.wait_for_idle_timeout() => {
+            serving.as_mut().graceful_shutdown();
+            serving.await
+        }
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "connection ended");
     }
 }

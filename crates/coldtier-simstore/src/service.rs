@@ -9,14 +9,16 @@ use http::{HeaderValue, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::s3::{S3Error, S3Request, S3Response, execute_request};
 use crate::simulation::{
-    Accounting, Admission, ResponseBody, Simulation, build_paced_body, wait_until,
+    Accounting, Admission, Connection, Direction, ResponseBody, Simulation, build_paced_body,
+    wait_until,
 };
 use crate::store::{ContentReader, Store};
-use crate::{FaultKind, Operation};
+use crate::{FaultKind, Operation, Profile};
 
 /// S3's limit for one PUT or part.
 const BODY_LENGTH_MAX: usize = 5 << 30;
@@ -25,6 +27,8 @@ pub(crate) struct Service {
     pub(crate) store: Arc<Store>,
     pub(crate) simulation: Mutex<Simulation>,
     pub(crate) accounting: Arc<Accounting>,
+    /// The append-only lists of the admin API, by name.
+    pub(crate) lists: Mutex<FxHashMap<String, Vec<u64>>>,
 }
 
 impl Service {
@@ -32,20 +36,25 @@ impl Service {
     pub(crate) async fn handle_request(
         self: Arc<Self>,
         request: Request<Incoming>,
+        connection: &Connection,
     ) -> io::Result<Response<ResponseBody>> {
         let (head, body) = request.into_parts();
         if head.uri.path().starts_with("/_admin/") {
             return self.handle_admin_request(head, read_body(body).await?).await;
         }
-        self.handle_s3_request(S3Request::from_head(head), body).await
+        self.handle_s3_request(S3Request::from_head(head), body, connection).await
     }
 
     async fn handle_s3_request(
         &self,
         mut request: S3Request,
         body: Incoming,
+        connection: &Connection,
     ) -> io::Result<Response<ResponseBody>> {
-        let arrival_time = Instant::now();
+        let profile = self.simulation.lock().settings.profile;
+        let bytes_per_second = profile.sample_bytes_per_second(&mut rand::rng());
+        let active_request = connection.start_request(profile == Profile::S3, bytes_per_second);
+        let arrival_time = active_request.get_arrival_time();
         let operation = request.operation;
         let (bucket, key) = (request.bucket.clone(), request.get_accounting_key());
         let mut trace = self.accounting.start_request(operation, bucket, key);
@@ -61,19 +70,22 @@ impl Service {
             &trace.entry.key,
             access_key_id,
         );
-        let Admission { profile, latency, fault, .. } = admission;
+        let Admission { latency, fault, .. } = admission;
         trace.entry.request_bytes = request.body.len() as u64;
         trace.entry.fault = fault;
         trace.partition.clone_from(&admission.partition);
         trace.is_throttled = admission.is_throttled;
 
         // The store's own disk time overlaps the simulated transfer and latency.
-        let upload_time = profile.get_transfer_time(trace.entry.request_bytes);
+        let upload_time =
+            active_request.transfer_bytes(Direction::Upload, trace.entry.request_bytes);
         let first_byte_time = Instant::now().max(arrival_time + upload_time) + latency;
         let response = self.apply_request(request, &admission).await;
+        let copied_bytes = response.as_ref().map_or(0, |response| response.copied_bytes);
+        let first_byte_time = first_byte_time + active_request.get_copy_time(copied_bytes);
         wait_until(first_byte_time).await;
 
-        let S3Response { status, mut headers, mut content, range } = response?;
+        let S3Response { status, mut headers, mut content, range, .. } = response?;
         trace.entry.status = Some(status.as_u16());
         trace.entry.range = range;
         if operation == Operation::Head {
@@ -81,9 +93,18 @@ impl Service {
         } else if content.length > 0 {
             headers.insert(header::CONTENT_LENGTH, HeaderValue::from(content.length));
         }
+        if active_request.is_last() {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         let body_fault = fault.filter(|_| status.is_success());
-        let body =
-            build_paced_body(content, profile, admission.links, first_byte_time, body_fault, trace);
+        let body = build_paced_body(
+            content,
+            active_request,
+            admission.links,
+            first_byte_time,
+            body_fault,
+            trace,
+        );
         let mut response = Response::new(body);
         *response.status_mut() = status;
         *response.headers_mut() = headers;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::popularity::Popularity;
-use crate::cli::{parse_bounded, parse_positive, parse_write_ratio};
+use crate::cli::{parse_bounded, parse_future_time, parse_positive, parse_write_ratio};
 use crate::client::Performance;
 use crate::corpus::QueryKind;
 use crate::driver::{Driver, PlannedQuery};
@@ -63,8 +63,11 @@ pub struct TrafficArgs {
     #[arg(value_parser = humantime::parse_duration)]
     pub warmup: Duration,
     /// Starts the warmup at this UTC time, such as 2030-01-01T12:00:00Z, to align shards.
-    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
+    #[arg(long, value_parser = parse_future_time)]
     pub start_at: Option<SystemTime>,
+    /// A new name that all shards of a run share. They start together when all are ready.
+    #[arg(long, conflicts_with = "start_at")]
+    pub run_id: Option<String>,
     /// The searches to send.
     #[arg(long, value_enum, default_value_t = Mix::Mixed)]
     pub mix: Mix,
@@ -170,15 +173,6 @@ impl Traffic {
         let Driver { client, corpus, .. } = &*self.driver;
         let prefetch = async |index| Ok(client.request_prefetch(&corpus.get_name(index)).await?);
         for_each_namespace("warming namespaces", self.active_namespaces.clone(), prefetch).await
-    }
-
-    /// Waits for `--start-at`, and returns the driver's time.
-    pub async fn wait_for_start(&self) -> Result<Duration> {
-        if let Some(start_time) = self.arguments.start_at {
-            let delay = start_time.duration_since(SystemTime::now());
-            tokio::time::sleep(delay.context("--start-at passed during the set-up")?).await;
-        }
-        Ok(self.driver.get_time())
     }
 
     /// Sends events at Poisson times in `window`, whatever the latency, and waits for them.

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 
+use super::coordination::{wait_for_election, wait_for_start};
 use super::time_series::UsageSeries;
 use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Measurement, Run};
@@ -42,7 +43,7 @@ pub(super) async fn measure_cache_loss(
     run.prepare_corpus(&arguments.common).await?;
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
     let TrafficArgs { warmup, duration, .. } = arguments.traffic;
-    let start = traffic.wait_for_start().await?;
+    let start = wait_for_start(run, &arguments.traffic).await?;
     let before = start..start + warmup;
     let (before, after) = match arguments.method {
         Method::Drop => {
@@ -54,7 +55,7 @@ pub(super) async fn measure_cache_loss(
             let ((), series, dropped) = tokio::join!(
                 traffic.run_open_loop(start..after.end),
                 record_usage,
-                drop_caches_at(run, after.start),
+                drop_caches_at(run, &arguments.traffic, after.start),
             );
             dropped.map(|()| series)?
         }
@@ -88,10 +89,9 @@ pub(super) async fn measure_cache_loss(
     Ok(Measurement { results, headline: report.get_headline() })
 }
 
-/// Only the first shard makes the call.
-async fn drop_caches_at(run: &Run, time: Duration) -> Result<()> {
-    if run.corpus.get_arguments().shard.index == 0 {
-        run.driver.sleep_until(time).await;
+/// Only one shard makes the call.
+async fn drop_caches_at(run: &Run, arguments: &TrafficArgs, time: Duration) -> Result<()> {
+    if wait_for_election(run, arguments, "drop", time).await {
         run.target.client.drop_caches().await.context("dropping caches")?;
     }
     Ok(())

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 
+use super::coordination::wait_for_start;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::local_cluster::Disk;
 use crate::summary::{QuerySummary, WriteSummary};
@@ -42,8 +43,8 @@ pub(super) async fn measure_deploy(run: &mut Run, arguments: &DeployArgs) -> Res
     ensure!(run.target.client.get_node_count() > 1, "deploy needs at least 2 nodes");
     run.prepare_corpus(&arguments.common).await?;
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let start = wait_for_start(run, &arguments.traffic).await?;
     let cluster = run.target.local_cluster.as_mut().context("deploy needs a local cluster")?;
-    let start = traffic.wait_for_start().await?;
     let before = start..start + arguments.traffic.warmup;
     let driver = &run.driver;
     let run_deploys = async {

@@ -2,6 +2,7 @@
 
 mod cache_loss;
 mod cold;
+mod coordination;
 mod deploy;
 mod hot_tenant;
 mod ingest;
@@ -12,7 +13,8 @@ mod time_series;
 mod window_report;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +88,42 @@ struct Measurement {
     headline: Headline,
 }
 
+/// The JSON report of a run.
+struct ReportFile {
+    path: PathBuf,
+    /// The fields that are known before the run.
+    header: serde_json::Value,
+}
+
+impl ReportFile {
+    /// Replaces the file atomically, and returns its path. `check` is absent until the run's end.
+    fn write_report(
+        &self,
+        measurement: &Measurement,
+        history: &History,
+        check: Option<&CheckReport>,
+    ) -> Result<&Path> {
+        let mut report = self.header.clone();
+        report["headline"] = json!(measurement.headline);
+        report["check"] = json!(check);
+        report["errors"] = json!(count_errors(&history.queries, &history.writes));
+        report["results"] = measurement.results.clone();
+        let contents = format!("{report}\n");
+        // A rename would replace a device or a link, such as /dev/stdout.
+        let result = if self.path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            fs::write(&self.path, contents)
+        } else {
+            let partial_path = self.path.with_added_extension("partial");
+            fs::write(&partial_path, contents).and_then(|()| fs::rename(partial_path, &self.path))
+        };
+        result.with_context(|| format!("writing {}", self.path.display()))?;
+        Ok(&self.path)
+    }
+}
+
 /// The cluster, corpus and records of one run.
 struct Run {
+    report_file: Arc<ReportFile>,
     target: Target,
     corpus: Arc<Corpus>,
     driver: Arc<Driver>,
@@ -140,7 +176,8 @@ impl Run {
 
     /// Moves the driver's records to `self.history`, and checks them.
     async fn check_answers(&mut self) {
-        let (corpus, mut history) = (Arc::clone(&self.corpus), self.driver.take_history());
+        let (corpus, mut history) = (Arc::clone(&self.corpus), std::mem::take(&mut self.history));
+        history.append_history(self.driver.take_history());
         let check = move || (check_history(&corpus, &mut history), history);
         (self.check, self.history) = crate::run_blocking(check).await;
     }
@@ -167,7 +204,16 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     let corpus = Arc::new(Corpus::open(&arguments.corpus, arguments.target.count_nodes())?);
     let target = Target::open(&arguments.target).await?;
     let driver = Arc::new(Driver::new(target.client.clone(), Arc::clone(&corpus)));
+    let report_file = Arc::new(ReportFile {
+        path: arguments.output.clone().unwrap_or_else(|| format!("bench-{name}.json").into()),
+        header: json!({
+            "arguments": workload,
+            "node_count": target.client.get_node_count(),
+            "profile": arguments.target.profile.or(target.stores.get_profile().await.ok().flatten()),
+        }),
+    });
     let mut run = Run {
+        report_file,
         target,
         corpus,
         driver,
@@ -175,7 +221,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         check: CheckReport::default(),
         headline_details: Vec::new(),
     };
-    let Measurement { results, headline } = match workload {
+    let measurement = match workload {
         Workload::Cold(arguments) => cold::measure_cold(&mut run, arguments).await?,
         Workload::Steady(arguments) => steady::measure_steady(&mut run, arguments).await?,
         Workload::CacheLoss(arguments) => {
@@ -190,30 +236,18 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         Workload::Scenario(arguments) => scenario::measure_scenario(&mut run, arguments).await?,
     };
 
+    run.report_file.write_report(&measurement, &run.history, None)?;
     // The report is also the evidence of a cluster that did not recover.
-    let read_back = read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await;
-    match read_back {
-        Ok(report) => run.check = run.check.merge_report(report),
+    let read_back_result =
+        read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await;
+    match &read_back_result {
+        Ok(report) => run.check = run.check.merge_report(report.clone()),
         Err(error) => run.check.add_violation(format!("{error:#}")),
     }
 
-    let errors = count_errors(&run.history.queries, &run.history.writes);
-    let report = json!({
-        "arguments": workload,
-        "node_count": run.target.client.get_node_count(),
-        "profile": run.target.stores.get_profile().await.ok().flatten(),
-        "headline": headline,
-        "check": run.check,
-        "errors": errors,
-        "results": results,
-    });
-    let path = arguments.output.clone().unwrap_or_else(|| format!("bench-{name}.json").into());
-    std::fs::write(&path, format!("{report:#}\n"))
-        .with_context(|| format!("writing {}", path.display()))?;
-    if !run.target.is_temporary() {
-        run.restore_corpus().await?;
-    }
+    let path = run.report_file.write_report(&measurement, &run.history, Some(&run.check))?;
 
+    let errors = count_errors(&run.history.queries, &run.history.writes);
     errors.iter().for_each(|(error, count)| println!("error ({count} times): {error}"));
     run.check.violation_examples.iter().for_each(|violation| println!("violation: {violation}"));
     let CheckReport { freshness_count, oracle_count, read_back_count, violation_count, .. } =
@@ -223,8 +257,12 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
          {read_back_count} writes read back, {violation_count} violations; report: {}",
         path.display()
     );
+    read_back_result?;
+    let restore_result =
+        if run.target.is_temporary() { Ok(()) } else { run.restore_corpus().await };
     ensure!(violation_count == 0, "{violation_count} responses were stale or wrong");
     run.headline_details.iter().for_each(|line| println!("{line}"));
-    println!("{}: {:.1} {}", headline.name, headline.value, headline.unit);
-    Ok(())
+    let Headline { name, value, unit } = measurement.headline;
+    println!("{name}: {value:.1} {unit}");
+    restore_result
 }

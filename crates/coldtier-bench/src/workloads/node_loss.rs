@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 
+use super::coordination::wait_for_start;
 use super::time_series::UsageSeries;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::cli::parse_positive;
@@ -80,7 +81,7 @@ async fn run_traffic_with_faults(
     arguments: &NodeLossArgs,
 ) -> Result<Range<Duration>> {
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
-    let start = traffic.wait_for_start().await?;
+    let start = wait_for_start(run, &arguments.traffic).await?;
     let (TrafficArgs { warmup, duration, .. }, target) = (&arguments.traffic, &mut run.target);
     let seed = arguments.traffic.queries.traffic_seed;
     let is_local = target.local_cluster.is_some();

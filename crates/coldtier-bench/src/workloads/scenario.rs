@@ -3,14 +3,18 @@
 use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coldtier_simstore::{Fault, Profile};
-use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
+use futures::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::sync::Mutex;
 
+use super::coordination::{wait_for_election, wait_for_start};
 use super::time_series::UsageSeries;
 use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Headline, Measurement, Run};
@@ -35,7 +39,7 @@ pub(crate) struct ScenarioArgs {
 }
 
 /// A period of traffic, and what changes at its start. A profile and faults stay until replaced.
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 struct Phase {
     name: String,
@@ -67,11 +71,18 @@ impl Phase {
 /// What was observed beside a phase's requests.
 struct PhaseRecord {
     phase: Phase,
+    setup: PhaseSetup,
     series: UsageSeries,
     cache_loss: CacheLoss,
     /// The indexes of the nodes that failed a health check.
     unready_nodes: BTreeSet<usize>,
-    /// Why the phase's changes were not all applied. The later phases still run.
+}
+
+/// The outcome of a phase's changes. Only the shard that made them has values.
+#[derive(Clone, Default, Serialize)]
+struct PhaseSetup {
+    setup_seconds: Option<f64>,
+    /// Why the changes were not all applied. The later phases still run.
     setup_error: Option<String>,
 }
 
@@ -79,7 +90,8 @@ struct PhaseRecord {
 struct PhaseReport {
     #[serde(flatten)]
     phase: Phase,
-    setup_error: Option<String>,
+    #[serde(flatten)]
+    setup: PhaseSetup,
     unready_node_count: usize,
     /// The queries sent to nodes that were ready throughout the phase.
     live_node_queries: QuerySummary,
@@ -95,27 +107,64 @@ pub(super) async fn measure_scenario(
     let phases = read_phases(run, path).with_context(|| format!("reading {}", path.display()))?;
     run.prepare_corpus(&arguments.common).await?;
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
-    let start = traffic.wait_for_start().await?;
+    let start = wait_for_start(run, &arguments.traffic).await?;
     let phases_start = start + arguments.traffic.warmup;
     let end = phases_start + phases.iter().map(Phase::get_duration).sum();
-    let mut cluster = run.target.local_cluster.take();
+    let cluster = Mutex::new(run.target.local_cluster.take());
     let record_phases = async {
+        let records = run_phases(run, &cluster, &traffic, &arguments.traffic, phases, phases_start);
         tokio::select! {
-            records = run_phases(run, cluster.as_mut(), &traffic, phases, phases_start) => records,
+            result = write_phase_reports(run, &traffic, records) => result,
             never = run.driver.client.monitor_readiness(HEALTH_CHECK_INTERVAL) => match never {},
         }
     };
-    let ((), records) = tokio::join!(traffic.run_open_loop(start..end), record_phases);
-    run.target.local_cluster = cluster;
+    let ((), (records, history)) = tokio::join!(traffic.run_open_loop(start..end), record_phases);
+    (run.target.local_cluster, run.history) = (cluster.into_inner(), history);
     run.check_answers().await;
+    let reports = records.iter().map(|record| report_phase(&traffic, &run.history, record));
+    Ok(summarize_phases(&Vec::from_iter(reports)))
+}
 
-    let reports =
-        Vec::from_iter(records.into_iter().map(|r| report_phase(&traffic, &run.history, r)));
-    table::print_header();
-    reports.iter().for_each(print_phase);
-    let value = reports.iter().map(|r| r.live_node_queries.latency.p99_ms).fold(0.0, f64::max);
+/// Prints each phase, and rewrites the report, as soon as the phase's requests have finished.
+/// Returns the records, and the history that it has taken from the driver.
+async fn write_phase_reports(
+    run: &Run,
+    traffic: &Arc<Traffic>,
+    records: impl Stream<Item = PhaseRecord>,
+) -> (Vec<PhaseRecord>, History) {
+    let (traffic, report_file) = (Arc::clone(traffic), Arc::clone(&run.report_file));
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    let write_reports = move || {
+        let (mut records, mut reports, mut history) = (Vec::new(), Vec::new(), History::default());
+        table::print_header();
+        for record in futures::executor::block_on_stream(receiver) {
+            history.append_history(traffic.driver.take_history());
+            let report = report_phase(&traffic, &history, &record);
+            print_phase(&report);
+            reports.push(report);
+            records.push(record);
+            if let Err(error) =
+                report_file.write_report(&summarize_phases(&reports), &history, None)
+            {
+                eprintln!("warning: {error:#}");
+            }
+        }
+        (records, history)
+    };
+    tokio::join!(crate::run_blocking(write_reports), records.map(Ok).forward(sender)).0
+}
+
+fn summarize_phases(reports: &[PhaseReport]) -> Measurement {
+    let get_p99 = |report: &PhaseReport| {
+        if report.phase.drop_caches {
+            report.window.get_headline().value
+        } else {
+            report.live_node_queries.latency.p99_ms
+        }
+    };
+    let value = reports.iter().map(get_p99).fold(0.0, f64::max);
     let headline = Headline { name: "query p99 in the worst phase", value, unit: "ms" };
-    Ok(Measurement { results: json!({"phases": reports}), headline })
+    Measurement { results: json!({"phases": reports}), headline }
 }
 
 fn read_phases(run: &Run, path: &Path) -> Result<Vec<Phase>> {
@@ -133,48 +182,78 @@ fn read_phases(run: &Run, path: &Path) -> Result<Vec<Phase>> {
     Ok(phases)
 }
 
-async fn run_phases(
+/// Yields each phase's record once its requests have finished. No phase delays another.
+fn run_phases(
     run: &Run,
-    mut cluster: Option<&mut LocalCluster>,
+    cluster: &Mutex<Option<LocalCluster>>,
     traffic: &Traffic,
+    arguments: &TrafficArgs,
     phases: Vec<Phase>,
-    mut start: Duration,
-) -> Vec<PhaseRecord> {
-    run.driver.sleep_until(start).await;
-    let (mut records, mut cache_loss) = (Vec::new(), CacheLoss::Setup);
-    for phase in phases {
+    mut end: Duration,
+) -> impl Stream<Item = PhaseRecord> {
+    let (mut records, mut cache_loss) = (FuturesOrdered::new(), CacheLoss::Setup);
+    for (index, phase) in phases.into_iter().enumerate() {
+        let (start, duration) = (end, phase.get_duration());
+        end += duration;
         if phase.drop_caches {
             cache_loss = CacheLoss::Drop(start);
         }
-        let duration = phase.get_duration();
-        traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
-        let record_usage = UsageSeries::record_usage(run, start..start + duration);
-        let setup = apply_changes(run, cluster.as_deref_mut(), &phase);
-        let (setup, series) = tokio::join!(tokio::time::timeout(duration, setup), record_usage);
-        let setup = setup.context("the changes took longer than the phase").flatten();
-        let setup_error = setup.err().map(|error| format!("{error:#}"));
-        let unready_nodes = run.driver.client.take_unready_nodes();
-        records.push(PhaseRecord { phase, series, cache_loss, unready_nodes, setup_error });
-        start += duration;
+        records.push_back(async move {
+            let set_up_phase = async {
+                let is_elected =
+                    wait_for_election(run, arguments, &format!("phase-{index}"), start).await;
+                traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
+                if !is_elected {
+                    return PhaseSetup::default();
+                }
+                let result =
+                    tokio::time::timeout(duration, apply_changes(run, cluster, &phase)).await;
+                let result = result.context("the changes took longer than the phase").flatten();
+                PhaseSetup {
+                    setup_seconds: Some((run.driver.get_time() - start).as_secs_f64()),
+                    setup_error: result.err().map(|error| format!("{error:#}")),
+                }
+            };
+            let collect_unready_nodes = async {
+                run.driver.sleep_until(end).await;
+                run.driver.client.take_unready_nodes()
+            };
+            let record_usage = UsageSeries::record_usage(run, start..end);
+            let (setup, unready_nodes, series) =
+                tokio::join!(set_up_phase, collect_unready_nodes, record_usage);
+            run.driver.wait_for_records(end).await;
+            PhaseRecord { phase, setup, series, cache_loss, unready_nodes }
+        });
     }
     records
 }
 
-/// Only the first shard makes the calls.
-async fn apply_changes(run: &Run, cluster: Option<&mut LocalCluster>, phase: &Phase) -> Result<()> {
-    if run.corpus.get_arguments().shard.index > 0 {
-        return Ok(());
-    }
-    if let Some(profile) = phase.profile {
-        run.target.set_profile(profile).await.context("setting the profile")?;
-    }
-    if let Some(faults) = &phase.store_faults {
-        let calls = run.target.stores.shards.iter().map(|shard| shard.set_faults(faults));
-        try_join_all(calls).await.context("setting the store's faults")?;
-    }
-    if phase.drop_caches {
-        run.target.client.drop_caches().await.context("dropping caches")?;
-    }
+/// Makes all changes at once, so that an unreachable process does not prevent the others.
+async fn apply_changes(
+    run: &Run,
+    cluster: &Mutex<Option<LocalCluster>>,
+    phase: &Phase,
+) -> Result<()> {
+    let set_profile = async {
+        let Some(profile) = phase.profile else { return Ok(()) };
+        run.target.set_profile(profile).await.context("setting the profile")
+    };
+    let set_faults = async {
+        let Some(faults) = &phase.store_faults else { return Ok(()) };
+        let result = run.target.stores.update_shards(async |shard| shard.set_faults(faults).await);
+        result.await.context("setting the store's faults")
+    };
+    let change_nodes = async {
+        if phase.drop_caches {
+            run.target.client.drop_caches().await.context("dropping caches")?;
+        }
+        apply_node_action(phase, cluster.lock().await.as_mut()).await
+    };
+    let (profile, faults, nodes) = tokio::join!(set_profile, set_faults, change_nodes);
+    nodes.and(profile).and(faults)
+}
+
+async fn apply_node_action(phase: &Phase, cluster: Option<&mut LocalCluster>) -> Result<()> {
     match phase.nodes.zip(cluster) {
         Some((NodeAction::Kill { count }, cluster)) => cluster.kill_nodes(count),
         Some((NodeAction::Restart { disk }, cluster)) => {
@@ -188,16 +267,16 @@ async fn apply_changes(run: &Run, cluster: Option<&mut LocalCluster>, phase: &Ph
     Ok(())
 }
 
-fn report_phase(traffic: &Traffic, history: &History, record: PhaseRecord) -> PhaseReport {
-    let PhaseRecord { phase, series, cache_loss, unready_nodes, setup_error } = record;
+fn report_phase(traffic: &Traffic, history: &History, record: &PhaseRecord) -> PhaseReport {
+    let PhaseRecord { phase, series, cache_loss, unready_nodes, setup } = record;
     let mut live_node_queries = history.get_queries(&series.window);
     live_node_queries.retain(|query| !unready_nodes.contains(&query.node_index));
     PhaseReport {
-        phase,
-        setup_error,
+        phase: phase.clone(),
+        setup: setup.clone(),
         unready_node_count: unready_nodes.len(),
         live_node_queries: QuerySummary::new(&live_node_queries),
-        window: WindowReport::new(traffic, history, &series, cache_loss),
+        window: WindowReport::new(traffic, history, series, *cache_loss),
     }
 }
 
@@ -206,7 +285,7 @@ fn print_phase(report: &PhaseReport) {
     if report.unready_node_count > 0 {
         table::print_queries("  through live nodes", &report.live_node_queries);
     }
-    if let Some(error) = &report.setup_error {
+    if let Some(error) = &report.setup.setup_error {
         println!("  error: {error}");
     }
 }

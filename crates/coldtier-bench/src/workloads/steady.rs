@@ -8,6 +8,7 @@ use clap::value_parser;
 use serde::Serialize;
 use serde_json::json;
 
+use super::coordination::wait_for_start;
 use super::time_series::UsageSeries;
 use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Headline, Measurement, Run};
@@ -40,7 +41,7 @@ pub(crate) struct SteadyArgs {
 pub(super) async fn measure_steady(run: &mut Run, arguments: &SteadyArgs) -> Result<Measurement> {
     run.prepare_corpus(&arguments.common).await?;
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
-    let start = traffic.wait_for_start().await?;
+    let start = wait_for_start(run, &arguments.traffic).await?;
     let TrafficArgs { warmup, duration, .. } = arguments.traffic;
     let window = start + warmup..start + warmup + duration;
     let send_traffic = async {

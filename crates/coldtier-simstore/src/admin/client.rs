@@ -5,6 +5,7 @@ use std::time::Duration;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 
+use super::types::ListAppend;
 use super::{Counters, Fault, LogPage, LogQuery, Profile, Settings};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -77,6 +78,12 @@ impl AdminClient {
     /// Replaces all faults; an empty list ends fault injection.
     pub async fn set_faults(&self, faults: &[Fault]) -> Result<(), AdminError> {
         send_request(self.build_request(Method::PUT, "faults").json(faults)).await
+    }
+
+    /// Atomically appends `values` to the list `name`, which starts empty, and returns the list.
+    pub async fn append_to_list(&self, name: &str, values: &[u64]) -> Result<Vec<u64>, AdminError> {
+        let append = ListAppend { name: name.to_owned(), values: values.to_vec() };
+        send_request(self.build_request(Method::POST, "lists").json(&append)).await
     }
 
     fn build_request(&self, method: Method, route: &str) -> RequestBuilder {

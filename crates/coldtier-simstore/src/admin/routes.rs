@@ -6,6 +6,7 @@ use http::{HeaderValue, Response, StatusCode, header};
 use http_body_util::{BodyExt, Full};
 use serde::Serialize;
 
+use super::types::ListAppend;
 use super::{Counters, Fault};
 use crate::service::Service;
 use crate::simulation::ResponseBody;
@@ -53,6 +54,14 @@ impl Service {
                 faults.iter().try_for_each(Fault::validate_values).map_err(build_client_error)?;
                 self.simulation.lock().faults = faults;
                 encode_json(&())
+            }
+            ("POST", "/_admin/lists") => {
+                let ListAppend { name, values } =
+                    serde_json::from_slice(body).map_err(build_client_error)?;
+                let mut lists = self.lists.lock();
+                let list = lists.entry(name).or_default();
+                list.extend(values);
+                encode_json(list)
             }
             (method, path) => Err((StatusCode::NOT_FOUND, format!("no route {method} {path}"))),
         }

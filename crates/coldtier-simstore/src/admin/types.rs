@@ -20,6 +20,8 @@ pub enum Profile {
     Tail,
     /// Like `brief`, with 16 partitions whose limits scale with the node count.
     Throttled,
+    /// Like `tail`, with 25 to 95 MB/s, short-lived connections, slow start and timed copies.
+    S3,
     /// No added latency and no bandwidth limit.
     Instant,
 }
@@ -34,10 +36,14 @@ pub struct Settings {
     /// Key prefix below which the first characters select the throttle partition.
     #[arg(long, default_value = "")]
     pub partition_root: String,
+    /// Spreads the hashed keys over this many partitions; others go to the first [default: by --profile].
+    #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition_count: Option<NonZeroU32>,
     /// Nodes in the cluster under test; the `throttled` limits are multiplied by this / 300.
     #[arg(long, default_value_t = REFERENCE_NODE_COUNT)]
     pub node_count: NonZeroU32,
-    /// Store processes that share the `throttled` limits equally.
+    /// Store processes that share the limits of `throttled` or --partition-count equally.
     #[arg(long, default_value_t = NonZeroU32::MIN)]
     pub shard_count: NonZeroU32,
     /// Megabytes per second that the responses of one bucket share [default: unlimited].
@@ -53,6 +59,7 @@ impl Default for Settings {
         Self {
             profile: Profile::default(),
             partition_root: String::new(),
+            partition_count: None,
             node_count: REFERENCE_NODE_COUNT,
             shard_count: NonZeroU32::MIN,
             bucket_bandwidth: None,
@@ -188,6 +195,13 @@ pub struct LogEntry {
     pub priority: Option<String>,
     /// The injected fault, if any.
     pub fault: Option<FaultKind>,
+}
+
+/// An append to a named list in the store's memory, by which load generators coordinate.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListAppend {
+    pub name: String,
+    pub values: Vec<u64>,
 }
 
 /// Selects log entries.

@@ -24,6 +24,8 @@ pub(crate) struct S3Response {
     pub(crate) content: ContentReader,
     /// The part of the object that a 206 response holds.
     pub(crate) range: Option<Range<u64>>,
+    /// The bytes that the request copied inside the store.
+    pub(crate) copied_bytes: u64,
 }
 
 impl S3Response {

@@ -32,7 +32,8 @@ pub(super) async fn copy_object(store: &Arc<Store>, request: &S3Request) -> S3Re
     let record =
         store.copy_object(source, check_source, request.get_path(), headers, precondition).await?;
     let last_modified = xml::format_time(record.modified);
-    Ok(S3Response::from_xml(&xml::CopyObjectResult { e_tag: record.etag, last_modified }))
+    let result = xml::CopyObjectResult { e_tag: record.etag, last_modified };
+    Ok(S3Response { copied_bytes: record.length, ..S3Response::from_xml(&result) })
 }
 
 pub(super) async fn delete_object(store: &Arc<Store>, request: &S3Request) -> S3Result {
@@ -76,7 +77,8 @@ pub(super) async fn upload_part(store: &Arc<Store>, request: &S3Request) -> S3Re
         return Ok(build_etag_response(record));
     }
     let last_modified = xml::format_time(record.modified);
-    Ok(S3Response::from_xml(&xml::CopyPartResult { e_tag: record.etag, last_modified }))
+    let result = xml::CopyPartResult { e_tag: record.etag, last_modified };
+    Ok(S3Response { copied_bytes: record.length, ..S3Response::from_xml(&result) })
 }
 
 pub(super) async fn complete_upload(store: &Arc<Store>, request: &S3Request) -> S3Result {

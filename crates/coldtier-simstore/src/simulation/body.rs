@@ -9,15 +9,15 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use tokio::time::Instant;
 
-use super::{RequestTrace, SharedLink, wait_until};
+use super::{ActiveRequest, Direction, RequestTrace, SharedLink, wait_until};
+use crate::FaultKind;
 use crate::store::ContentReader;
-use crate::{FaultKind, Profile};
 
 pub(crate) type ResponseBody = UnsyncBoxBody<Bytes, io::Error>;
 
 struct Transfer {
     content: ContentReader,
-    profile: Profile,
+    request: ActiveRequest,
     links: Vec<Arc<SharedLink>>,
     /// When the bytes sent so far have arrived.
     arrival_time: Instant,
@@ -30,7 +30,7 @@ struct Transfer {
 /// Sends each chunk when its last byte would arrive. The request ends with the last chunk.
 pub(crate) fn build_paced_body(
     content: ContentReader,
-    profile: Profile,
+    request: ActiveRequest,
     links: Vec<Arc<SharedLink>>,
     first_byte_time: Instant,
     fault: Option<FaultKind>,
@@ -45,7 +45,7 @@ pub(crate) fn build_paced_body(
         (fault == Some(FaultKind::CorruptBody)).then(|| rand::random_range(0..length));
     let transfer = Transfer {
         content,
-        profile,
+        request,
         links,
         arrival_time: first_byte_time,
         end_offset,
@@ -79,9 +79,11 @@ impl Transfer {
             chunk = copy.freeze();
         }
         let (length, ready_time) = (end - start, self.arrival_time);
-        self.arrival_time = (self.links.iter())
-            .map(|link| link.reserve_transfer(length, ready_time))
-            .fold(ready_time + self.profile.get_transfer_time(length), Instant::max);
+        self.arrival_time =
+            (self.links.iter()).map(|link| link.reserve_transfer(length, ready_time)).fold(
+                ready_time + self.request.transfer_bytes(Direction::Download, length),
+                Instant::max,
+            );
         wait_until(self.arrival_time).await;
         self.trace.entry.response_bytes = end;
         Ok(chunk)

@@ -2,6 +2,7 @@
 
 mod accounting;
 mod body;
+mod connection;
 mod link;
 mod throttle;
 mod timing;
@@ -13,16 +14,16 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{Fault, FaultKind, Operation, Profile, Settings};
+use crate::{Fault, FaultKind, Operation, Settings};
 pub(crate) use accounting::{Accounting, RequestTrace};
 pub(crate) use body::{ResponseBody, build_paced_body};
+pub(crate) use connection::{ActiveRequest, Connection, Direction};
 pub use link::SharedLink;
 use throttle::Throttle;
 pub(crate) use timing::wait_until;
 
 /// The decisions about one request.
 pub(crate) struct Admission {
-    pub(crate) profile: Profile,
     pub(crate) latency: Duration,
     pub(crate) partition: String,
     pub(crate) is_throttled: bool,
@@ -65,7 +66,7 @@ impl Simulation {
             .find_map(Fault::try_trigger);
         let reaches_partition = !matches!(fault, Some(FaultKind::Outage | FaultKind::Error { .. }));
         let is_throttled = reaches_partition
-            && !self.throttle.admit_request(&self.settings, partition, operation, Instant::now());
+            && !self.throttle.admit_request(&self.settings, &partition, operation, Instant::now());
         let mut latency = profile.sample_latency(&mut rand::rng());
         if let Some(FaultKind::Delay { delay_ms }) = fault {
             latency += Duration::from_millis(delay_ms);
@@ -80,7 +81,7 @@ impl Simulation {
             Some(entry.or_insert_with(|| SharedLink::new(bandwidth.get())).clone())
         });
         let links = links.collect();
-        Admission { profile, latency, partition: partition.to_owned(), is_throttled, fault, links }
+        Admission { latency, partition: partition.into_owned(), is_throttled, fault, links }
     }
 }
 

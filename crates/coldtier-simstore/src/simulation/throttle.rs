@@ -1,5 +1,6 @@
 //! Request limits per partition.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -15,21 +16,33 @@ const WINDOW: Duration = Duration::from_secs(1);
 
 impl Settings {
     /// Returns the first two characters of `key` below the root. `throttled` uses one character,
-    /// which gives keys that start with a hexadecimal hash 16 partitions.
-    pub(super) fn get_partition<'a>(&self, key: &'a str) -> &'a str {
+    /// which gives keys that start with a hexadecimal hash 16 partitions. With `partition_count`,
+    /// returns an index.
+    pub(super) fn get_partition<'a>(&self, key: &'a str) -> Cow<'a, str> {
         let key = key.strip_prefix(&self.partition_root).unwrap_or(key);
-        let character_count = if self.profile == Profile::Throttled { 1 } else { 2 };
-        &key[..key.char_indices().nth(character_count).map_or(key.len(), |(offset, _)| offset)]
+        let get_prefix =
+            |length| &key[..key.char_indices().nth(length).map_or(key.len(), |(offset, _)| offset)];
+        match self.partition_count {
+            Some(count) => {
+                let index = u32::from_str_radix(get_prefix(2), 16).unwrap_or(0) % count;
+                index.to_string().into()
+            }
+            None if self.profile == Profile::Throttled => get_prefix(1).into(),
+            None => get_prefix(2).into(),
+        }
     }
 
     fn get_limit(&self, partition: &str, operation: Operation) -> usize {
         let mut limit = if operation.is_read() { READS_PER_SECOND } else { WRITES_PER_SECOND };
-        if self.profile == Profile::Throttled {
+        let is_throttled = self.profile == Profile::Throttled;
+        if is_throttled {
             limit *= f64::from(self.node_count.get()) / f64::from(REFERENCE_NODE_COUNT.get());
-            // Only hashed keys spread over the shards.
-            if partition.starts_with(|character: char| character.is_ascii_hexdigit()) {
-                limit /= f64::from(self.shard_count.get());
-            }
+        }
+        // Only hashed keys spread over the shards.
+        if (is_throttled || self.partition_count.is_some())
+            && partition.starts_with(|character: char| character.is_ascii_hexdigit())
+        {
+            limit /= f64::from(self.shard_count.get());
         }
         (limit.round() as usize).max(1)
     }
@@ -72,7 +85,7 @@ mod tests {
         let keys: Vec<_> = (0..256).map(|prefix| format!("root/{prefix:02x}00/head")).collect();
         (keys.iter().cycle().take(256 * 10_000))
             .filter(|key| {
-                throttle.admit_request(settings, settings.get_partition(key), operation, now)
+                throttle.admit_request(settings, &settings.get_partition(key), operation, now)
             })
             .count()
     }
@@ -89,6 +102,11 @@ mod tests {
         settings.node_count = 30.try_into().unwrap();
         settings.shard_count = 2.try_into().unwrap();
         assert_eq!(count_admissions(&settings, Operation::Get), 4400);
+        settings.profile = Profile::S3;
+        for partition_count in [1, 3] {
+            settings.partition_count = partition_count.try_into().ok();
+            assert_eq!(count_admissions(&settings, Operation::Get) as u32, partition_count * 2750);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The latency and bandwidth of each profile.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::Rng;
@@ -12,6 +13,8 @@ const MEDIAN_LATENCY: Duration = Duration::from_millis(80);
 const TAIL_P99_LATENCY: Duration = Duration::from_millis(200);
 const STANDARD_NORMAL_P99: f64 = 2.326_348;
 const BYTES_PER_SECOND: f64 = 90e6;
+/// Each request of the `s3` profile draws its bandwidth uniformly from this range.
+const S3_BYTES_PER_SECOND: RangeInclusive<f64> = 25e6..=95e6;
 
 impl Profile {
     /// Draws the time from the end of a request to the first byte of its response.
@@ -19,7 +22,7 @@ impl Profile {
         match self {
             Self::Brief | Self::Throttled => MEDIAN_LATENCY,
             Self::Instant => Duration::ZERO,
-            Self::Tail => {
+            Self::Tail | Self::S3 => {
                 let sigma =
                     TAIL_P99_LATENCY.div_duration_f64(MEDIAN_LATENCY).ln() / STANDARD_NORMAL_P99;
                 MEDIAN_LATENCY.mul_f64((sigma * generator.sample::<f64, _>(StandardNormal)).exp())
@@ -27,12 +30,18 @@ impl Profile {
         }
     }
 
-    /// Returns the time that `byte_count` bytes take on one connection, in either direction.
-    pub fn get_transfer_time(self, byte_count: u64) -> Duration {
+    /// Draws the bandwidth of one request, in either direction.
+    pub(crate) fn sample_bytes_per_second(self, generator: &mut impl Rng) -> f64 {
         match self {
-            Self::Instant => Duration::ZERO,
-            _ => Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND),
+            Self::S3 => generator.random_range(S3_BYTES_PER_SECOND),
+            Self::Instant => f64::INFINITY,
+            Self::Brief | Self::Tail | Self::Throttled => BYTES_PER_SECOND,
         }
+    }
+
+    /// Draws the time that `byte_count` bytes take on one established connection.
+    pub fn get_transfer_time(self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.sample_bytes_per_second(&mut rand::rng()))
     }
 }
 

@@ -79,3 +79,23 @@ async fn partition_over_its_limit_answers_slow_down() {
     assert_eq!(counters.object_count, 40 - errors.len() as u64);
     fixture.put_bytes("b0", "").await;
 }
+
+#[tokio::test]
+async fn s3_profile_times_copies_and_closes_a_connection_after_100_requests() {
+    let fixture = Fixture::start_store().await;
+    fixture.put_bytes("source", generate_bytes(19_000_000)).await;
+    // The clones of a request share its client, and so one connection.
+    let request = fixture.build_request(Method::HEAD, "bucket/source");
+    let closes_connection = async || {
+        request.try_clone().unwrap().send().await.unwrap().headers().contains_key("connection")
+    };
+    for _ in 0..98 {
+        assert!(!closes_connection().await);
+    }
+    fixture.admin.set_profile(Profile::S3).await.unwrap();
+    assert!(!closes_connection().await && closes_connection().await && !closes_connection().await);
+
+    fixture.client.copy(&"source".into(), &"copy".into()).await.unwrap();
+    let entry = fixture.admin.get_log(&LogQuery::default()).await.unwrap().entries.pop().unwrap();
+    assert!(entry.end_micros - entry.start_micros >= 200_000, "{entry:?}");
+}

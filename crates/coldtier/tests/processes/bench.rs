@@ -1,5 +1,7 @@
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
+use coldtier_simstore::{Profile, SimulatedStore};
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -105,6 +107,56 @@ async fn scenario_workload_applies_and_reports_each_phase() {
     assert_eq!(loss["first_queries"]["count"], 4);
     assert_eq!(loss["time_series"].as_array().unwrap().len(), 4);
     assert!(loss["queries"]["cache_hit_count"].as_u64() < Some(count_queries(loss)));
+}
+
+#[tokio::test]
+async fn scenario_workload_survives_a_lost_generator_and_store_shard() {
+    let _reservation = reserve_cluster_cores().await;
+    let cluster = start_cluster(1, "instant").await;
+    let directory = tempfile::tempdir().unwrap();
+    let [phases_path, report_path] = ["phases", "report"].map(|name| directory.path().join(name));
+    let phases = serde_json::json!([
+        {"name": "first loss", "seconds": 1, "drop_caches": true},
+        {"name": "shard 0 is killed", "seconds": 4},
+        {"name": "second loss", "seconds": 2, "drop_caches": true, "profile": "instant"},
+    ]);
+    std::fs::write(&phases_path, phases.to_string()).unwrap();
+    let lost_store = SimulatedStore::start_local(&directory.path().join("store"), Profile::Instant)
+        .await
+        .unwrap();
+    let options = format!(
+        "scenario --url {} --store-url {},{} --phases-file {} --run-id test --rows 50 \
+         --namespaces 16 --zipf-exponent 0 --warmup 0s --rate 200 --write-ratio 0",
+        cluster.get_node_urls()[0],
+        cluster.get_store_url(),
+        lost_store.get_endpoint(),
+        phases_path.display()
+    );
+    let run_lost_shard = async {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["bench", "run"]).args(options.split_whitespace()).kill_on_drop(true);
+        let mut child =
+            command.args(["--shard=0/2", "--output"]).arg(&report_path).spawn().unwrap();
+        while !report_path.exists() {
+            assert_eq!(child.try_wait().unwrap(), None);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        child.kill().await.unwrap();
+        lost_store.stop().await;
+    };
+    let live_options = format!("{options} --shard 1/2");
+    let (report, ()) = tokio::join!(run_workload(&live_options), run_lost_shard);
+
+    let partial: Value = serde_json::from_slice(&std::fs::read(report_path).unwrap()).unwrap();
+    assert_eq!(partial["results"]["phases"][0]["first_queries"]["count"], 8);
+    assert_eq!(partial["check"], Value::Null);
+    let second_loss = &report["results"]["phases"][2];
+    assert_eq!(second_loss["first_queries"]["count"], 8);
+    // A query of the previous phase that is still in flight can take a namespace's cache miss.
+    assert!(second_loss["first_queries"]["cache_hit_count"].as_u64() < Some(8));
+    assert_eq!(second_loss["unresponsive_stores"], serde_json::json!([1]));
+    assert!(second_loss["store_usage"]["read_count"].as_u64() >= Some(2));
+    assert!(second_loss["setup_error"].as_str().unwrap().contains("store shard 1"));
 }
 
 #[tokio::test]
