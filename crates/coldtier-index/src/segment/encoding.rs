@@ -25,6 +25,17 @@ pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
+/// Maps integers of small magnitude to small codes.
+#[inline]
+pub(super) fn encode_zigzag(value: i64) -> u64 {
+    (value << 1 ^ value >> 63).cast_unsigned()
+}
+
+#[inline]
+pub(super) fn decode_zigzag(code: u64) -> i64 {
+    (code >> 1).cast_signed() ^ -(code & 1).cast_signed()
+}
+
 /// Appends the length of `bytes`, then `bytes`.
 pub(super) fn write_slice(output: &mut Vec<u8>, bytes: &[u8]) {
     write_varint(output, bytes.len() as u64);

@@ -17,6 +17,7 @@ mod deleted_postings;
 mod dictionary;
 mod encoding;
 mod field;
+mod interpolated_array;
 mod key;
 mod postings;
 mod prefetch;

@@ -191,8 +191,8 @@ impl Segment {
         keys.iter().map(|key| convert_to_id(decode_key(self.root.id_type, key)?)).collect()
     }
 
-    /// Returns the row of each ordinal in at most one round, or two in a segment of more than
-    /// 250,000 rows; see [`Self::request_row_index`].
+    /// Returns the row of each ordinal in at most one round, or two in a segment that has a row
+    /// index; see [`Self::request_row_index`].
     pub async fn read_rows(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'_>>> {
         self.root.rows.read_rows(self.open_data(reader), ordinals).await
     }

@@ -8,7 +8,9 @@ use fsst::Compressor;
 use half::f16;
 
 use super::compression::SymbolTable;
-use super::encoding::{Decoder, create_corruption_error, write_slice, write_varint};
+use super::encoding::{
+    Decoder, create_corruption_error, decode_zigzag, encode_zigzag, write_slice, write_varint,
+};
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
 use crate::vector::prefetch_bytes;
@@ -65,7 +67,6 @@ impl<'a> RowEncoder<'a> {
 }
 
 fn write_value(output: &mut Vec<u8>, value: &Value, compressor: Option<&Compressor>) {
-    let encode_zigzag = |value: i64| (value << 1 ^ value >> 63).cast_unsigned();
     match value {
         Value::Null => output.push(tag::NULL),
         Value::Bool(value) => write_integer(output, tag::BOOL, u64::from(*value)),
@@ -214,7 +215,6 @@ impl Row<'_> {
 
     /// Decodes any value but an array, since arrays do not nest.
     fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
-        let decode_zigzag = |code: u64| (code >> 1).cast_signed() ^ -(code & 1).cast_signed();
         let mut decoder = Decoder::new(bytes);
         let [tag] = decoder.read_array()?;
         let payload = decoder.remaining;

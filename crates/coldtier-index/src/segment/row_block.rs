@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::column::StoredArray;
 use super::compression::SymbolTable;
 use super::encoding::{PackedArray, create_corruption_error, read_offset};
+use super::interpolated_array::InterpolatedArray;
 use super::row::Row;
 use crate::model::Result;
 use crate::plan::SegmentReader;
@@ -24,6 +25,8 @@ pub(super) enum BlockOffsets {
     Root(PackedArray),
     /// In a large segment, where reading rows takes a round more.
     Data(StoredArray),
+    /// In the root, at half the size of [`Self::Root`]. Since version 2.
+    Interpolated(InterpolatedArray),
 }
 
 /// The root's description of the rows.
@@ -49,6 +52,7 @@ impl RowLayout {
         match &self.offsets {
             BlockOffsets::Root(offsets) => offsets.validate(offset_count.into()),
             BlockOffsets::Data(offsets) => offsets.validate(offset_count, data_length),
+            BlockOffsets::Interpolated(offsets) => offsets.validate(offset_count),
         }
     }
 
@@ -115,6 +119,9 @@ impl RowLayout {
         let offsets = match &self.offsets {
             BlockOffsets::Root(offsets) => indexes.iter().map(|&i| offsets.get(i)).collect(),
             BlockOffsets::Data(offsets) => offsets.read_elements(data, &indexes).await?,
+            BlockOffsets::Interpolated(offsets) => {
+                indexes.iter().map(|&i| offsets.get(i)).collect()
+            }
         };
         let check_range = |&[start, end]: &[u64; 2]| {
             (start < end && end <= self.size).then_some(start..end).ok_or_else(|| {

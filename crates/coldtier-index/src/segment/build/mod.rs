@@ -249,7 +249,7 @@ impl SegmentBuilder {
         let fields = self.list_fields();
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let (rows, runs_by_field) =
-            RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
+            RowWriter::new(self.version, &self.rows, order, &fields)?.write(output, &mut spill)?;
         let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
         let mut root = Root {
             version: self.version,

@@ -11,19 +11,26 @@ use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
 use crate::model::Result;
+use crate::segment::FormatVersion;
 use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, write_offset};
+use crate::segment::interpolated_array::InterpolatedArray;
 use crate::segment::row::RowEncoder;
 use crate::segment::row_block::{BlockOffsets, RowLayout};
 use crate::size_threshold::resolve_threshold;
 
-/// Smaller blocks waste fewer bytes per row read, and enlarge the root by 3.5 bytes each.
-const TARGET_BLOCK_SIZE: u64 = 32 << 10;
-const ROWS_PER_BLOCK_MIN: u64 = 4;
+/// The block size is the square root of the size of all rows divided by this. The offsets in the
+/// root, 1.6 bytes a block, then cost a cold query about as much as the unneeded rows that it reads.
+const BLOCK_SIZE_DIVISOR: u64 = 7;
+const BLOCK_SIZE_MAX: u64 = 32 << 10;
 const ROWS_PER_BLOCK_MAX: u64 = 32;
 
 /// Above this row count, block offsets are in the data, to keep the root small.
-const ROWS_WITH_ROOT_OFFSETS_MAX: usize = 250_000;
+const ROWS_WITH_ROOT_OFFSETS_MAX: usize = 2_000_000;
+
+/// The offsets of version 1 have 3.5 bytes a block.
+const V1_ROWS_WITH_ROOT_OFFSETS_MAX: usize = 250_000;
+const V1_ROWS_PER_BLOCK_MIN: u64 = 4;
 
 /// A batch ends at the first block that reaches its size or row count. The size is the square root
 /// of this times the size of all rows: small batches let more threads run within the memory, and
@@ -49,6 +56,7 @@ struct EncodedBatch {
 
 /// Writes the row section.
 pub(super) struct RowWriter<'a> {
+    version: FormatVersion,
     staged: &'a StagedRows,
     /// The staged index of each ordinal.
     order: &'a [u32],
@@ -59,15 +67,21 @@ pub(super) struct RowWriter<'a> {
 
 impl<'a> RowWriter<'a> {
     pub(super) fn new(
+        version: FormatVersion,
         staged: &'a StagedRows,
         order: &'a [u32],
         fields: &'a [FieldSource<'a>],
     ) -> Result<Self> {
-        let row_count = staged.get_row_count();
-        let rows_per_block = (TARGET_BLOCK_SIZE * u64::from(row_count))
-            .div_ceil(staged.get_total_size().max(1))
-            .clamp(ROWS_PER_BLOCK_MIN, ROWS_PER_BLOCK_MAX) as u32;
-        Ok(Self { staged, order, fields, compressor: staged.train_compressor()?, rows_per_block })
+        let total_size = staged.get_total_size().max(1);
+        let (block_size, rows_per_block_min) = match version {
+            FormatVersion::V1 => (BLOCK_SIZE_MAX, V1_ROWS_PER_BLOCK_MIN),
+            _ => ((total_size / BLOCK_SIZE_DIVISOR).isqrt().min(BLOCK_SIZE_MAX), 1),
+        };
+        let rows_per_block = (block_size * u64::from(staged.get_row_count()))
+            .div_ceil(total_size)
+            .clamp(rows_per_block_min, ROWS_PER_BLOCK_MAX) as u32;
+        let compressor = staged.train_compressor()?;
+        Ok(Self { version, staged, order, fields, compressor, rows_per_block })
     }
 
     /// Writes the blocks to `output` and the runs to `spill`. Returns the layout, and for each
@@ -102,10 +116,15 @@ impl<'a> RowWriter<'a> {
 
     fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
         let (row_count, size) = (self.staged.get_row_count(), output.get_offset());
-        let offsets = if row_count as usize <= resolve_threshold(ROWS_WITH_ROOT_OFFSETS_MAX) {
-            BlockOffsets::Root(PackedArray::pack(block_offsets))
-        } else {
-            BlockOffsets::Data(output.write_array(block_offsets)?)
+        let is_within = |threshold| row_count as usize <= resolve_threshold(threshold);
+        let offsets = match self.version {
+            FormatVersion::V1 if is_within(V1_ROWS_WITH_ROOT_OFFSETS_MAX) => {
+                BlockOffsets::Root(PackedArray::pack(block_offsets))
+            }
+            FormatVersion::V2 if is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
+                BlockOffsets::Interpolated(InterpolatedArray::pack(block_offsets))
+            }
+            _ => BlockOffsets::Data(output.write_array(block_offsets)?),
         };
         let symbols =
             self.compressor.as_ref().map(SymbolTable::from_compressor).unwrap_or_default();
