@@ -11,12 +11,14 @@ use super::output::DataWriter;
 use super::spill::SpillBuffer;
 use super::term_table::read_key_prefix;
 use crate::model::{IndexError, Result};
+use crate::segment::FormatVersion;
 use crate::segment::field::{FieldLayout, FieldTotals};
 use crate::segment::postings::{Posting, write_postings};
 
 /// Writes the field whose runs are at `runs` of `spill`, in ordinal order.
 pub(super) fn write_field(
     output: &mut DataWriter,
+    version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
     runs: &[Range<u64>],
@@ -37,7 +39,7 @@ pub(super) fn write_field(
             )));
         }
         encoded_postings.clear();
-        write_postings(&mut encoded_postings, postings);
+        write_postings(&mut encoded_postings, postings, version);
         let rank = dictionary.add_term(key, postings.len() as u32, &encoded_postings)?;
         if matches!(source, FieldSource::Id | FieldSource::Scalar(_)) {
             postings.iter().for_each(|posting| column[posting.ordinal as usize] = rank + 1);

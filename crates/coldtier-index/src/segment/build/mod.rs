@@ -260,7 +260,14 @@ impl SegmentBuilder {
             attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
         for (source, runs) in fields.into_iter().zip(runs_by_field) {
-            let field = write_field(output, source, &spill, &runs, self.rows.get_row_count())?;
+            let field = write_field(
+                output,
+                self.version,
+                source,
+                &spill,
+                &runs,
+                self.rows.get_row_count(),
+            )?;
             match source {
                 FieldSource::Id => root.ids = field,
                 FieldSource::Scalar(id) | FieldSource::Array(id) => {

@@ -1,16 +1,10 @@
 //! Decodes a posting list one block at a time.
 
-use bitpacking::{BitPacker, BitPacker4x};
-
 use super::{
-    BLOCK_LENGTH, Block, END_ORDINAL, PREFETCH_DISTANCE, Postings, SkipEntry, read_varint_posting,
+    BLOCK_LENGTH, Block, END_ORDINAL, PREFETCH_DISTANCE, Packing, Postings, read_varint_posting,
 };
 use crate::model::Result;
 use crate::segment::encoding::{Decoder, create_corruption_error};
-
-/// Packed gaps are positive, and up to this width a block's sum to at most 2^31. Its ordinals then
-/// ascend unless they wrap, which leaves the last below the first.
-const SMALL_GAP_BIT_WIDTH_MAX: u8 = 24;
 
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
 #[derive(Clone)]
@@ -22,8 +16,8 @@ pub(crate) struct PostingCursor {
     length: usize,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
-    /// The bit width of the block's frequencies, until [`Self::get_block`] unpacks them.
-    packed_frequency_width: Option<u8>,
+    /// The packing of the block's frequencies, until [`Self::get_block`] unpacks them.
+    frequency_packing: Option<Packing>,
 }
 
 /// The block at which a cursor stopped. Unlike the cursor, it has no decoding buffers.
@@ -67,7 +61,7 @@ impl PostingCursor {
             length: 0,
             ordinals: [0; BLOCK_LENGTH],
             frequencies: [0; BLOCK_LENGTH],
-            packed_frequency_width: None,
+            frequency_packing: None,
         }
     }
 
@@ -81,11 +75,11 @@ impl PostingCursor {
     #[inline]
     pub(crate) fn get_frequency(&self) -> u32 {
         let position = self.position % BLOCK_LENGTH;
-        let Some(bit_width) = self.packed_frequency_width else {
+        let Some(packing) = self.frequency_packing else {
             return self.frequencies[position];
         };
-        let bytes = self.postings.get_packed_frequencies(&self.block, bit_width);
-        extract_element(bytes, bit_width, position).wrapping_add(1)
+        let bytes = self.postings.get_packed_frequencies(&self.block, packing);
+        packing.extract_value(bytes, position).wrapping_add(1)
     }
 
     /// Returns the ordinals from the current posting to the end of its block.
@@ -143,7 +137,7 @@ impl PostingCursor {
         let remaining =
             (self.postings.document_count as usize).saturating_sub(index * BLOCK_LENGTH);
         (self.position, self.length) = (0, remaining.min(BLOCK_LENGTH));
-        self.packed_frequency_width = None;
+        self.frequency_packing = None;
         if self.length == 0 {
             (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
             return Ok(());
@@ -152,9 +146,15 @@ impl PostingCursor {
         let mut has_small_gaps = false;
         if let Some(entry) = self.postings.get_skip_entry(index) {
             self.postings.prefetch_range(start + PREFETCH_DISTANCE..end + PREFETCH_DISTANCE);
-            has_small_gaps = entry.ordinal_bit_width <= SMALL_GAP_BIT_WIDTH_MAX;
-            unpack_ordinals(bytes, &entry, previous_ordinal, &mut self.ordinals)?;
-            self.packed_frequency_width = Some(entry.frequency_bit_width);
+            if !entry.gaps.is_valid() || !entry.frequencies.is_valid() {
+                return Err(create_corruption_error(format!(
+                    "posting block {index} has a bit width above 32"
+                )));
+            }
+            has_small_gaps = entry.gaps.has_small_gaps();
+            let bytes = &bytes[..entry.gaps.get_size()];
+            entry.gaps.unpack_ordinals(bytes, previous_ordinal, &mut self.ordinals);
+            self.frequency_packing = Some(entry.frequencies);
         } else {
             let (mut decoder, mut ordinal) = (Decoder::new(bytes), previous_ordinal.unwrap_or(0));
             for position in 0..self.length {
@@ -169,9 +169,9 @@ impl PostingCursor {
 
     #[inline]
     fn unpack_frequencies(&mut self) {
-        if let Some(bit_width) = self.packed_frequency_width.take() {
-            let bytes = self.postings.get_packed_frequencies(&self.block, bit_width);
-            BitPacker4x::new().decompress(bytes, &mut self.frequencies, bit_width);
+        if let Some(packing) = self.frequency_packing.take() {
+            let bytes = self.postings.get_packed_frequencies(&self.block, packing);
+            packing.unpack_values(bytes, &mut self.frequencies);
             self.frequencies.iter_mut().for_each(|value| *value = value.wrapping_add(1));
         }
     }
@@ -198,32 +198,4 @@ impl PostingCursor {
         }
         Ok(())
     }
-}
-
-fn unpack_ordinals(
-    bytes: &[u8],
-    entry: &SkipEntry,
-    previous_ordinal: Option<u32>,
-    ordinals: &mut [u32; BLOCK_LENGTH],
-) -> Result<()> {
-    let bit_width = entry.ordinal_bit_width.max(entry.frequency_bit_width);
-    if u32::from(bit_width) > u32::BITS {
-        return Err(create_corruption_error(format!("posting bit width {bit_width} exceeds 32")));
-    }
-    let packer = BitPacker4x::new();
-    packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, entry.ordinal_bit_width);
-    Ok(())
-}
-
-/// Returns element `index` of a block of [`BitPacker4x`], which interleaves the 32-bit words of four
-/// bit streams and has element `i` in stream `i % 4`.
-#[inline]
-fn extract_element(bytes: &[u8], bit_width: u8, index: usize) -> u32 {
-    let bit_offset = index / 4 * usize::from(bit_width);
-    let get_word = |word_index: usize| {
-        let word = bytes.as_chunks().0.get(4 * word_index + index % 4);
-        word.map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
-    };
-    let bits = get_word(bit_offset / 32 + 1) << 32 | get_word(bit_offset / 32);
-    (bits >> (bit_offset % 32) & ((1 << bit_width) - 1)) as u32
 }

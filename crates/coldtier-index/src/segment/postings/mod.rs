@@ -2,6 +2,7 @@
 //! partial block of varints.
 
 mod cursor;
+mod packing;
 mod writer;
 
 use std::ops::Range;
@@ -10,6 +11,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 
 pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
+use self::packing::Packing;
 pub(super) use self::writer::{write_postings, write_varint_postings};
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
@@ -35,8 +37,8 @@ pub(super) struct Posting {
 /// The description of a full block.
 struct SkipEntry {
     last_ordinal: u32,
-    ordinal_bit_width: u8,
-    frequency_bit_width: u8,
+    gaps: Packing,
+    frequencies: Packing,
 }
 
 impl SkipEntry {
@@ -44,18 +46,17 @@ impl SkipEntry {
 
     fn write(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.last_ordinal.to_le_bytes());
-        output.extend_from_slice(&[self.ordinal_bit_width, self.frequency_bit_width]);
+        output.extend_from_slice(&[self.gaps.0, self.frequencies.0]);
     }
 
     #[inline]
     fn parse(bytes: &[u8; Self::SIZE]) -> Self {
         let last_ordinal = u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]);
-        Self { last_ordinal, ordinal_bit_width: bytes[4], frequency_bit_width: bytes[5] }
+        Self { last_ordinal, gaps: Packing(bytes[4]), frequencies: Packing(bytes[5]) }
     }
 
     fn get_block_size(&self) -> usize {
-        (usize::from(self.ordinal_bit_width) + usize::from(self.frequency_bit_width))
-            * (BLOCK_LENGTH / 8)
+        self.gaps.get_size() + self.frequencies.get_size()
     }
 }
 
@@ -166,8 +167,8 @@ impl Postings {
 
     /// Returns the bytes that end the full `block`, whose bounds its decoding has checked.
     #[inline]
-    fn get_packed_frequencies(&self, block: &Block, bit_width: u8) -> &[u8] {
-        &self.bytes[block.end - BitPacker4x::compressed_block_size(bit_width)..block.end]
+    fn get_packed_frequencies(&self, block: &Block, packing: Packing) -> &[u8] {
+        &self.bytes[block.end - packing.get_size()..block.end]
     }
 
     fn get_first_block(&self) -> Block {

@@ -5,13 +5,18 @@ use proptest::prelude::*;
 
 use crate::segment::postings::END_ORDINAL;
 use crate::segment::postings::{Posting, write_postings};
-use crate::segment::{BLOCK_LENGTH, Postings};
+use crate::segment::{BLOCK_LENGTH, FormatVersion, Postings};
+
+/// Generates values of up to `bit_count` bits, and a few larger ones that need patches.
+fn generate_value(bit_count: u32) -> impl Strategy<Value = u32> {
+    prop_oneof![12 => 1..=1u32 << bit_count, 1 => 1..=1u32 << (bit_count + bit_count % 10).min(20)]
+}
 
 fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
     let length = prop_oneof![1..600usize, (1..4usize).prop_map(|count| count * BLOCK_LENGTH)];
     (length, 0..20u32, 0..20u32)
         .prop_flat_map(|(length, gap_bits, frequency_bits)| {
-            vec((1..=1u32 << gap_bits, 1..=1u32 << frequency_bits), length)
+            vec((generate_value(gap_bits), generate_value(frequency_bits)), length)
         })
         .prop_map(|pairs| {
             let mut end = 0;
@@ -25,7 +30,7 @@ fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
 
 fn encode_postings(expected: &[Posting], extra_row_count: u32) -> Postings {
     let mut bytes = Vec::new();
-    write_postings(&mut bytes, expected);
+    write_postings(&mut bytes, expected, FormatVersion::LATEST);
     let row_count = expected.last().unwrap().ordinal + 1 + extra_row_count;
     Postings::new(bytes.into(), expected.len() as u32, row_count).unwrap()
 }
