@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::column::{Column, StoredArray};
 use super::dictionary::Dictionary;
 use super::key::KeyRange;
-use super::prefetch::request_uncached_range;
+use super::prefetch::{is_probably_cached, request_uncached_range};
 use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
 use crate::model::Result;
 use crate::plan::SegmentReader;
@@ -21,7 +21,7 @@ pub(crate) struct FieldTotals {
     pub token_count: u64,
 }
 
-/// The root's description of a field. In the data, its column follows its term blocks.
+/// The root's description of a field.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct FieldLayout {
     pub(super) blocks: BlockIndex,
@@ -42,8 +42,9 @@ impl FieldLayout {
         self.column.validate(row_count, data_length)
     }
 
-    pub(super) fn get_byte_range(&self) -> Range<u64> {
-        self.blocks.start..self.column.get_byte_range().end.max(self.blocks.start)
+    /// Returns the ranges of the term blocks and of the column.
+    fn get_byte_ranges(&self) -> [Range<u64>; 2] {
+        [self.blocks.get_byte_range(0..self.blocks.block_count), self.column.get_byte_range()]
     }
 }
 
@@ -81,8 +82,7 @@ impl<'a> Field<'a> {
 
     /// Returns the size in bytes of the term blocks and the column.
     pub fn get_size(&self) -> u64 {
-        let range = self.layout.get_byte_range();
-        range.end - range.start
+        self.layout.get_byte_ranges().iter().map(|range| range.end - range.start).sum()
     }
 
     /// Returns the size in bytes of the blocks that [`Self::scan_terms`] reads for `range`.
@@ -93,7 +93,14 @@ impl<'a> Field<'a> {
 
     /// Adds all term blocks and the column to the next round.
     pub(crate) fn request_all(&self) {
-        request_uncached_range(self.data, self.layout.get_byte_range());
+        for range in self.layout.get_byte_ranges() {
+            request_uncached_range(self.data, range);
+        }
+    }
+
+    /// Reports whether the term blocks and the column are probably cached.
+    pub(super) fn is_probably_cached(&self) -> bool {
+        self.layout.get_byte_ranges().iter().all(|range| is_probably_cached(self.data, range))
     }
 
     /// Returns the term of each key.

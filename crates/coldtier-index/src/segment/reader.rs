@@ -9,7 +9,7 @@ use super::FormatVersion;
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout};
 use super::key::{convert_to_id, decode_key, encode_id_key};
-use super::prefetch::{is_probably_cached, request_uncached_range};
+use super::prefetch::request_uncached_range;
 use super::root::{AttributeLayout, Root};
 use super::row::Row;
 use super::row_block::BlockOffsets;
@@ -179,7 +179,7 @@ impl Segment {
         let block_size = rows.size / u64::from(rows.get_block_count().max(1));
         if ordinals.len() as u64 * block_size >= field.get_size() {
             field.request_all();
-        } else if !is_probably_cached(field.data, &self.root.ids.get_byte_range()) {
+        } else if !field.is_probably_cached() {
             return self.read_rows(reader, ordinals).await?.iter().map(Row::get_id).collect();
         }
         rows.check_ordinals(ordinals)?;

@@ -14,16 +14,31 @@ use crate::model::{IndexError, Result};
 use crate::segment::FormatVersion;
 use crate::segment::field::{FieldLayout, FieldTotals};
 use crate::segment::postings::{Posting, write_postings};
+use crate::segment::term_block::BlockIndex;
 
-/// Writes the field whose runs are at `runs` of `spill`, in ordinal order.
-pub(super) fn write_field(
+/// A field whose term blocks are written.
+pub(super) struct WrittenTerms {
+    blocks: BlockIndex,
+    column: Vec<u32>,
+    totals: FieldTotals,
+}
+
+impl WrittenTerms {
+    pub(super) fn write_column(self, output: &mut DataWriter) -> Result<FieldLayout> {
+        let Self { blocks, column, totals } = self;
+        Ok(FieldLayout { blocks, column: output.write_array(&column)?, totals })
+    }
+}
+
+/// Writes the term blocks of the field whose runs are at `runs` of `spill`, in ordinal order.
+pub(super) fn write_terms(
     output: &mut DataWriter,
     version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
     runs: &[Range<u64>],
     row_count: u32,
-) -> Result<FieldLayout> {
+) -> Result<WrittenTerms> {
     let readers = runs.iter().map(|range| RunReader::open(spill, range.clone()));
     let readers: Vec<_> = readers.collect::<Result<_>>()?;
     let (mut column, totals) = read_lengths(&readers, row_count)?;
@@ -46,8 +61,7 @@ pub(super) fn write_field(
         }
         Ok(())
     })?;
-    let blocks = dictionary.finish()?;
-    Ok(FieldLayout { blocks, column: output.write_array(&column)?, totals })
+    Ok(WrittenTerms { blocks: dictionary.finish()?, column, totals })
 }
 
 /// Returns the column elements for the token counts in the first entry of each run.

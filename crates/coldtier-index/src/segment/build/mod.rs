@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::fields::write_field;
+use self::fields::write_terms;
 use self::invert::FieldSource;
 use self::output::DataWriter;
 use self::rows::RowWriter;
@@ -259,15 +259,18 @@ impl SegmentBuilder {
             ids: EMPTY_FIELD.clone(),
             attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
         };
-        for (source, runs) in fields.into_iter().zip(runs_by_field) {
-            let field = write_field(
-                output,
-                self.version,
-                source,
-                &spill,
-                &runs,
-                self.rows.get_row_count(),
-            )?;
+        let write_blocks = |output: &mut DataWriter, index: usize| {
+            let (runs, row_count) = (&runs_by_field[index], self.rows.get_row_count());
+            write_terms(output, self.version, fields[index], &spill, runs, row_count)
+        };
+        // A keyword query reads the id column with the lengths, so the id terms go elsewhere.
+        let id_index = fields.iter().position(|source| matches!(source, FieldSource::Id));
+        let id_index = id_index.filter(|_| self.version >= FormatVersion::V2);
+        let mut id_terms = id_index.map(|index| write_blocks(output, index)).transpose()?;
+        for (index, &source) in fields.iter().enumerate() {
+            let terms = id_terms.take_if(|_| id_index == Some(index));
+            let field =
+                terms.map_or_else(|| write_blocks(output, index), Ok)?.write_column(output)?;
             match source {
                 FieldSource::Id => root.ids = field,
                 FieldSource::Scalar(id) | FieldSource::Array(id) => {
