@@ -22,6 +22,8 @@ use crate::size_threshold::resolve_threshold;
 /// The block size is the square root of the size of all rows divided by this. The offsets in the
 /// root, 1.6 bytes a block, then cost a cold query about as much as the unneeded rows that it reads.
 const BLOCK_SIZE_DIVISOR: u64 = 7;
+/// Storage reads whole pages of this size.
+const BLOCK_SIZE_MIN: u64 = 4 << 10;
 const BLOCK_SIZE_MAX: u64 = 32 << 10;
 const ROWS_PER_BLOCK_MAX: u64 = 32;
 
@@ -75,7 +77,9 @@ impl<'a> RowWriter<'a> {
         let total_size = staged.get_total_size().max(1);
         let (block_size, rows_per_block_min) = match version {
             FormatVersion::V1 => (BLOCK_SIZE_MAX, V1_ROWS_PER_BLOCK_MIN),
-            _ => ((total_size / BLOCK_SIZE_DIVISOR).isqrt().min(BLOCK_SIZE_MAX), 1),
+            _ => {
+                ((total_size / BLOCK_SIZE_DIVISOR).isqrt().clamp(BLOCK_SIZE_MIN, BLOCK_SIZE_MAX), 1)
+            }
         };
         let rows_per_block = (block_size * u64::from(staged.get_row_count()))
             .div_ceil(total_size)

@@ -55,7 +55,7 @@ fn large_segment_reads_no_whole_column() {
         id: Id::Uint(index),
         attributes: vec![(AttributeId(0), Value::Uint(index % 1000))],
     };
-    let fixture = &Fixture::build(schema, (0..1_000_000).map(create_document).collect());
+    let fixture = &Fixture::build(schema, (0..2_000_001).map(create_document).collect());
     let (segment, ordinals) = (&fixture.segment, [0, 500_001, 999_999]);
     assert!(segment.get_root().len() < 32 << 10);
 
