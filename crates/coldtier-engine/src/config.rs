@@ -22,9 +22,6 @@ pub struct EngineConfig {
     /// The most segment objects in a namespace of up to 50,000 rows; further writes wait for
     /// compaction. The limit grows slowly with the row count.
     pub segment_count_max: usize,
-    /// A copy of a namespace with a larger segment is refused. S3 copies at most 5 GB in one
-    /// request, and a node cannot transfer that much within the deadline of a write.
-    pub copied_segment_bytes_max: u64,
     /// Scales the compactions that run at once. Each unit needs about 120 MiB.
     pub compaction_concurrency: usize,
     /// The time without writes after which a namespace is compacted to its settled form.
@@ -45,7 +42,6 @@ impl Default for EngineConfig {
             query_timeout: Duration::from_secs(30),
             tail_bytes: 512 * KIB,
             segment_count_max: 12,
-            copied_segment_bytes_max: 5_000_000_000,
             compaction_concurrency: 2,
             settle_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),

@@ -39,19 +39,6 @@ pub enum EngineError {
     /// The write's deadline passed before it could be committed.
     #[error("the write was not committed before its deadline")]
     DeadlineExceeded,
-    /// The write's deadline passed while the segments of a copy's source were being copied.
-    #[error(
-        "the store did not copy the {byte_count} bytes of namespace '{namespace}' before the \
-         write's deadline; if this repeats, use `coldtier export` and `coldtier import` ({cause})"
-    )]
-    CopyTimeout {
-        /// The source of the copy.
-        namespace: NamespaceName,
-        /// The size of its segments.
-        byte_count: u64,
-        /// The failure of the unfinished request.
-        cause: StorageError,
-    },
     /// This node may not commit the write.
     #[error(transparent)]
     Ownership(#[from] OwnershipError),

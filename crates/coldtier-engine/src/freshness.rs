@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::{GetOutcome, RequestContext, StorageError};
+use coldtier_storage::{GetOutcome, RequestContext, StorageError, keys};
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 
 use crate::head::{Head, StoredHead};
 use crate::namespace::{CachedHead, Namespace};
-use crate::{Consistency, Engine, EngineError, Result, STALENESS_MAX};
+use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
 
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
 const CLOCK_RATE_MIN: f64 = 0.9;
@@ -165,8 +165,17 @@ impl Engine {
         Ok(namespace.install_head(result?, sent_at))
     }
 
+    /// Reads the head without the registry, so that idle namespaces do not evict active ones.
+    pub(crate) async fn read_uncached_head(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        self.fetch_head(&keys::get_head_key(name.as_str()), &CachedHead::default(), context).await
+    }
+
     /// Sends one GET of the head, without using or changing the cache.
-    pub(crate) async fn fetch_head(
+    async fn fetch_head(
         &self,
         key: &str,
         known: &CachedHead,

@@ -49,6 +49,15 @@ pub enum Preparation {
     Serial,
 }
 
+/// How a new namespace gets the segments of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloneMode {
+    /// It stores copies of them.
+    Copy,
+    /// It shares them until compaction replaces them.
+    Branch,
+}
+
 /// Identifies a write across a client's retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Idempotency {

@@ -172,6 +172,9 @@ impl World {
         let head = HeadSummary::decode(name, bytes)
             .or_else(|error| ViolationKind::InvalidHead.fail(error.to_string()))?;
         tracing::debug!(%name, ?head, "head swap");
+        if head.shares_segments {
+            self.count_event("head swaps with shared segments");
+        }
         if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));
         }

@@ -128,6 +128,7 @@ impl Engine {
                 Err(_) => return Ok(None),
                 Ok(()) => {}
             }
+            head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
             permit.wait_for_lease(context.deadline).await?;
             let now = self.runtime.now();
             if group[..outcomes.len()].iter().all(|pending| pending.check_admission(now).is_err()) {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{RequestContext, SwapOutcome};
+use coldtier_storage::{RequestContext, SwapOutcome, keys};
 
 use super::{CommitError, HeadRewrite};
 use crate::head::{Head, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, Result};
+use crate::{Engine, EngineError, NamespaceName, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -40,6 +40,23 @@ impl Engine {
         result
     }
 
+    /// Makes one attempt to swap the head of a namespace that this node need not own, and reports
+    /// whether it is known to have applied. `fence` must change nothing that a query can see.
+    pub(crate) async fn swap_foreign_head(
+        &self,
+        name: &NamespaceName,
+        base: &StoredHead,
+        fence: impl FnOnce(&mut Head),
+        context: &RequestContext,
+    ) -> bool {
+        let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
+        fence(&mut head);
+        head.log.record_swap(self.runtime.generate_u64());
+        let body = head.encode(self.ownership.get_write_version());
+        let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
+        matches!(outcome, SwapOutcome::Committed(_))
+    }
+
     /// Swaps the head until it has reached `sequence`, so that the swap with an unknown outcome has
     /// applied or never will. Meanwhile `namespace` is pinned, and with it the record of that swap.
     async fn fence_swap(self: Arc<Self>, namespace: Arc<Namespace>, sequence: u64) {
@@ -61,7 +78,8 @@ impl Engine {
     ) -> Result<SwapResult> {
         let swap_id = self.runtime.generate_u64();
         head.log.record_swap(swap_id);
-        let (key, body) = (namespace.get_head_key(), head.encode());
+        let (key, body) =
+            (namespace.get_head_key(), head.encode(self.ownership.get_write_version()));
         // Whether an attempt may have applied, or may still apply.
         let mut is_in_doubt = false;
         loop {

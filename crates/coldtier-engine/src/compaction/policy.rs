@@ -153,11 +153,20 @@ pub(crate) fn select_active_inputs<'a>(
     objects
 }
 
+/// Reports whether a branch keeps sharing its segments until its first write, which needs room.
+pub(crate) fn is_compaction_deferred(contents: &Contents, config: &EngineConfig) -> bool {
+    contents.is_unchanged_branch()
+        && contents.count_objects() < compute_object_limit(contents, WriteKind::Edit, config)
+}
+
 /// Selects the inputs that leave one base object and at most one small one.
 pub(crate) fn select_idle_inputs<'a>(
     contents: &'a Contents,
     config: &EngineConfig,
 ) -> Segments<'a> {
+    if is_compaction_deferred(contents, config) {
+        return Vec::new();
+    }
     let (mut inputs, objects) = partition_available(contents, &BTreeSet::new());
     let is_tail_full = count_stored_bytes(&inputs) > config.tail_bytes;
     let Some((&base, small_objects)) = objects.split_last() else {

@@ -1,7 +1,8 @@
-//! The stored form of a head: magic, format version, a `postcard` record, and an XXH3 checksum of
+//! The stored form of a head: magic, format version, `postcard` records, and an XXH3 checksum of
 //! everything before it. Fixed-width integers are little-endian.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 
@@ -9,16 +10,16 @@ use bytes::Bytes;
 use coldtier_index::model::Schema;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::plan::DataLocation;
-use coldtier_index::segment::{LiveSegment, Segment};
+use coldtier_index::segment::{FormatVersion, LiveSegment, Segment};
 use postcard::ser_flavors::Size;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, Head, HeadSegment, Log};
+use super::{Contents, Head, HeadSegment, Log, ObjectName};
+use crate::NamespaceName;
 
 const MAGIC: &[u8] = b"CTHD";
-const FORMAT_VERSION: u32 = 1;
 
 type DecodeResult<T> = Result<T, Box<dyn Error>>;
 
@@ -46,8 +47,17 @@ struct SegmentRecord {
     deleted: Bytes,
 }
 
+/// Follows the [`HeadRecord`] since version 2. The keys are segment ids.
+#[derive(Default, Serialize, Deserialize)]
+struct ExtensionRecord {
+    origins: BTreeMap<u128, NamespaceName>,
+    deletion_times_ms: BTreeMap<u128, i64>,
+}
+
 impl Head {
-    pub(crate) fn encode(&self) -> Bytes {
+    /// Encodes the head in `write_version`, or in a later version if its contents require that.
+    pub(crate) fn encode(&self, write_version: FormatVersion) -> Bytes {
+        let version = write_version.max(self.get_required_version());
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
             segments: contents.segments.iter().map(encode_segment).collect(),
@@ -56,12 +66,35 @@ impl Head {
             read_only: contents.read_only,
         });
         let record = HeadRecord { log: Cow::Borrowed(&self.log), contents };
-        let mut header = [MAGIC, &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut header = [MAGIC, &u32::from(version.get_number()).to_le_bytes()].concat();
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
-        header.reserve_exact(record_size + size_of::<u64>());
+        let extension = match version {
+            FormatVersion::V1 => Vec::new(),
+            FormatVersion::V2 => self.encode_extension(),
+        };
+        header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
+        bytes.extend(extension);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()
+    }
+
+    fn get_required_version(&self) -> FormatVersion {
+        let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
+        if self.list_live_objects().chain(garbage).any(|o| matches!(o, ObjectName::Shared(..))) {
+            return FormatVersion::V2;
+        }
+        let versions = self.get_segments().iter().map(|s| s.live.segment.get_format_version());
+        versions.max().unwrap_or(FormatVersion::V1)
+    }
+
+    fn encode_extension(&self) -> Vec<u8> {
+        let get_origin = |segment: &HeadSegment| Some((segment.id, segment.origin.clone()?));
+        let record = self.contents.as_ref().map(|contents| ExtensionRecord {
+            origins: contents.segments.iter().filter_map(get_origin).collect(),
+            deletion_times_ms: contents.deletion_times_ms.clone(),
+        });
+        postcard::to_stdvec(&record.unwrap_or_default()).expect("a Vec accepts any record")
     }
 
     /// Decodes `bytes`, sharing the opened segments of an earlier head.
@@ -74,12 +107,20 @@ impl Head {
             .strip_prefix(MAGIC)
             .and_then(<[u8]>::split_first_chunk)
             .ok_or("the object is not a head")?;
-        let version = u32::from_le_bytes(*version);
-        if version != FORMAT_VERSION {
-            return Err(format!("format version is {version}, expected {FORMAT_VERSION}").into());
-        }
-        let record: HeadRecord = postcard::from_bytes(body)?;
-        let contents = record.contents.map(|record| decode_contents(record, known_segments));
+        let number = u32::from_le_bytes(*version);
+        let (record, extension): (HeadRecord, _) = match u8::try_from(number)
+            .ok()
+            .and_then(FormatVersion::from_number)
+        {
+            Some(FormatVersion::V1) => (postcard::from_bytes(body)?, ExtensionRecord::default()),
+            Some(FormatVersion::V2) => postcard::from_bytes(body)?,
+            None => {
+                let latest = FormatVersion::LATEST;
+                return Err(format!("format version is {number}, expected 1 to {latest}").into());
+            }
+        };
+        let contents =
+            record.contents.map(|record| decode_contents(record, extension, known_segments));
         Ok(Self { log: record.log.into_owned(), contents: contents.transpose()? })
     }
 }
@@ -101,16 +142,27 @@ fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
     }
 }
 
-fn decode_contents(record: ContentsRecord, known: &[HeadSegment]) -> DecodeResult<Contents> {
+fn decode_contents(
+    record: ContentsRecord,
+    ExtensionRecord { mut origins, deletion_times_ms }: ExtensionRecord,
+    known: &[HeadSegment],
+) -> DecodeResult<Contents> {
     check_schema(&record.schema)?;
-    let segments = record.segments.into_iter().map(|segment| decode_segment(segment, known));
-    Ok(Contents {
+    let segments = record.segments.into_iter().map(|segment| {
+        let (id, origin) = (segment.id, origins.remove(&segment.id));
+        Ok(HeadSegment { id, live: decode_segment(segment, known)?, origin })
+    });
+    let mut contents = Contents {
         schema: record.schema,
         segments: segments.collect::<DecodeResult<_>>()?,
         created_at_ms: record.created_at_ms,
         updated_at_ms: record.updated_at_ms,
         read_only: record.read_only,
-    })
+        deletion_times_ms,
+    };
+    // Version 1 has no times, so its deletions count from the last write.
+    contents.record_deletion_times(record.updated_at_ms);
+    Ok(contents)
 }
 
 /// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.
@@ -124,15 +176,15 @@ fn check_schema(schema: &Schema) -> DecodeResult<()> {
     Ok(())
 }
 
-fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<HeadSegment> {
+fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<LiveSegment> {
     let deleted = RoaringBitmap::deserialize_from(&record.deleted[..])?;
     let segment = match known.iter().find(|segment| segment.id == record.id) {
-        Some(segment) if *segment.live.deleted == deleted => return Ok(segment.clone()),
+        Some(segment) if *segment.live.deleted == deleted => return Ok(segment.live.clone()),
         Some(segment) => segment.live.segment.clone(),
         None => Arc::new(Segment::open(record.root, record.location)?),
     };
     if let Some(ordinal) = deleted.max().filter(|&ordinal| ordinal >= segment.get_row_count()) {
         return Err(format!("deleted ordinal {ordinal} exceeds its segment").into());
     }
-    Ok(HeadSegment { id: record.id, live: LiveSegment::new(segment, Arc::new(deleted)) })
+    Ok(LiveSegment::new(segment, Arc::new(deleted)))
 }

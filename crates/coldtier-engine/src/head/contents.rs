@@ -1,9 +1,13 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldtier_index::model::Schema;
 use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
 use roaring::RoaringBitmap;
+
+use super::ObjectName;
+use crate::NamespaceName;
 
 /// The rows and settings of a namespace that exists.
 #[derive(Clone)]
@@ -14,12 +18,34 @@ pub(crate) struct Contents {
     pub(crate) created_at_ms: i64,
     pub(crate) updated_at_ms: i64,
     pub(crate) read_only: bool,
+    /// By the id of each segment with deleted rows, the time of its first deletion.
+    pub(crate) deletion_times_ms: BTreeMap<u128, i64>,
 }
 
 impl Contents {
     pub(crate) fn new(schema: Arc<Schema>, now_ms: i64) -> Self {
-        let segments = Vec::new();
-        Self { schema, segments, created_at_ms: now_ms, updated_at_ms: now_ms, read_only: false }
+        Self {
+            schema,
+            segments: Vec::new(),
+            created_at_ms: now_ms,
+            updated_at_ms: now_ms,
+            read_only: false,
+            deletion_times_ms: BTreeMap::new(),
+        }
+    }
+
+    /// Updates `deletion_times_ms` after a change of the segments at `now_ms`.
+    pub(crate) fn record_deletion_times(&mut self, now_ms: i64) {
+        let get_time = |id| self.deletion_times_ms.get(&id).copied().unwrap_or(now_ms);
+        let segments = self.segments.iter().filter(|segment| !segment.live.deleted.is_empty());
+        self.deletion_times_ms = segments.map(|s| (s.id, get_time(s.id))).collect();
+    }
+
+    /// Reports whether this is a branch without a write of its own, whose indexes are complete.
+    pub(crate) fn is_unchanged_branch(&self) -> bool {
+        self.updated_at_ms == self.created_at_ms
+            && self.segments.iter().any(|segment| segment.origin.is_some())
+            && self.segments.iter().all(|segment| segment.live.segment.is_built_for(&self.schema))
     }
 
     pub(crate) fn create_snapshot(&self) -> Snapshot {
@@ -46,11 +72,13 @@ pub(crate) struct HeadSegment {
     /// Random bits that identify the segment across heads.
     pub(crate) id: u128,
     pub(crate) live: LiveSegment,
+    /// The namespace that stores the object, if a branch operation added the segment.
+    pub(crate) origin: Option<NamespaceName>,
 }
 
 impl HeadSegment {
     pub(crate) fn new(id: u128, segment: Segment) -> Self {
-        Self { id, live: LiveSegment::new(Arc::new(segment), Arc::default()) }
+        Self { id, live: LiveSegment::new(Arc::new(segment), Arc::default()), origin: None }
     }
 
     /// Returns the name of the segment's object; `None` in the tail.
@@ -59,6 +87,15 @@ impl HeadSegment {
             DataLocation::Inline(_) => None,
             DataLocation::Object(name) => Some(*name),
         }
+    }
+
+    /// Returns the segment's object; `None` in the tail.
+    pub(crate) fn get_object(&self) -> Option<ObjectName> {
+        let name = self.get_name()?;
+        Some(match self.origin.clone() {
+            Some(origin) => ObjectName::Shared(origin, name),
+            None => ObjectName::Segment(name),
+        })
     }
 
     pub(crate) fn is_inline(&self) -> bool {

@@ -5,6 +5,7 @@ mod contents;
 mod summary;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{ETag, keys};
@@ -37,7 +38,8 @@ pub(crate) struct Log {
     pub(crate) sequence: u64,
     /// Raised by every swap that carries a client's write.
     pub(crate) snapshot_version: u64,
-    /// No commit adds a segment object of a lower generation. Raised by the sweep.
+    /// No commit adds a segment object of a lower generation. Raised by the sweep and by a branch
+    /// operation.
     pub(crate) upload_generation: u64,
     /// Names the listing marker. Raised by a deletion, and by the sweep of a tombstone.
     pub(crate) incarnation: u64,
@@ -60,24 +62,27 @@ pub(crate) struct Receipt {
 }
 
 /// An object that awaits deletion.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Garbage {
     pub(crate) object: ObjectName,
     pub(crate) replaced_at_ms: i64,
 }
 
 /// An immutable object of a namespace.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ObjectName {
     Segment(SegmentName),
     /// The listing marker of an incarnation.
     Marker(u64),
+    /// A segment that a branch operation added, and the namespace that stores it. Since version 2.
+    Shared(NamespaceName, SegmentName),
 }
 
 impl ObjectName {
-    pub(crate) fn get_key(self, namespace: &NamespaceName) -> String {
+    pub(crate) fn get_key(&self, namespace: &NamespaceName) -> String {
         match self {
             Self::Segment(name) => keys::get_object_key(namespace.as_str(), &name.to_string()),
+            Self::Shared(origin, name) => Self::Segment(*name).get_key(origin),
             Self::Marker(incarnation) => {
                 keys::get_marker_key(namespace.as_str(), &incarnation.to_string())
             }
@@ -104,6 +109,11 @@ impl Head {
         self.contents.as_ref().map_or(&[], |contents| &contents.segments)
     }
 
+    /// Returns the time that a copy or a rewrite of all segments may take: 1 s for each MB.
+    pub(crate) fn compute_rewrite_timeout(&self) -> Duration {
+        Duration::from_micros(self.get_segments().iter().map(HeadSegment::get_stored_bytes).sum())
+    }
+
     /// Removes the segments that `is_removed` selects, and records their objects as garbage.
     pub(crate) fn remove_segments(
         &mut self,
@@ -112,24 +122,24 @@ impl Head {
     ) {
         let Some(contents) = &mut self.contents else { return };
         for segment in contents.segments.extract_if(.., |segment| is_removed(segment)) {
-            if let Some(name) = segment.get_name() {
-                self.log.add_garbage(ObjectName::Segment(name), now_ms);
+            if let Some(object) = segment.get_object() {
+                self.log.add_garbage(object, now_ms);
             }
         }
     }
 
     /// Returns the segment objects and, unless this is a tombstone, the listing marker.
     pub(crate) fn list_live_objects(&self) -> impl Iterator<Item = ObjectName> {
-        let segments = self.get_segments().iter().filter_map(HeadSegment::get_name);
+        let segments = self.get_segments().iter().filter_map(HeadSegment::get_object);
         let marker = self.contents.as_ref().map(|_| ObjectName::Marker(self.log.incarnation));
-        segments.map(ObjectName::Segment).chain(marker)
+        segments.chain(marker)
     }
 
     /// Reports whether `object` is live, or a segment within its grace period.
-    pub(crate) fn references_object(&self, object: ObjectName) -> bool {
-        let garbage = self.log.garbage.iter().map(|garbage| garbage.object);
+    pub(crate) fn references_object(&self, object: &ObjectName) -> bool {
+        let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let garbage = garbage.filter(|object| matches!(object, ObjectName::Segment(_)));
-        self.list_live_objects().chain(garbage).any(|referenced| referenced == object)
+        self.list_live_objects().chain(garbage).any(|referenced| referenced == *object)
     }
 }
 

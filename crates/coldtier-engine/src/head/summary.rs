@@ -14,6 +14,8 @@ pub struct HeadSummary {
     pub upload_generation: u64,
     /// The keys of the segment objects and, unless the head is a tombstone, of the listing marker.
     pub live_keys: Vec<String>,
+    /// Whether a branch operation added one of the segment objects.
+    pub shares_segments: bool,
     /// The keys of the objects that await deletion.
     pub garbage_keys: Vec<String>,
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
@@ -35,6 +37,7 @@ impl HeadSummary {
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
             live_keys: head.list_live_objects().map(|object| object.get_key(name)).collect(),
+            shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
         })

@@ -1,9 +1,11 @@
 //! Deletes objects that a committed head has replaced, or that no head can ever reference.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -16,6 +18,19 @@ use crate::{Engine, NamespaceName, Result, WriteOutcome};
 const DELETE_CONCURRENCY: usize = 16;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// With more branches, replaced segments are left to the sweep, which reads their heads once a day.
+const PROMPT_BRANCH_COUNT_MAX: usize = 32;
+
+/// Limits what a collection deletes, and what it reads for that.
+#[derive(Clone, Copy)]
+pub(super) struct CollectionLimits {
+    pub(super) grace_period: Duration,
+    pub(super) branch_count_max: usize,
+}
+
+/// The segments that a collection has kept, each with the branches that use it.
+pub(super) type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
+
 impl Engine {
     /// Returns the time until the next collection, if there is garbage. It waits a quarter longer
     /// than the grace period, so that a busy namespace collects in batches.
@@ -24,27 +39,89 @@ impl Engine {
         Some(self.get_remaining_time(oldest_ms, self.config.garbage_grace_period * 5 / 4))
     }
 
-    /// If a collection is due, deletes the garbage that has outlived its grace period, and then
-    /// removes it from the head. An object of a pinned snapshot starts another grace period.
-    pub(crate) async fn collect_garbage(
+    /// Collects the garbage of `log`, if that is due.
+    pub(super) async fn collect_due_garbage(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         log: &Log,
-        context: &RequestContext,
     ) -> CommitResult<()> {
         if self.get_collection_delay(log) != Some(Duration::ZERO) {
             return Ok(());
         }
-        let is_expired = |garbage: &Garbage| {
-            self.get_remaining_time(garbage.replaced_at_ms, self.config.garbage_grace_period)
-                .is_zero()
+        let grace_period = self.config.garbage_grace_period;
+        let limits = CollectionLimits { grace_period, branch_count_max: PROMPT_BRANCH_COUNT_MAX };
+        self.collect_garbage(namespace, log, limits).await
+    }
+
+    /// Deletes the garbage that has outlived its grace period, and then removes it from the head.
+    /// An object of a pinned snapshot starts another grace period. A segment that a branch uses
+    /// becomes an orphan.
+    pub(super) async fn collect_garbage(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        log: &Log,
+        limits: CollectionLimits,
+    ) -> CommitResult<()> {
+        let (name, context) = (&namespace.name, self.create_sweep_context());
+        let pinned = self.snapshot_pins.list_objects(name, log.incarnation, self.runtime.now());
+        let mut collected = log.garbage.clone();
+        collected
+            .retain(|g| self.is_expired(g, limits.grace_period) && !pinned.contains(&g.object));
+        let (mut marker_keys, mut own_segments) = (Vec::new(), Vec::new());
+        let mut shared_segments = BTreeMap::<_, Vec<_>>::new();
+        for Garbage { object, .. } in &collected {
+            match object {
+                ObjectName::Marker(_) => marker_keys.push(object.get_key(name)),
+                ObjectName::Segment(segment) => own_segments.push(*segment),
+                ObjectName::Shared(origin, segment) => {
+                    shared_segments.entry(origin).or_default().push(*segment);
+                }
+            }
+        }
+        self.delete_objects(marker_keys, &context).await?;
+        if !own_segments.is_empty() {
+            self.delete_unshared_segments(name, own_segments, limits).await?;
+        }
+        for (origin, mut segments) in shared_segments {
+            let stored = self.read_uncached_head(origin, &self.create_sweep_context()).await?;
+            let used = self.list_used_objects(&stored.head, limits.grace_period);
+            segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
+            if !segments.is_empty() {
+                self.delete_unshared_segments(origin, segments, limits).await?;
+            }
+        }
+        self.commit(namespace, Arc::new(GarbageRemoval { collected, pinned }), None).await.map(drop)
+    }
+
+    fn is_expired(&self, garbage: &Garbage, grace_period: Duration) -> bool {
+        self.get_remaining_time(garbage.replaced_at_ms, grace_period).is_zero()
+    }
+
+    /// Returns the objects of `head` that are live, or were within `grace_period`.
+    pub(super) fn list_used_objects(&self, head: &Head, grace_period: Duration) -> Vec<ObjectName> {
+        let recent = head.log.garbage.iter().filter(|g| !self.is_expired(g, grace_period));
+        head.list_live_objects().chain(recent.map(|garbage| garbage.object.clone())).collect()
+    }
+
+    /// Deletes those `segments` of namespace `name` that no branch uses, and its unused branch
+    /// references. The caller has read a head of `name` that has replaced or fenced `segments`.
+    pub(super) async fn delete_unshared_segments(
+        &self,
+        name: &NamespaceName,
+        segments: Vec<SegmentName>,
+        CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
+    ) -> Result<RetainedSegments> {
+        let Some(graph) = self.read_branch_graph(name, grace_period, branch_count_max).await?
+        else {
+            return Ok(RetainedSegments::new());
         };
-        let pinned =
-            self.snapshot_pins.list_objects(&namespace.name, log.incarnation, self.runtime.now());
-        let expired = log.garbage.iter().filter(|g| is_expired(g)).map(|g| g.object);
-        let objects: Vec<_> = expired.filter(|object| !pinned.contains(object)).collect();
-        self.delete_objects(&namespace.name, objects.clone(), context).await?;
-        self.commit(namespace, Arc::new(GarbageRemoval { objects, pinned }), None).await.map(drop)
+        let (unused, retained): (RetainedSegments, _) = (segments.into_iter())
+            .map(|segment| (segment, graph.list_users(name, segment)))
+            .partition(|(_, users)| users.is_empty());
+        let mut keys = Vec::from_iter(graph.list_unused_references().map(|r| r.get_key()));
+        keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));
+        self.delete_objects(keys, &self.create_sweep_context()).await?;
+        Ok(retained)
     }
 
     /// Deletes the objects of `segments` in the background. Their commit must have definitely
@@ -55,11 +132,12 @@ impl Engine {
         segments: &[HeadSegment],
     ) {
         let objects = segments.iter().filter_map(HeadSegment::get_name).map(ObjectName::Segment);
-        let (engine, name, objects) = (self.clone(), name.clone(), objects.collect());
+        let keys = objects.map(|object| object.get_key(name)).collect();
+        let (engine, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
             let deadline = engine.runtime.now() + DISCARD_TIMEOUT;
             let context = create_context(&name, RequestClass::Bulk, deadline);
-            if let Err(error) = engine.delete_objects(&name, objects, &context).await {
+            if let Err(error) = engine.delete_objects(keys, &context).await {
                 tracing::debug!(namespace = %name, %error, "cannot discard an unused segment");
             }
         });
@@ -67,30 +145,28 @@ impl Engine {
 
     pub(crate) async fn delete_objects(
         &self,
-        name: &NamespaceName,
-        objects: Vec<ObjectName>,
+        keys: Vec<String>,
         context: &RequestContext,
     ) -> Result<()> {
-        let delete_object = |object: ObjectName| async move {
-            let key = object.get_key(name);
+        let delete_object = |key: String| async move {
             self.block_cache.remove(&key);
             self.storage.delete(&key, context).await
         };
-        let deletes = stream::iter(objects).map(delete_object).buffered(DELETE_CONCURRENCY);
+        let deletes = stream::iter(keys).map(delete_object).buffered(DELETE_CONCURRENCY);
         Ok(deletes.try_collect().await?)
     }
 }
 
 /// Removes deleted objects from the head's garbage, and restarts the grace period of pinned ones.
 struct GarbageRemoval {
-    objects: Vec<ObjectName>,
+    collected: Vec<Garbage>,
     pinned: Vec<ObjectName>,
 }
 
 #[async_trait]
 impl Mutation for GarbageRemoval {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.log.garbage.retain(|garbage| !self.objects.contains(&garbage.object));
+        head.log.garbage.retain(|garbage| !self.collected.contains(garbage));
         for garbage in head.log.garbage.iter_mut().filter(|g| self.pinned.contains(&g.object)) {
             garbage.replaced_at_ms = scope.now_ms;
         }

@@ -4,10 +4,10 @@
 //! need not own the name: it replaces an absent head by a tombstone, which no query can tell apart,
 //! and a concurrent first write loses its swap and stores the marker of the next incarnation.
 
-use coldtier_storage::{SwapOutcome, keys};
+use coldtier_storage::keys;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::head::{Head, ObjectName};
+use crate::head::{ObjectName, StoredHead};
 use crate::maintenance::sweep::{LIST_PAGE_SIZE, fence_orphans};
 use crate::{Engine, NamespaceName, Result};
 
@@ -42,12 +42,8 @@ impl Engine {
         if self.storage.contains_object(&key, &context).await? {
             return Ok(());
         }
-        let mut tombstone = Head::default();
-        fence_orphans(&mut tombstone);
-        tombstone.log.record_swap(self.runtime.generate_u64());
         // After any other outcome, the next pass finds either the same marker or a head.
-        let outcome = self.storage.swap(&key, tombstone.encode(), None, &context).await;
-        if matches!(outcome, SwapOutcome::Committed(_)) {
+        if self.swap_foreign_head(&name, &StoredHead::default(), fence_orphans, &context).await {
             self.storage.delete(&FIRST_MARKER.get_key(&name), &context).await?;
         }
         Ok(())

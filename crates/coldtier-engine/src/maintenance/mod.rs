@@ -1,6 +1,7 @@
 //! Schedules the compaction and garbage collection that a namespace needs after writes. Once both
 //! are done, the namespace has no task, timer or storage request.
 
+pub(crate) mod branch_references;
 mod garbage;
 mod marker_sweep;
 pub(crate) mod sweep;
@@ -42,6 +43,9 @@ impl Engine {
             self.schedule_maintenance(&namespace.name, delay);
         }
         let Some(contents) = &stored.head.contents else { return };
+        if policy::is_compaction_deferred(contents, &self.config) {
+            return;
+        }
 
         let idle_inputs = policy::select_idle_inputs(contents, &self.config);
         if !idle_inputs.is_empty() {
@@ -151,8 +155,7 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, deadline);
         let stored = self.load_current_head(&namespace, &context).await?;
-        let context = create_context(name, RequestClass::Bulk, deadline);
-        self.collect_garbage(&namespace, &stored.head.log, &context).await?;
+        self.collect_due_garbage(&namespace, &stored.head.log).await?;
         self.trim_namespace(&namespace).await?;
         let _commit_guard = namespace.commit_lock.lock().await;
         self.start_maintenance(&namespace);

@@ -14,10 +14,11 @@ use coldtier_index::plan::SegmentName;
 use coldtier_storage::{ObjectEntry, RequestClass, RequestContext, keys};
 use parking_lot::Mutex;
 
+use super::branch_references::BranchReference;
+use super::garbage::{CollectionLimits, RetainedSegments};
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::compaction::policy;
 use crate::head::{Head, ObjectName};
-use crate::namespace::CachedHead;
 use crate::{Engine, NamespaceName, Result, WriteOutcome};
 
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
@@ -87,8 +88,8 @@ impl Engine {
                 .storage
                 .list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
                 .await?;
-            for (name, segments) in group_by_namespace(&entries) {
-                if let Err(error) = self.sweep_namespace(&name, segments).await {
+            for (name, entries) in group_by_namespace(&entries) {
+                if let Err(error) = self.sweep_namespace(&name, entries).await {
                     tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
                 }
             }
@@ -99,15 +100,14 @@ impl Engine {
         }
     }
 
-    /// Deletes those of the listed `segments` that are orphans, and resumes pending maintenance.
+    /// Deletes the orphans among the listed `entries`, and resumes pending maintenance.
     async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
-        segments: Vec<SegmentName>,
+        entries: &[ObjectEntry],
     ) -> CommitResult<()> {
-        // Bypasses the registry, so that idle namespaces do not evict active ones.
-        let (key, context) = (keys::get_head_key(name.as_str()), self.create_sweep_context());
-        let stored = self.fetch_head(&key, &CachedHead::default(), &context).await?;
+        let context = self.create_sweep_context();
+        let stored = self.read_uncached_head(name, &context).await?;
         let head = &stored.head;
         let is_unsettled = (head.contents.iter())
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
@@ -115,40 +115,64 @@ impl Engine {
             self.resume_maintenance(name);
         }
 
-        let mut orphans: Vec<_> = segments.into_iter().map(ObjectName::Segment).collect();
         if head.contents.is_none() || head.log.incarnation > 0 {
-            orphans.extend(self.list_markers(name, &context).await?);
+            self.delete_orphaned_markers(name, head, &context).await?;
         }
-        self.delete_orphans(name, head, orphans, &self.create_sweep_context()).await
+        self.delete_orphaned_segments(name, head, entries, self.config.garbage_grace_period)
+            .await?;
+        Ok(())
     }
 
-    /// Deletes those of `objects` that neither `head` nor any of its successors references.
-    pub(crate) async fn delete_orphans(
+    /// Deletes the segments and branch references among `entries` that no namespace uses.
+    pub(super) async fn delete_orphaned_segments(
         self: &Arc<Self>,
         name: &NamespaceName,
         head: &Head,
-        mut objects: Vec<ObjectName>,
-        context: &RequestContext,
-    ) -> CommitResult<()> {
-        objects.retain(|&object| !head.references_object(object));
-        if !objects.iter().all(|&object| is_fenced(head, object)) {
-            let namespace = self.registry.open_namespace(name);
-            let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
-            objects.retain(|&object| is_fenced(&head, object) && !head.references_object(object));
+        entries: &[ObjectEntry],
+        grace_period: Duration,
+    ) -> CommitResult<RetainedSegments> {
+        let segments = parse_segment_names(entries);
+        let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
+        let is_reference = |entry: &ObjectEntry| BranchReference::parse_key(&entry.key).is_some();
+        if orphans.is_empty() && !entries.iter().any(is_reference) {
+            return Ok(RetainedSegments::new());
         }
-        Ok(self.delete_objects(name, objects, context).await?)
+        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
+        Ok(self.delete_unshared_segments(name, orphans, limits).await?)
     }
 
     /// A failed write leaves its marker behind, and a delayed PUT can restore a collected one.
-    pub(crate) async fn list_markers(
-        &self,
+    pub(crate) async fn delete_orphaned_markers(
+        self: &Arc<Self>,
         name: &NamespaceName,
+        head: &Head,
         context: &RequestContext,
-    ) -> Result<Vec<ObjectName>> {
+    ) -> CommitResult<()> {
         let prefix = keys::get_marker_key(name.as_str(), "");
         let entries = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
         let parse_entry = |entry: &ObjectEntry| keys::parse_marker_key(&entry.key)?.1.parse().ok();
-        Ok(entries.iter().filter_map(parse_entry).map(ObjectName::Marker).collect())
+        let incarnations = entries.iter().filter_map(parse_entry).collect();
+        let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
+        let keys = orphans.into_iter().map(|orphan| ObjectName::Marker(orphan).get_key(name));
+        Ok(self.delete_objects(keys.collect(), context).await?)
+    }
+
+    /// Returns those `candidates` whose object neither `head` nor any of its successors references.
+    async fn select_orphans<T: Copy>(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        mut candidates: Vec<T>,
+        get_object: fn(T) -> ObjectName,
+    ) -> CommitResult<Vec<T>> {
+        candidates.retain(|&candidate| !head.references_object(&get_object(candidate)));
+        if !candidates.iter().all(|&candidate| is_fenced(head, &get_object(candidate))) {
+            let namespace = self.registry.open_namespace(name);
+            let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+            let is_orphan = |object| is_fenced(&head, &object) && !head.references_object(&object);
+            candidates.retain(|&candidate| is_orphan(get_object(candidate)));
+        }
+        Ok(candidates)
     }
 
     pub(crate) fn create_sweep_context(&self) -> RequestContext {
@@ -156,21 +180,24 @@ impl Engine {
     }
 }
 
-/// Returns each namespace of the sorted `entries` with its segment objects.
-fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, Vec<SegmentName>)> {
-    let objects: Vec<_> = entries.iter().filter_map(|e| keys::parse_object_key(&e.key)).collect();
-    let parse_group = |group: &[(&str, &str)]| {
-        let segments = group.iter().filter_map(|(_, object)| SegmentName::parse(object));
-        Some((NamespaceName::parse(group[0].0).ok()?, segments.collect()))
-    };
-    objects.chunk_by(|left, right| left.0 == right.0).filter_map(parse_group).collect()
+/// Returns each namespace of the sorted `entries` with its part of them.
+fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, &[ObjectEntry])> {
+    let parse_name =
+        |entry: &ObjectEntry| NamespaceName::parse(keys::parse_object_key(&entry.key)?.0).ok();
+    let groups = entries.chunk_by(|left, right| parse_name(left) == parse_name(right));
+    groups.filter_map(|group| Some((parse_name(&group[0])?, group))).collect()
+}
+
+pub(super) fn parse_segment_names(entries: &[ObjectEntry]) -> Vec<SegmentName> {
+    entries.iter().filter_map(|e| SegmentName::parse(keys::parse_object_key(&e.key)?.1)).collect()
 }
 
 /// Reports whether no successor of `head` can add a reference to `object`.
-fn is_fenced(head: &Head, object: ObjectName) -> bool {
+fn is_fenced(head: &Head, object: &ObjectName) -> bool {
     match object {
         ObjectName::Segment(segment) => segment.generation < head.log.upload_generation,
-        ObjectName::Marker(incarnation) => incarnation < head.log.incarnation,
+        ObjectName::Marker(incarnation) => *incarnation < head.log.incarnation,
+        ObjectName::Shared(..) => false,
     }
 }
 

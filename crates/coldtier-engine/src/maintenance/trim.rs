@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::Engine;
 use crate::commit::{CommitResult, HeadRewrite};
-use crate::head::{Head, HeadSegment};
+use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::Namespace;
 
 /// Above this size, indexes take a smaller share, which leaves room for what settling keeps.
@@ -31,6 +31,7 @@ pub(crate) fn estimate_trimmable_bytes(head: &Head) -> u64 {
     let receipt_bytes = head.log.count_receipts() as u64 * RECEIPT_BYTES;
     let saved_bytes = estimate_segment_savings(segments) + receipt_bytes;
     let is_worthwhile = stored_bytes <= NAMESPACE_BYTES_MAX
+        && !head.contents.as_ref().is_some_and(Contents::is_unchanged_branch)
         && saved_bytes >= SAVED_BYTES_MIN.max(stored_bytes * SAVED_PERCENT_MIN / 100);
     if is_worthwhile { saved_bytes } else { 0 }
 }

@@ -11,7 +11,7 @@ use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{CachedObject, RequestContext};
 use futures::future::try_join_all;
 
-use crate::head::{HeadSegment, ObjectName};
+use crate::head::HeadSegment;
 use crate::namespace::Namespace;
 use crate::query::memory::{MemoryAccount, Reservation};
 use crate::{Engine, EngineError, NamespaceName, Result};
@@ -68,7 +68,7 @@ impl Engine {
         segment: &HeadSegment,
     ) -> Option<(SegmentName, CachedObject)> {
         let name = segment.get_name()?;
-        let key = ObjectName::Segment(name).get_key(namespace);
+        let key = segment.get_object()?.get_key(namespace);
         Some((name, self.block_cache.open(&key, segment.live.segment.get_data_length())))
     }
 

@@ -148,7 +148,7 @@ impl Engine {
             (segment.id, has_changed.then(|| segment.encode_deletions()))
         };
         HeadUpdate(Some(NewerHead {
-            encoded: partial_head.encode(),
+            encoded: partial_head.encode(self.ownership.get_write_version()),
             segments: stored.head.get_segments().iter().map(describe_segment).collect(),
             stored_length: stored.encoded_length,
             etag: etag.to_string(),

@@ -34,13 +34,17 @@ pub struct SegmentObject {
     /// The length of the object, without checksums.
     pub length: u64,
     prefetch_ranges: Vec<Range<u64>>,
+    /// The namespace that stores a shared object. A staged object is never shared.
+    #[serde(skip)]
+    origin: Option<NamespaceName>,
 }
 
 impl SegmentObject {
     fn from_segment(segment: &HeadSegment) -> Option<Self> {
+        let origin = segment.origin.clone();
         let (name, segment) = (segment.get_name()?, &segment.live.segment);
         let (length, prefetch_ranges) = (segment.get_data_length(), segment.get_prefetch_ranges());
-        Some(Self { name, length, prefetch_ranges })
+        Some(Self { name, length, prefetch_ranges, origin })
     }
 
     /// Returns the first `byte_count` bytes in the order of loading.
@@ -164,7 +168,8 @@ impl WorkingSet<'_> {
     fn open_entry(&mut self, object: &SegmentObject) -> &mut Entry {
         let expires_at = self.engine.runtime.now() + RETENTION_DURATION;
         let entry = self.entries.entry(object.name).or_insert_with(|| {
-            let key = ObjectName::Segment(object.name).get_key(&self.namespace.name);
+            let origin = object.origin.as_ref().unwrap_or(&self.namespace.name);
+            let key = ObjectName::Segment(object.name).get_key(origin);
             let cached = self.engine.block_cache.open(&key, object.length);
             Entry { cached, loaded_bytes: 0, is_staged: false, expires_at }
         });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{Consistency, EngineConfig, EngineError};
+use coldtier_engine::{CloneMode, Consistency, EngineError};
 use coldtier_storage::keys;
 
 use crate::harness::*;
@@ -32,7 +32,7 @@ async fn copy_outlives_its_source() {
     source.write_rows(create_upsert(0..300)).await.unwrap();
     source.write_rows(create_upsert(295..305)).await.unwrap();
     let copy = source.select_namespace("copy");
-    let run_copy = || copy.engine.copy_namespace(&source.name, &copy.name, copy.create_options());
+    let run_copy = || copy.clone_namespace(&source, CloneMode::Copy);
     assert_eq!(run_copy().await.unwrap().row_counts.upserted, 305);
     assert!(matches!(run_copy().await, Err(EngineError::InvalidRequest(_))));
 
@@ -42,34 +42,35 @@ async fn copy_outlives_its_source() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn copy_of_an_oversized_segment_is_refused_before_it_stores_an_object() {
+async fn deadline_of_a_copy_grows_with_its_source() {
     let source = TestNode::start_owner().await;
-    source.write_rows(create_upsert(0..300)).await.unwrap();
-    source.revoke_lease();
-    let config = EngineConfig { copied_segment_bytes_max: 1000, ..create_config() };
-    let copy = source.start_peer(config).activate().await.select_namespace("copy");
-    let expected_keys = copy.store.objects.list_keys();
-
-    let result = copy.engine.copy_namespace(&source.name, &copy.name, copy.create_options()).await;
-    let Err(EngineError::InvalidRequest(message)) = result else { panic!("{result:?}") };
-    assert!(message.contains("a copy allows at most 1000;"), "{message}");
-    assert_eq!(copy.store.objects.list_keys(), expected_keys);
+    source.write_rows(create_upsert(0..10_000)).await.unwrap();
+    assert!(source.get_metadata().await.live_bytes > 500_000);
+    let copy = source.select_namespace("copy");
+    *copy.store.copy_duration.lock() = Duration::from_millis(10_200);
+    copy.clone_namespace(&source, CloneMode::Copy).await.unwrap();
+    copy.assert_ids(0..10_000).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn copy_that_misses_its_deadline_is_not_applied() {
+async fn failed_or_abandoned_copy_leaves_only_a_tombstone() {
     let source = TestNode::start_owner().await;
     source.write_rows(create_upsert(0..300)).await.unwrap();
     let copy = source.select_namespace("copy");
-    let run_copy = || copy.engine.copy_namespace(&source.name, &copy.name, copy.create_options());
-    *copy.store.copy_duration.lock() = Duration::from_secs(11);
-    let result = run_copy().await;
-    assert!(matches!(result, Err(EngineError::CopyTimeout { byte_count: 1.., .. })), "{result:?}");
-    let result = copy.query_ids(Consistency::default()).await;
-    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
-
-    *copy.store.copy_duration.lock() = Duration::from_secs(8);
-    run_copy().await.unwrap();
+    let mut expected_keys = copy.store.objects.list_keys();
+    expected_keys.push(keys::get_head_key("copy"));
+    expected_keys.sort();
+    for (copy_seconds, timeout_seconds) in [(11, 60), (2, 1)] {
+        *copy.store.copy_duration.lock() = Duration::from_secs(copy_seconds);
+        let run_copy = copy.clone_namespace(&source, CloneMode::Copy);
+        let result = tokio::time::timeout(Duration::from_secs(timeout_seconds), run_copy).await;
+        assert!(matches!(result, Ok(Err(EngineError::Storage(_))) | Err(_)), "{result:?}");
+        sleep_seconds(5).await;
+        assert_eq!(copy.store.objects.list_keys(), expected_keys);
+        let result = copy.query_ids(Consistency::default()).await;
+        assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+    }
+    copy.clone_namespace(&source, CloneMode::Copy).await.unwrap();
     copy.assert_ids(0..300).await;
 }
 

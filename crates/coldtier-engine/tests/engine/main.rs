@@ -1,5 +1,6 @@
 //! Tests of the engine on an in-memory store, in virtual time.
 
+mod branches;
 mod commit;
 mod commit_queue;
 mod compaction;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{Consistency, EngineError, Idempotency, Result, WriteOptions, WriteOutcome};
+use coldtier_engine::{
+    CloneMode, Consistency, EngineError, Idempotency, Result, WriteOptions, WriteOutcome,
+};
 use coldtier_storage::keys;
 use futures::future::join;
 
@@ -63,7 +65,7 @@ async fn repeat_of_an_applied_copy_succeeds_without_its_source() {
     let run_copy = || {
         let idempotency = Some(Idempotency::new(b"key", b"body"));
         let options = WriteOptions { idempotency, ..copy.create_options() };
-        copy.engine.copy_namespace(&source.name, &copy.name, options)
+        copy.engine.clone_namespace(&source.name, &copy.name, CloneMode::Copy, options)
     };
     lose_response(&copy, run_copy()).await;
     source.delete_namespace().await.unwrap();

@@ -125,7 +125,6 @@ impl From<EngineError> for ApiError {
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
             EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,
             EngineError::DeadlineExceeded
-            | EngineError::CopyTimeout { .. }
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,
             EngineError::CorruptHead { .. }

@@ -99,7 +99,7 @@ impl Checker {
                 .map(|(rows, _)| Some(rows))
                 .collect(),
             Write::DeleteNamespace if contents.is_some() => vec![None],
-            Write::CopyNamespace { source_index }
+            Write::CopyNamespace { source_index, .. }
                 if contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
             {
                 let source = &self.namespaces[*source_index];

@@ -190,7 +190,7 @@ impl Checker {
         };
         let is_justified = match (error.code.as_str(), &record.write) {
             ("invalid_request", Write::Invalid(_) | Write::CopyNamespace { .. }) => true,
-            ("not_found", Write::CopyNamespace { source_index }) => was_absent(*source_index),
+            ("not_found", Write::CopyNamespace { source_index, .. }) => was_absent(*source_index),
             ("not_found", Write::Rows(write)) if write.creates_namespace() => false,
             ("not_found", _) => was_absent(record.namespace_index),
             _ => return self.check_transient_error(error),

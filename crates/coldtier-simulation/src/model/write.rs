@@ -17,6 +17,8 @@ pub(crate) enum Write {
     DeleteNamespace,
     CopyNamespace {
         source_index: usize,
+        /// `copy_from_namespace` or `branch_from_namespace`.
+        field: &'static str,
     },
 }
 
@@ -38,9 +40,12 @@ impl Write {
         if random.sample_bool(scenario.lifecycle_probability) {
             Self::DeleteNamespace
         } else if scenario.namespaces.len() > 1
-            && random.sample_bool(scenario.lifecycle_probability)
+            && random.sample_bool(scenario.lifecycle_probability * 2.0)
         {
-            Self::CopyNamespace { source_index: random.sample_range(0..scenario.namespaces.len()) }
+            let source_index = random.sample_range(0..scenario.namespaces.len());
+            let is_copy = random.sample_bool(0.25);
+            let field = if is_copy { "copy_from_namespace" } else { "branch_from_namespace" };
+            Self::CopyNamespace { source_index, field }
         } else if random.sample_bool(0.02) {
             Self::Invalid(RowWrite::generate(random, scenario.id_count, value))
         } else {
@@ -57,8 +62,8 @@ impl Write {
                 encode_body(write.encode(Some(json!({"id": 1000, "vector": [1.0]}))))
             }
             Self::DeleteNamespace => Request::delete(&path).body(Bytes::new()),
-            Self::CopyNamespace { source_index } => {
-                encode_body(json!({"copy_from_namespace": namespaces[*source_index].as_str()}))
+            Self::CopyNamespace { source_index, field } => {
+                encode_body(json!({*field: namespaces[*source_index].as_str()}))
             }
         };
         request.expect("a namespace name is a valid path segment")

@@ -108,6 +108,14 @@ impl TestNode {
         self.engine.delete_namespace(&self.name, self.create_options()).await
     }
 
+    pub(crate) async fn clone_namespace(
+        &self,
+        source: &Self,
+        mode: CloneMode,
+    ) -> Result<WriteOutcome> {
+        self.engine.clone_namespace(&source.name, &self.name, mode, self.create_options()).await
+    }
+
     pub(crate) async fn get_metadata(&self) -> NamespaceMetadata {
         self.engine.get_metadata(&self.name).await.unwrap()
     }

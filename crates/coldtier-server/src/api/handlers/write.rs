@@ -42,10 +42,10 @@ pub(super) async fn write_namespace(
                     None => preparation = Preparation::Serial,
                 }
             }
-            ParsedWrite::CopyFrom(source) => {
+            ParsedWrite::CloneFrom(source, mode) => {
                 drop(reservation);
                 scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-                let outcome = engine.copy_namespace(&source, name, options).await?;
+                let outcome = engine.clone_namespace(&source, name, mode, options).await?;
                 break (outcome, WriteSummary::default());
             }
         }

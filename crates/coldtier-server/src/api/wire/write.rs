@@ -1,6 +1,6 @@
 //! The bodies of the write and schema update routes.
 
-use coldtier_engine::NamespaceName;
+use coldtier_engine::{CloneMode, NamespaceName};
 use coldtier_index::model::{
     DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
 };
@@ -15,7 +15,7 @@ use crate::api::error::{ApiError, Result};
 /// The operation of a write body.
 pub(in crate::api) enum ParsedWrite {
     Rows(Box<WriteRequest>, WriteSummary),
-    CopyFrom(NamespaceName),
+    CloneFrom(NamespaceName, CloneMode),
 }
 
 /// What the response to a write needs from its request.
@@ -48,8 +48,7 @@ struct WriteBody {
     create_namespace: Option<bool>,
     return_affected_ids: Option<bool>,
     disable_backpressure: Option<bool>,
-    /// A branch is a server-side copy too.
-    #[serde(alias = "branch_from_namespace")]
+    branch_from_namespace: Option<Shorthand<String, CopySource>>,
     copy_from_namespace: Option<Shorthand<String, CopySource>>,
 }
 
@@ -68,19 +67,21 @@ struct CopySource {
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let mut body: WriteBody = parse_json(body)?;
-    let source = body.copy_from_namespace.take();
+    let copy = body.copy_from_namespace.take().map(|source| (source, CloneMode::Copy));
+    let branch = body.branch_from_namespace.take().map(|source| (source, CloneMode::Branch));
+    let has_both = copy.is_some() && branch.is_some();
     let (request, summary) = build_request(body)?;
-    let Some(Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =
-        source
-    else {
+    let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
-    if request != WriteRequest::default() {
+    let (Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =
+        source;
+    if has_both || request != WriteRequest::default() {
         return Err(ApiError::reject_value(
             "copy_from_namespace and branch_from_namespace cannot be combined with other fields",
         ));
     }
-    Ok(ParsedWrite::CopyFrom(NamespaceName::parse(&source)?))
+    Ok(ParsedWrite::CloneFrom(NamespaceName::parse(&source)?, mode))
 }
 
 pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {

@@ -1,0 +1,93 @@
+//! Creates a namespace that shares its source's segment objects, in three storage round trips:
+//! the reference and the destination's head, the source's head and the marker, and the swap.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::{RequestClass, RequestContext};
+use futures::future::join;
+
+use super::clone::{PreparedClone, replace_segments};
+use crate::commit::CommitResult;
+use crate::engine::create_context;
+use crate::head::{Contents, Head, HeadSegment, StoredHead};
+use crate::maintenance::branch_references::BranchReference;
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
+
+impl Engine {
+    pub(super) async fn branch_namespace(
+        self: &Arc<Self>,
+        source: &Namespace,
+        destination: &Arc<Namespace>,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        loop {
+            let reference = self.create_reference(source, destination);
+            let result = self.attempt_branch(source, destination, &reference, &options).await;
+            let context = self.create_cleanup_context(&destination.name);
+            if !matches!(result, Ok(Some(_)) | Err(EngineError::UnknownOutcome(_)))
+                && let Err(error) = self.storage.delete(&reference.get_key(), &context).await
+            {
+                tracing::debug!(namespace = %source.name, %error, "cannot delete a branch reference");
+            }
+            if let Some(outcome) = result? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    fn create_reference(&self, source: &Namespace, destination: &Namespace) -> BranchReference {
+        // The time is a guess at an upper bound of a generation that is not cached. A low guess
+        // costs another attempt.
+        let unix_seconds = self.runtime.get_unix_time_ms().max(0) as u64 / 1000;
+        let SegmentName { generation, nonce } = self.create_segment_name(destination);
+        let id = SegmentName { generation: generation.max(unix_seconds), nonce };
+        BranchReference { source: source.name.clone(), branch: destination.name.clone(), id }
+    }
+
+    /// Returns `None` if the branch was not created and needs another reference.
+    async fn attempt_branch(
+        self: &Arc<Self>,
+        source: &Namespace,
+        destination: &Arc<Namespace>,
+        reference: &BranchReference,
+        options: &WriteOptions,
+    ) -> Result<Option<WriteOutcome>> {
+        let context =
+            &create_context(&destination.name, RequestClass::Foreground, options.deadline);
+        let key = reference.get_key();
+        let put = self.storage.put(&key, Bytes::new(), context);
+        let (put_result, head_result) =
+            join(put, self.load_current_head(destination, context)).await;
+        put_result?;
+        head_result?;
+        let prepare = |stored: Arc<StoredHead>| async move {
+            let contents = self.share_contents(source, destination, &stored.head, context).await;
+            PreparedClone::new(contents, &stored.head, Some(reference.clone()))
+        };
+        self.attempt_mutation(destination, options, context, prepare).await
+    }
+
+    async fn share_contents(
+        &self,
+        source: &Namespace,
+        destination: &Namespace,
+        destination_head: &Head,
+        context: &RequestContext,
+    ) -> CommitResult<Contents> {
+        // The reference protects only the segments that are live after it is stored. That must not
+        // depend on a lease, so even the owner reads the head.
+        let marker = self.store_marker(&destination.name, destination_head, context);
+        let (stored, marker_result) = join(self.read_head(source, context), marker).await;
+        let stored = marker_result.and(stored)?;
+        let contents = stored.head.get_contents(&source.name)?;
+        let share_segment = |segment: &HeadSegment| {
+            let origin = segment.origin.as_ref().unwrap_or(&source.name);
+            let origin = (!segment.is_inline()).then(|| origin.clone());
+            HeadSegment { id: self.runtime.generate_u128(), live: segment.live.clone(), origin }
+        };
+        Ok(replace_segments(contents, contents.segments.iter().map(share_segment).collect()))
+    }
+}

@@ -1,0 +1,164 @@
+//! What a copy and a branch have in common: the commit and the cleanup.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_index::segment::FormatVersion;
+use coldtier_storage::{RequestClass, RequestContext};
+use tokio::sync::oneshot;
+
+use super::check_writable;
+use crate::commit::{
+    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
+};
+use crate::engine::create_context;
+use crate::head::{Contents, Head, HeadSegment};
+use crate::maintenance::branch_references::BranchReference;
+use crate::{
+    CloneMode, Engine, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
+    WriteOptions, WriteOutcome,
+};
+
+/// What a cleanup does not delete in this time is left to the sweep.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Engine {
+    /// Gives the empty `destination` the current snapshot of `source`. The deadline of a copy is
+    /// extended by the size of `source`.
+    pub async fn clone_namespace(
+        self: &Arc<Self>,
+        source: &NamespaceName,
+        destination: &NamespaceName,
+        mode: CloneMode,
+        mut options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let (caller, (reply, receiver)) = (Arc::new(()), oneshot::channel());
+        options.guard =
+            Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });
+        let (engine, source, destination) = (self.clone(), source.clone(), destination.clone());
+        // A task of its own, so that it also cleans up after a caller that has left.
+        self.runtime.spawn(async move {
+            let _ = reply.send(engine.run_clone(&source, &destination, mode, options).await);
+        });
+        receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?
+    }
+
+    async fn run_clone(
+        self: &Arc<Self>,
+        source: &NamespaceName,
+        destination: &NamespaceName,
+        mode: CloneMode,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let [source, destination] = [source, destination].map(|n| self.registry.open_namespace(n));
+        self.ownership.acquire_commit_permit(destination.slot, options.deadline).await?;
+        // A node that reads only version 1 would collect shared segments.
+        let can_share = self.ownership.get_write_version() >= FormatVersion::V2;
+        let result = if mode == CloneMode::Branch && can_share {
+            self.branch_namespace(&source, &destination, options).await
+        } else {
+            self.copy_namespace(&source, &destination, options).await
+        };
+        let Err(error) = result else { return result };
+        // In these cases the write may still apply, here or on the next owner.
+        let may_apply = matches!(
+            error,
+            EngineError::UnknownOutcome(_) | EngineError::Ownership(OwnershipError::NotOwner)
+        );
+        if !may_apply && destination.get_cached_head().stored.head.contents.is_none() {
+            let context = self.create_cleanup_context(&destination.name);
+            let cleanup = self.unlist_namespace(&destination, &context);
+            let _ = self.runtime.run_until(context.deadline, cleanup).await;
+        }
+        Err(error)
+    }
+
+    pub(super) fn create_cleanup_context(&self, name: &NamespaceName) -> RequestContext {
+        create_context(name, RequestClass::Foreground, self.runtime.now() + CLEANUP_TIMEOUT)
+    }
+}
+
+/// Withdraws a write whose caller has dropped its future.
+struct CallerGuard {
+    inner: Arc<dyn WriteGuard>,
+    caller: Weak<()>,
+}
+
+#[async_trait]
+impl WriteGuard for CallerGuard {
+    async fn refresh_state(&self) {
+        self.inner.refresh_state().await;
+    }
+
+    fn check_write(&self) -> Result<(), OwnershipError> {
+        let create_error = || OwnershipError::Unavailable("the request was cancelled".into());
+        self.caller.upgrade().ok_or_else(create_error)?;
+        self.inner.check_write()
+    }
+}
+
+pub(super) fn check_empty(name: &NamespaceName, head: &Head) -> Result<()> {
+    match head.contents.as_ref().map_or(0, Contents::count_rows) {
+        0 => check_writable(name, head),
+        row_count => Err(EngineError::InvalidRequest(format!(
+            "destination namespace '{name}' already exists with {row_count} rows"
+        ))),
+    }
+}
+
+/// Returns `source` with `segments` in the place of its own. Deleted rows keep their erasure deadline.
+pub(super) fn replace_segments(source: &Contents, segments: Vec<HeadSegment>) -> Contents {
+    let deletion_times_ms = (source.segments.iter().zip(&segments))
+        .filter_map(|(old, new)| Some((new.id, *source.deletion_times_ms.get(&old.id)?)))
+        .collect();
+    Contents { segments, deletion_times_ms, ..Contents::new(source.schema.clone(), 0) }
+}
+
+pub(super) struct PreparedClone {
+    /// An error is returned by the commit, unless it finds a receipt or a destination with rows.
+    contents: CommitResult<Contents>,
+    /// The incarnation whose listing marker is stored.
+    incarnation: u64,
+    /// `None` for a copy.
+    reference: Option<BranchReference>,
+}
+
+impl PreparedClone {
+    /// Fails if `contents` is an error that does not depend on any head.
+    pub(super) fn new(
+        contents: CommitResult<Contents>,
+        destination_head: &Head,
+        reference: Option<BranchReference>,
+    ) -> Result<Self> {
+        match contents {
+            Err(CommitError::Failed(error)) if !error.is_refusal() => Err(error),
+            _ => Ok(Self { contents, incarnation: destination_head.log.incarnation, reference }),
+        }
+    }
+}
+
+impl PreparedMutation for PreparedClone {
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        let segments = self.contents.iter().flat_map(|contents| &contents.segments);
+        segments.filter(|segment| segment.origin.is_none()).cloned().collect()
+    }
+}
+
+#[async_trait]
+impl Mutation for PreparedClone {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_empty(&scope.namespace.name, head)?;
+        let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
+        check_generation(head, &self.get_new_segments())?;
+        let is_fenced = self.reference.as_ref().is_some_and(|reference| reference.is_fenced(head));
+        if is_fenced || head.log.incarnation != self.incarnation {
+            return Err(CommitError::Stale);
+        }
+        self.reference.iter().for_each(|reference| reference.fence_attempt(head));
+        head.remove_segments(now_ms, |_| true);
+        let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
+        head.contents = Some(Contents { created_at_ms: now_ms, updated_at_ms: now_ms, ..contents });
+        Ok(WriteOutcome { row_counts, ..WriteOutcome::default() })
+    }
+}

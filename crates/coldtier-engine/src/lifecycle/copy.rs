@@ -1,0 +1,81 @@
+//! Creates a namespace with its own copies of its source's segment objects.
+
+use std::sync::Arc;
+
+use coldtier_index::plan::{DataLocation, SegmentName};
+use coldtier_index::segment::Segment;
+use coldtier_storage::{RequestClass, RequestContext};
+use futures::future::{join, join_all, try_join};
+
+use super::clone::{PreparedClone, check_empty, replace_segments};
+use crate::commit::{CommitError, CommitResult};
+use crate::engine::create_context;
+use crate::head::{Contents, Head, HeadSegment, StoredHead};
+use crate::namespace::Namespace;
+use crate::{Engine, Result, WriteOptions, WriteOutcome};
+
+impl Engine {
+    pub(super) async fn copy_namespace(
+        self: &Arc<Self>,
+        source: &Namespace,
+        destination: &Arc<Namespace>,
+        mut options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let name = &destination.name;
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let (source_head, _) =
+            try_join(self.read_head(source, context), self.load_current_head(destination, context))
+                .await?;
+        options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |stored: Arc<StoredHead>| async move {
+            let source_head = source.get_cached_head().stored;
+            let copy = self.copy_contents(source, &source_head, destination, &stored.head, context);
+            PreparedClone::new(copy.await, &stored.head, None)
+        };
+        self.commit_write(destination, &options, context, prepare).await
+    }
+
+    async fn copy_contents(
+        self: &Arc<Self>,
+        source: &Namespace,
+        source_head: &StoredHead,
+        destination: &Namespace,
+        destination_head: &Head,
+        context: &RequestContext,
+    ) -> CommitResult<Contents> {
+        check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
+        let contents = source_head.head.get_contents(&source.name)?;
+        let rename = |segment| rename_segment(segment, self.create_segment_name(destination));
+        let segments = contents.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
+        let bulk_context = &create_context(&destination.name, RequestClass::Bulk, context.deadline);
+        let mut copies = Vec::new();
+        for (original, copy) in contents.segments.iter().zip(&segments) {
+            let Some((from, to)) = original.get_object().zip(copy.get_object()) else { continue };
+            let (from, to) = (from.get_key(&source.name), to.get_key(&destination.name));
+            let length = original.live.segment.get_data_length();
+            copies
+                .push(async move { self.block_cache.copy(&from, &to, length, bulk_context).await });
+        }
+        // Every request ends before the cleanup, which a cancelled one could otherwise outlast.
+        let marker = self.store_marker(&destination.name, destination_head, context);
+        let (results, marker_result) = join(join_all(copies), marker).await;
+        let copy_error = results.into_iter().find_map(Result::err).map(Into::into);
+        let Some(error) = copy_error.or(marker_result.err()) else {
+            return Ok(replace_segments(contents, segments));
+        };
+        self.discard_segments(&destination.name, &segments);
+        let was_collected = self.reload_if_collected(source, source_head, &error, context).await?;
+        Err(if was_collected { CommitError::Stale } else { error.into() })
+    }
+}
+
+fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegment> {
+    if original.is_inline() {
+        return Ok(HeadSegment { id: name.nonce, ..original.clone() });
+    }
+    let root = original.live.segment.get_root().clone();
+    let mut copy = HeadSegment::new(name.nonce, Segment::open(root, DataLocation::Object(name))?);
+    copy.delete_rows(&original.live.deleted);
+    Ok(copy)
+}

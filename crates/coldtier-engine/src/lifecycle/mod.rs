@@ -1,0 +1,111 @@
+//! Mutations of a whole namespace: deletion, copy, branch and the read-only flag.
+
+mod branch;
+mod clone;
+mod copy;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coldtier_storage::{RequestClass, RequestContext};
+use futures::future::ready;
+
+use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
+use crate::engine::create_context;
+use crate::head::{Contents, Head, ObjectName};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+
+impl Engine {
+    /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.
+    pub async fn delete_namespace(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
+        let result =
+            self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
+        if matches!(result, Ok(_) | Err(EngineError::NamespaceNotFound(_))) {
+            self.unlist_namespace(&namespace, &context).await;
+        }
+        result
+    }
+
+    /// Deletes the markers of an absent namespace, with those of failed and delayed writes. After
+    /// a failure, that is left to garbage collection and the sweep.
+    async fn unlist_namespace(self: &Arc<Self>, namespace: &Namespace, context: &RequestContext) {
+        let (name, stored) = (&namespace.name, namespace.get_cached_head().stored);
+        if let Err(error) = self.delete_orphaned_markers(name, &stored.head, context).await {
+            tracing::warn!(namespace = %name, %error, "cannot delete the listing markers");
+        }
+    }
+
+    /// Makes the namespace refuse or accept writes.
+    pub async fn set_read_only(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        read_only: bool,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |_| ready(Ok(ReadOnlyChange { read_only }));
+        self.commit_write(&namespace, &options, &context, prepare).await
+    }
+
+    /// Stores the listing marker that a mutation needs before it may create the namespace.
+    pub(crate) async fn store_marker(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        context: &RequestContext,
+    ) -> Result<()> {
+        if head.contents.is_none() {
+            let key = ObjectName::Marker(head.log.incarnation).get_key(name);
+            self.storage.put(&key, Bytes::new(), context).await?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_writable(name: &NamespaceName, head: &Head) -> Result<()> {
+    match &head.contents {
+        Some(contents) if contents.read_only => Err(EngineError::ReadOnly(name.clone())),
+        _ => Ok(()),
+    }
+}
+
+struct Deletion;
+
+impl PreparedMutation for Deletion {}
+
+#[async_trait]
+impl Mutation for Deletion {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.get_contents(&scope.namespace.name)?;
+        check_writable(&scope.namespace.name, head)?;
+        head.remove_segments(scope.now_ms, |_| true);
+        head.contents = None;
+        head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
+        head.log.incarnation += 1;
+        Ok(WriteOutcome::default())
+    }
+}
+
+struct ReadOnlyChange {
+    read_only: bool,
+}
+
+impl PreparedMutation for ReadOnlyChange {}
+
+#[async_trait]
+impl Mutation for ReadOnlyChange {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let contents = head.get_contents(&scope.namespace.name)?.clone();
+        head.contents = Some(Contents { read_only: self.read_only, ..contents });
+        Ok(WriteOutcome::default())
+    }
+}

@@ -1,0 +1,157 @@
+//! Keeps collection from deleting a segment that a branch shares. See `journal/branches.md`.
+//!
+//! A branch operation stores a reference under its source, and then reads the source's head. A
+//! collector reads a head, and then lists its references. So if the collector finds a segment
+//! replaced, it also finds every branch that can have received it, at any depth.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::keys;
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::head::{Head, ObjectName};
+use crate::{Engine, EngineError, NamespaceName, Result};
+
+/// Starts the object name of a reference.
+const REFERENCE_PREFIX: &str = "branch!";
+const HEAD_READ_CONCURRENCY: usize = 8;
+
+/// An empty object under `source`, which announces one attempt to create `branch` from it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BranchReference {
+    pub(crate) source: NamespaceName,
+    pub(crate) branch: NamespaceName,
+    /// The attempt commits only while the branch's upload generation is at most that of `id`.
+    pub(crate) id: SegmentName,
+}
+
+impl BranchReference {
+    pub(crate) fn get_key(&self) -> String {
+        let Self { source, branch, id } = self;
+        keys::get_object_key(source.as_str(), &format!("{REFERENCE_PREFIX}{branch}!{id}"))
+    }
+
+    pub(super) fn parse_key(key: &str) -> Option<Self> {
+        let (source, object_name) = keys::parse_object_key(key)?;
+        let (branch, id) = object_name.strip_prefix(REFERENCE_PREFIX)?.split_once('!')?;
+        let [source, branch] = [source, branch].map(NamespaceName::parse);
+        Some(Self { source: source.ok()?, branch: branch.ok()?, id: SegmentName::parse(id)? })
+    }
+
+    /// Reports whether the attempt cannot commit to the branch's `head` or to a successor.
+    pub(crate) fn is_fenced(&self, head: &Head) -> bool {
+        head.log.upload_generation > self.id.generation
+    }
+
+    /// Changes the branch's `head`, which must not have fenced the attempt yet, so that it does.
+    pub(crate) fn fence_attempt(&self, head: &mut Head) {
+        head.log.upload_generation = self.id.generation + 1;
+    }
+}
+
+/// The state of a branch after its reference was fenced.
+struct BranchState {
+    /// The origin and name of each shared segment that is in use.
+    segments: Vec<(NamespaceName, SegmentName)>,
+    /// Listed after `segments` was read.
+    references: Vec<BranchReference>,
+}
+
+/// All references that are reachable from one namespace. A restore from a branch makes a cycle.
+pub(super) struct BranchGraph {
+    direct_references: Vec<BranchReference>,
+    states: BTreeMap<BranchReference, BranchState>,
+}
+
+impl BranchGraph {
+    /// Returns the branches that use the segment `name` of `origin`.
+    pub(super) fn list_users(
+        &self,
+        origin: &NamespaceName,
+        name: SegmentName,
+    ) -> Vec<NamespaceName> {
+        let segment = (origin.clone(), name);
+        let users = self.states.iter().filter(|(_, state)| state.segments.contains(&segment));
+        users.map(|(reference, _)| reference.branch.clone()).collect()
+    }
+
+    /// Returns the direct references through which no branch has received a segment that it uses.
+    pub(super) fn list_unused_references(&self) -> impl Iterator<Item = &BranchReference> {
+        self.direct_references.iter().filter(|reference| !self.is_used(reference))
+    }
+
+    fn is_used(&self, first: &BranchReference) -> bool {
+        let (mut reachable, mut stack) = (BTreeSet::from([first]), vec![first]);
+        while let Some(reference) = stack.pop() {
+            stack.extend(self.states[reference].references.iter().filter(|&r| reachable.insert(r)));
+        }
+        let branches: BTreeSet<_> = reachable.iter().map(|reference| &reference.branch).collect();
+        // Without a cycle, a segment of one of these branches has not passed through `first`.
+        let has_cycle = branches.contains(&first.source);
+        let mut segments = reachable.iter().flat_map(|&r| &self.states[r].segments);
+        segments.any(|(origin, _)| has_cycle || !branches.contains(origin))
+    }
+}
+
+impl Engine {
+    /// Reads all direct and indirect branches of namespace `name`, unless there are more than
+    /// `branch_count_max`. They use their garbage for `grace_period`.
+    pub(super) async fn read_branch_graph(
+        &self,
+        name: &NamespaceName,
+        grace_period: Duration,
+        branch_count_max: usize,
+    ) -> Result<Option<BranchGraph>> {
+        let direct_references = self.list_references(name).await?;
+        let mut unread = BTreeSet::from_iter(direct_references.clone());
+        let mut states = BTreeMap::new();
+        while !unread.is_empty() {
+            if states.len() + unread.len() > branch_count_max {
+                return Ok(None);
+            }
+            let reads = stream::iter(unread).map(|r| self.read_branch_state(r, grace_period));
+            let level: Vec<_> = reads.buffered(HEAD_READ_CONCURRENCY).try_collect().await?;
+            unread = level.iter().flat_map(|(_, state)| state.references.clone()).collect();
+            states.extend(level);
+            unread.retain(|reference| !states.contains_key(reference));
+        }
+        Ok(Some(BranchGraph { direct_references, states }))
+    }
+
+    /// Fences an attempt that has not committed, which makes it start again if it still runs.
+    async fn read_branch_state(
+        &self,
+        reference: BranchReference,
+        grace_period: Duration,
+    ) -> Result<(BranchReference, BranchState)> {
+        let (name, context) = (&reference.branch, self.create_sweep_context());
+        let mut stored = self.read_uncached_head(name, &context).await?;
+        while !reference.is_fenced(&stored.head) {
+            let fence = |head: &mut Head| reference.fence_attempt(head);
+            if self.swap_foreign_head(name, &stored, fence, &context).await {
+                break;
+            }
+            let base =
+                std::mem::replace(&mut stored, self.read_uncached_head(name, &context).await?);
+            if stored.etag == base.etag {
+                return Err(EngineError::UnknownOutcome("cannot fence a branch operation".into()));
+            }
+        }
+        let objects = self.list_used_objects(&stored.head, grace_period).into_iter();
+        let segments = Vec::from_iter(objects.filter_map(|object| match object {
+            ObjectName::Shared(origin, name) => Some((origin, name)),
+            _ => None,
+        }));
+        let references = self.list_references(name).await?;
+        Ok((reference, BranchState { segments, references }))
+    }
+
+    async fn list_references(&self, source: &NamespaceName) -> Result<Vec<BranchReference>> {
+        let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
+        let context = self.create_sweep_context();
+        let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
+        Ok(entries.iter().filter_map(|entry| BranchReference::parse_key(&entry.key)).collect())
+    }
+}

@@ -1,0 +1,146 @@
+//! Branches, and the collection of the segments that they share.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use coldtier_engine::{CloneMode, Consistency, EngineError};
+use futures::future::join;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+async fn start_with_source() -> TestNode {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    source
+}
+
+async fn create_branch(source: &TestNode, name: &str) -> TestNode {
+    let branch = source.select_namespace(name);
+    branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    branch
+}
+
+async fn sweep_namespaces(nodes: &[&TestNode]) {
+    sleep_seconds(200).await;
+    for node in nodes {
+        node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+    }
+}
+
+async fn assert_stored_ids(node: &TestNode, expected: Range<u64>) {
+    node.start_peer(create_config())
+        .select_namespace(node.name.as_str())
+        .assert_ids(expected)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_takes_three_round_trips_and_shares_objects_and_cached_blocks() {
+    let source = start_with_source().await;
+    source.write_rows(create_upsert(250..600)).await.unwrap();
+    let started_at = Instant::now();
+    let branch = create_branch(&source, "fork").await;
+    assert!(started_at.elapsed() < Duration::from_millis(250), "{:?}", started_at.elapsed());
+    let query = create_query(create_id_ranking(), None, &["text"]);
+    let (rows, statistics) = branch.query_rows(query, Consistency::default()).await.unwrap();
+    assert_eq!((rows.len(), statistics.storage_requests), (600, 0));
+
+    // The source settles meanwhile, and replaces both objects.
+    sweep_namespaces(&[&source, &branch]).await;
+    assert!(source.store.list_segment_keys().iter().all(|key| !key.contains("/fork/")));
+    assert_eq!(branch.get_metadata().await.unsettled_row_count, 0);
+    assert_stored_ids(&branch, 0..600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_segment_is_deleted_once_both_sides_have_replaced_it() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    source.write_rows(create_delete(0..100)).await.unwrap();
+    branch.write_rows(create_delete(299..300)).await.unwrap();
+    sleep_seconds(200).await;
+    assert_stored_ids(&branch, 0..299).await;
+    branch.write_rows(create_delete(200..299)).await.unwrap();
+    sleep_seconds(200).await;
+    assert_eq!(source.store.list_segment_keys().len(), 2);
+    assert_stored_ids(&source, 100..300).await;
+    assert_stored_ids(&branch, 0..200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn indirect_branch_outlives_its_ancestors() {
+    let source = start_with_source().await;
+    let child = create_branch(&source, "child").await;
+    let grandchild = create_branch(&child, "grandchild").await;
+    source.delete_namespace().await.unwrap();
+    child.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source, &child, &source]).await;
+    assert_stored_ids(&grandchild, 0..300).await;
+
+    grandchild.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&child]).await;
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespace_is_restored_from_its_own_branch() {
+    let source = start_with_source().await;
+    let backup = create_branch(&source, "backup").await;
+    source.delete_namespace().await.unwrap();
+    create_branch(&backup, source.name.as_str()).await;
+    backup.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source, &backup, &source]).await;
+    assert_stored_ids(&source, 0..300).await;
+
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&backup]).await;
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_branch_operation_cannot_publish_a_collected_segment() {
+    let source = start_with_source().await;
+    let config =
+        coldtier_engine::EngineConfig { garbage_grace_period: Duration::ZERO, ..create_config() };
+    let collector = source.start_peer(config).activate().await;
+    let original_key = source.store.list_segment_keys().remove(0);
+    source.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(2)));
+    let collect_during_swap = async {
+        sleep(Duration::from_millis(300)).await;
+        collector.write_rows(create_upsert(0..400)).await.unwrap();
+        sleep_seconds(1).await;
+        assert_eq!(source.store.objects.get_object(&original_key), None);
+    };
+    let (branch, ()) = join(create_branch(&source, "fork"), collect_during_swap).await;
+    assert_stored_ids(&branch, 0..400).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_with_many_branches_is_collected_by_the_sweep() {
+    let source = start_with_source().await;
+    for index in 0..40 {
+        create_branch(&source, &format!("fork-{index}")).await;
+    }
+    for _ in 0..2 {
+        source.write_rows(create_upsert(0..300)).await.unwrap();
+    }
+    source.store.take_requests();
+    sleep_seconds(200).await;
+    assert!(source.store.take_requests().iter().all(|request| !request.key.contains("/fork-")));
+    sweep_namespaces(&[&source]).await;
+    assert_eq!(source.store.list_segment_keys().len(), 40 + 2);
+    assert_stored_ids(&source.select_namespace("fork-39"), 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_branch_leaves_no_reference_or_listed_name() {
+    let source = start_with_source().await;
+    let (absent, branch) = (source.select_namespace("absent"), source.select_namespace("fork"));
+    let result = branch.clone_namespace(&absent, CloneMode::Branch).await;
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+    let result = source.clone_namespace(&source, CloneMode::Branch).await;
+    assert!(matches!(result, Err(EngineError::InvalidRequest(_))), "{result:?}");
+    assert_eq!(source.store.list_segment_keys().len(), 1);
+    assert_eq!(source.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
+}
