@@ -117,9 +117,7 @@ impl Namespace {
         let metric = DistanceMetric::CosineDistance;
         let search =
             VectorSearch { attribute_id: AttributeId(0), vector, metric, top_k, is_exact: false };
-        let find = |reader| async move {
-            search_vectors(&self.snapshot, &reader, &search, async { Ok(None) }).await
-        };
+        let find = |reader| async move { search_vectors(&self.snapshot, &reader, &search).await };
         self.run_plan(self.data.clone(), find).map(drop)
     }
 }

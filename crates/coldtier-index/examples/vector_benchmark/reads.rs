@@ -4,16 +4,25 @@ use coldtier_index::plan::Round;
 
 const PAGE_LENGTH: u64 = 4096;
 const REQUEST_LENGTH_MAX: u64 = 1_350_000;
-const GAP_LENGTH_MAX: u64 = 100_000;
+const REQUEST_COST: u64 = 100_000;
+const ROUND_REQUEST_COUNT: u64 = 16;
 
-/// Returns the number of requests of `round`, and their bytes.
+/// Returns the number of requests of `round`, and their bytes. Requests cost more if they are many.
 pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
+    let length: u64 = round.values().flatten().map(|range| range.end - range.start).sum();
+    let length_max = (length / ROUND_REQUEST_COUNT).clamp(REQUEST_LENGTH_MAX, 8 << 20);
+    let plan_reads = |factor| merge_ranges(round, factor * REQUEST_COST, length_max);
+    let is_enough = |&factor: &u64| plan_reads(factor).0 <= factor * ROUND_REQUEST_COUNT;
+    plan_reads([1, 2, 4].into_iter().find(is_enough).unwrap_or(8))
+}
+
+fn merge_ranges(round: &Round, request_cost: u64, length_max: u64) -> (u64, u64) {
     let (mut request_count, mut byte_count) = (0, 0);
     for ranges in round.values() {
         let mut extents = ranges.clone();
         extents.sort_by_key(|range| range.start);
         extents.dedup_by(|next, extent| {
-            let is_merged = next.start <= extent.end + GAP_LENGTH_MAX;
+            let is_merged = next.start <= extent.end + request_cost;
             if is_merged {
                 extent.end = extent.end.max(next.end);
             }
@@ -22,7 +31,7 @@ pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
         for extent in extents {
             let length =
                 (extent.end.div_ceil(PAGE_LENGTH) - extent.start / PAGE_LENGTH) * PAGE_LENGTH;
-            request_count += length.div_ceil(REQUEST_LENGTH_MAX);
+            request_count += length.div_ceil(length_max);
             byte_count += length;
         }
     }

@@ -10,10 +10,6 @@ use crate::model::{
 use crate::plan::{Reader, try_join_all};
 use crate::segment::{Field, LiveSegment, Segment, Snapshot};
 
-/// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
-/// save no round.
-const SMALL_SNAPSHOT_SIZE: u64 = 8 << 20;
-
 /// A snapshot and the reader of its segments.
 #[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
@@ -31,8 +27,7 @@ impl<'a> Context<'a> {
         result_bytes: &'a AtomicUsize,
     ) -> Self {
         let context = Self { snapshot, reader, result_bytes };
-        if context.iter_segments().map(Segment::get_data_length).sum::<u64>() <= SMALL_SNAPSHOT_SIZE
-        {
+        if snapshot.is_read_whole() {
             context.iter_segments().for_each(|segment| segment.request_all_data(reader));
         }
         context

@@ -77,6 +77,11 @@ impl Segment {
         self.root.data_length
     }
 
+    /// Returns the mean size of a stored row in bytes.
+    pub(crate) fn get_mean_row_size(&self) -> u64 {
+        self.root.rows.size / u64::from(self.get_row_count().max(1))
+    }
+
     /// Returns the encoded root.
     pub fn get_root(&self) -> &Bytes {
         &self.encoded_root

@@ -11,6 +11,10 @@ use super::{FieldTotals, Segment, Term};
 use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
 
+/// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
+/// save no round.
+const SMALL_SNAPSHOT_SIZE: u64 = 8 << 20;
+
 /// The state of a namespace at one version. An id is live in at most one segment.
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
@@ -18,6 +22,14 @@ pub struct Snapshot {
     pub schema: Arc<Schema>,
     /// The segments, the tail included.
     pub segments: Vec<LiveSegment>,
+}
+
+impl Snapshot {
+    /// Reports whether a query reads all data in its first round.
+    pub(crate) fn is_read_whole(&self) -> bool {
+        let lengths = self.segments.iter().map(|live| live.segment.get_data_length());
+        lengths.sum::<u64>() <= SMALL_SNAPSHOT_SIZE
+    }
 }
 
 /// A segment and the rows of it that were deleted or overwritten. Clones share a cache, so create

@@ -30,13 +30,49 @@ pub(super) fn get_block_length(bit_count: usize) -> usize {
 
 /// Iterates over the whole blocks in `bytes`.
 pub(super) fn iterate_blocks(bytes: &[u8], bit_count: usize) -> impl Iterator<Item = Block<'_>> {
-    bytes.chunks_exact(get_block_length(bit_count)).map(|block| {
-        let chunks = block.as_chunks().0;
-        Block { offsets: &chunks[0], scales: &chunks[1], codes: &chunks[2..] }
-    })
+    bytes.chunks_exact(get_block_length(bit_count)).map(open_block)
+}
+
+/// Wraps the `bytes` of one block.
+#[inline(always)]
+pub(super) fn open_block(bytes: &[u8]) -> Block<'_> {
+    let chunks = bytes.as_chunks().0;
+    Block { offsets: &chunks[0], scales: &chunks[1], codes: &chunks[2..] }
+}
+
+/// Copies row `source_index` of `source` to row `target_index` of the block `target`, and adds
+/// `addend` to its estimates.
+pub(super) fn copy_code(
+    source: Block<'_>,
+    source_index: usize,
+    target: &mut [u8],
+    target_index: usize,
+    addend: f32,
+) {
+    let offset = f32::from_le_bytes(source.offsets.as_chunks().0[source_index]) + addend;
+    let columns = source.codes.as_flattened().as_chunks::<BLOCK_ROW_COUNT>().0;
+    let code = columns.iter().map(|column| column[source_index]);
+    write_code(target, target_index, offset, get_scale(source, source_index), code);
+}
+
+#[inline(always)]
+fn write_code(
+    block: &mut [u8],
+    row_index: usize,
+    offset: f32,
+    scale: f32,
+    code: impl Iterator<Item = u8>,
+) {
+    let (factors, codes) = block.split_at_mut(2 * FACTORS_LENGTH);
+    factors.as_chunks_mut().0[row_index] = offset.to_le_bytes();
+    factors.as_chunks_mut().0[BLOCK_ROW_COUNT + row_index] = scale.to_le_bytes();
+    for (column, byte) in codes.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut().zip(code) {
+        column[row_index] = byte;
+    }
 }
 
 /// Returns the scale of row `row_index` of `block`.
+#[inline(always)]
 pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
     f32::from_le_bytes(block.scales.as_chunks().0[row_index])
 }
@@ -125,13 +161,10 @@ impl BlockWriter {
         let block_start = self.row_count / BLOCK_ROW_COUNT * block_length;
         let row_index = self.row_count % BLOCK_ROW_COUNT;
         self.bytes.resize(block_start + block_length, 0);
-        let (factors, codes) = self.bytes[block_start..].split_at_mut(2 * FACTORS_LENGTH);
-        factors.as_chunks_mut().0[row_index] = offset.to_le_bytes();
-        factors.as_chunks_mut().0[BLOCK_ROW_COUNT + row_index] = scale.to_le_bytes();
-        let code_columns = codes.as_chunks_mut::<BLOCK_ROW_COUNT>().0;
-        for (column, values) in code_columns.iter_mut().zip(signs.as_chunks::<8>().0) {
-            column[row_index] = (0..8).map(|bit| u8::from(values[bit] > 0.0) << bit).sum();
-        }
+        let pack_signs =
+            |values: &[f32; 8]| (0..8).map(|bit| u8::from(values[bit] > 0.0) << bit).sum();
+        let code = signs.as_chunks().0.iter().map(pack_signs);
+        write_code(&mut self.bytes[block_start..], row_index, offset, scale, code);
         self.row_count += 1;
     }
 
@@ -183,6 +216,7 @@ impl LookupTables {
 
     /// Returns the standard error of an estimate, divided by the row's scale, in a cluster whose
     /// centroid is at squared distance `centroid_distance` from the query.
+    #[inline(always)]
     pub(super) fn compute_unit_error(&self, centroid_distance: f32) -> f32 {
         // Each of the 8 tables of a group is rounded to a multiple of `2 * step`.
         let rounding_variance = (self.groups.len() * 8) as f32 * self.step * self.step / 3.0;

@@ -87,10 +87,10 @@ impl ProbeProgress {
     }
 
     /// Records the next cluster of the ranking.
-    pub(super) fn add_cluster(&mut self, row_count: usize, match_count: usize) {
+    pub(super) fn add_cluster(&mut self, row_count: usize, match_count: f32) {
         self.visited_count += row_count as f32;
-        self.probed_count += if match_count > 0 { row_count as f32 } else { 0.0 };
-        self.match_count += match_count as f32;
+        self.probed_count += if match_count > 0.0 { row_count as f32 } else { 0.0 };
+        self.match_count += match_count;
         if self.match_count <= LEADING_MATCHES_PER_NEIGHBOR * self.neighbor_count {
             // A filter that is independent of the vectors yields a binomial number of matches.
             let expected_count = self.visited_count * self.selectivity;

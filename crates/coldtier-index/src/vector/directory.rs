@@ -10,7 +10,9 @@
 
 use std::ops::Range;
 
-use super::codes::{BlockWriter, LookupTables, ShapedCode, get_block_length, iterate_blocks};
+use super::codes::{
+    BlockWriter, LookupTables, ShapedCode, get_block_length, get_scale, iterate_blocks,
+};
 use super::projection::{CodeSize, project_vector};
 use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
@@ -164,35 +166,40 @@ impl<'a> Directory<'a> {
         get_offset(cluster_index)..get_offset(cluster_index + 1)
     }
 
-    /// Returns the cluster indexes, nearest to the query of `tables` first.
-    pub(super) fn rank_clusters(&self, tables: &LookupTables) -> ClusterRanking {
+    /// Returns the score of each cluster for the query of `tables`: the estimated squared distance
+    /// to its centroid, plus its penalty, minus the query's squared norm.
+    pub(super) fn score_clusters(&self, tables: &LookupTables) -> Vec<f32> {
         let simd = Simd::detect();
         let coefficients = tables.get_coefficients(0.0, 0.0);
-        let mut keys = vec![0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
-        let mut scores = [0.0; BLOCK_ROW_COUNT];
+        let mut scores = vec![0.0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
         let blocks = iterate_blocks(self.centroid_blocks, self.size.bit_count);
         let mut upcoming_blocks =
             iterate_blocks(self.centroid_blocks, self.size.bit_count).skip(PREFETCH_DISTANCE);
-        let key_groups = keys.as_chunks_mut::<BLOCK_ROW_COUNT>().0.iter_mut();
-        let groups = key_groups.zip(self.boundaries.chunks(BLOCK_ROW_COUNT));
+        let groups =
+            scores.as_chunks_mut().0.iter_mut().zip(self.boundaries.chunks(BLOCK_ROW_COUNT));
         simd.vectorize(
             #[inline(always)]
             || {
-                for (block_index, (block, (keys, boundaries))) in blocks.zip(groups).enumerate() {
+                for (block, (scores, boundaries)) in blocks.zip(groups) {
                     // The caller reads the boundaries in rank order, one cache miss at a time.
                     prefetch_bytes(boundaries.as_flattened().as_flattened());
                     let (upcoming, tables) =
                         (upcoming_blocks.next().unwrap_or(block), tables.get_groups());
-                    simd.score_block(block, upcoming, tables, &coefficients, 0.0, &mut scores);
-                    for (lane, key) in keys.iter_mut().enumerate() {
-                        *key =
-                            pack_key(scores[lane], (block_index * BLOCK_ROW_COUNT + lane) as u32);
-                    }
+                    simd.score_block(block, upcoming, tables, &coefficients, 0.0, scores);
                 }
             },
         );
-        keys.truncate(self.boundaries.len() - 1);
-        ClusterRanking { keys, sorted_count: 0, next_index: 0 }
+        scores.truncate(self.boundaries.len() - 1);
+        scores
+    }
+
+    /// Returns `factor` times the scale of each centroid's code.
+    pub(super) fn list_scales(&self, factor: f32) -> Vec<f32> {
+        let get_scales = |block| -> [f32; BLOCK_ROW_COUNT] {
+            std::array::from_fn(|row_index| factor * get_scale(block, row_index))
+        };
+        let blocks = iterate_blocks(self.centroid_blocks, self.size.bit_count);
+        blocks.map(get_scales).collect::<Vec<_>>().into_flattened()
     }
 }
 
@@ -218,6 +225,21 @@ pub(super) struct ClusterRanking {
     keys: Vec<u64>,
     sorted_count: usize,
     next_index: usize,
+}
+
+impl ClusterRanking {
+    pub(super) fn new(scores: &[f32]) -> Self {
+        let mut keys = vec![0; scores.len()];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (index, (key, &score)) in keys.iter_mut().zip(scores).enumerate() {
+                    *key = pack_key(score, index as u32);
+                }
+            },
+        );
+        Self { keys, sorted_count: 0, next_index: 0 }
+    }
 }
 
 impl Iterator for ClusterRanking {

@@ -1,8 +1,9 @@
 //! The stored form of a vector index.
 //!
 //! ```text
-//! root = header, directory if it is small
-//! data = clusters, ordinal of each position (u32) if it differs, directory if it is large
+//! root = header, directory if it is small, layout of the ordered copies if there are any
+//! data = clusters, ordinal of each position (u32) if it differs, directory if it is large,
+//!        ordered copies
 //! ```
 
 use std::ops::Range;
@@ -12,11 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use super::codes::ErrorSample;
 use super::depth::ProbeDepths;
-use super::directory::{get_clusters_length, get_directory_length};
+use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::neighbor_model::NeighborModel;
+use super::ordered_copy::{CopyLayout, get_copy_block_length};
 use super::projection::CodeSize;
 use super::space::get_padded_dimension_count;
-use crate::model::{IndexError, Result, VectorType};
+use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
@@ -36,7 +38,7 @@ pub(super) struct Header {
     pub(super) has_ordinals: bool,
     pub(super) is_directory_in_root: bool,
     pub(super) depths: ProbeDepths,
-    /// Only a large segment with cluster structure has one.
+    /// Only a segment with cluster structure has one.
     pub(super) neighbor_model: Option<NeighborModel>,
     /// The point that is subtracted from every vector before the rotation.
     pub(super) center: Vec<f32>,
@@ -50,6 +52,8 @@ pub(crate) struct VectorIndex {
     pub(super) header: Header,
     pub(super) data_offset: u64,
     root_directory: Bytes,
+    /// From format version 2 on.
+    pub(super) copy: Option<CopyLayout>,
 }
 
 impl VectorIndex {
@@ -58,8 +62,19 @@ impl VectorIndex {
         let create_error = |reason: String| IndexError::Corrupt(format!("vector index: {reason}"));
         let (header, rest): (Header, _) =
             postcard::take_from_bytes(&root).map_err(|error| create_error(error.to_string()))?;
-        let index = Self { header, data_offset, root_directory: root.slice_ref(rest) };
+        let root_directory = root.slice_ref(rest);
+        let mut index = Self { header, data_offset, root_directory, copy: None };
         index.validate_header().map_err(create_error)?;
+        let length =
+            if index.header.is_directory_in_root { index.get_directory_length() } else { 0 };
+        let layout = index.root_directory.split_off(length);
+        if !layout.is_empty() {
+            let layout: CopyLayout =
+                postcard::from_bytes(&layout).map_err(|error| create_error(error.to_string()))?;
+            let Header { clustered_count, cluster_count, .. } = index.header;
+            layout.validate(clustered_count, cluster_count).map_err(create_error)?;
+            index.copy = Some(layout);
+        }
         Ok(index)
     }
 
@@ -86,7 +101,7 @@ impl VectorIndex {
             return Err(format!("center has {center_length} elements, expected {dimension_count}"));
         }
         let length = self.root_directory.len();
-        if self.header.is_directory_in_root && length != self.get_directory_length() {
+        if self.header.is_directory_in_root && length < self.get_directory_length() {
             return Err(format!("directory of {cluster_count} clusters has {length} bytes"));
         }
         if self.data_offset > u64::MAX / 2 {
@@ -110,10 +125,13 @@ impl VectorIndex {
         get_directory_length(self.header.cluster_count as usize, self.get_code_size())
     }
 
-    pub(super) fn get_clusters_range(&self) -> Range<u64> {
+    pub(super) fn get_clusters_length(&self) -> u64 {
         let Header { cluster_count, block_count, .. } = self.header;
-        let length = get_clusters_length(cluster_count, block_count, self.get_code_size());
-        self.data_offset..self.data_offset + length
+        get_clusters_length(cluster_count, block_count, self.get_code_size())
+    }
+
+    pub(super) fn get_clusters_range(&self) -> Range<u64> {
+        self.data_offset..self.data_offset + self.get_clusters_length()
     }
 
     /// Returns the range of the ordinals, which is empty if they equal the positions.
@@ -128,6 +146,23 @@ impl VectorIndex {
         let start = self.get_ordinals_range().end;
         let range = start..start + self.get_directory_length() as u64;
         (!self.header.is_directory_in_root).then_some(range)
+    }
+
+    /// Returns the range of `blocks` of the ordered copies.
+    pub(super) fn get_copy_range(&self, blocks: Range<u64>) -> Range<u64> {
+        let start = self.get_directory_range().unwrap_or(self.get_ordinals_range()).end;
+        let block_length = get_copy_block_length(self.header.bit_count as usize) as u64;
+        start + blocks.start * block_length..start + blocks.end * block_length
+    }
+
+    /// Iterates over the attributes that order the copies of the codes.
+    pub(crate) fn iterate_ordered_attributes(&self) -> impl Iterator<Item = AttributeId> {
+        self.copy.iter().flat_map(|copy| &copy.attributes).map(|attribute| attribute.attribute_id)
+    }
+
+    /// Wraps the result of [`Self::read_directory`].
+    pub(super) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
+        Directory::new(bytes, self.header.cluster_count as usize, self.get_code_size())
     }
 
     pub(super) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {

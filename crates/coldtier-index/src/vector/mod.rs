@@ -10,7 +10,9 @@ mod depth;
 mod directory;
 mod distance;
 mod index;
+mod key_filter;
 mod neighbor_model;
+mod ordered_copy;
 mod projection;
 mod rotation;
 mod search;
@@ -19,9 +21,13 @@ mod space;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use build::{VectorLayout, VectorSource};
+pub(crate) use build::{
+    BucketedAttribute, IndexOutput, OrderingAttributes, VectorLayout, VectorSource,
+};
 pub(crate) use distance::ExactScorer;
 pub(crate) use index::VectorIndex;
+pub(crate) use key_filter::{KeyCondition, KeyFilter, find_bucket};
+pub(crate) use search::search_filtered_vectors;
 pub use search::{Neighbor, VectorSearch, search_vectors};
 pub(crate) use simd::{Simd, compute_mask, iterate_set_bits, prefetch_bytes};
 pub(crate) use space::{VectorClass, classify_vector};

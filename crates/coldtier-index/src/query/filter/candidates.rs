@@ -37,7 +37,14 @@ impl<'a> Candidates<'a> {
             let rows = context.snapshot.segments.iter().map(RowSet::from_live_rows).collect();
             return Ok(Self { context, rows, undecided: None });
         };
-        let filter = CompiledFilter::compile(&context.snapshot.schema, filter)?;
+        Self::read_compiled(context, CompiledFilter::compile(&context.snapshot.schema, filter)?)
+            .await
+    }
+
+    pub(in crate::query) async fn read_compiled(
+        context: Context<'a>,
+        filter: CompiledFilter<'a>,
+    ) -> Result<Self> {
         let segments = context.join_segments(|live| read_segment(&filter, context.reader, live));
         let (rows, undecided): (_, Vec<_>) = segments.await?.into_iter().unzip();
         let undecided = Option::from_iter(undecided).map(|rows| (filter, rows));
@@ -45,7 +52,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// Returns the matching rows of each segment.
-    pub(super) async fn into_matches(mut self) -> Result<Vec<RowSet>> {
+    pub(in crate::query) async fn into_matches(mut self) -> Result<Vec<RowSet>> {
         self.verify_rows(|_, undecided| undecided.list_rows()).await?;
         Ok(self.rows)
     }

@@ -1,6 +1,7 @@
 //! Filters, evaluated on one document or on the indexes of a segment.
 
 mod candidates;
+mod key_filter;
 mod pattern;
 mod tokens;
 mod values;

@@ -6,6 +6,7 @@ use super::pattern::{Matcher, Pattern};
 use crate::model::{Comparison, Result, Value, ValueType};
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyRange, encode_key};
+use crate::vector::KeyCondition;
 
 /// A range is evaluated on the column unless its term blocks are this many times smaller, since
 /// decoding terms costs more per byte than scanning ranks.
@@ -56,6 +57,15 @@ impl ValueCondition {
 
     pub(super) fn without_missing_values(self) -> Self {
         Self { matches_missing: false, ..self }
+    }
+
+    pub(super) fn list_key_ranges(&self) -> KeyCondition {
+        let create_range = |key: &Vec<u8>| KeyRange::from_bounds(Included(key), Included(key));
+        let (ranges, is_exact) = match &self.keys {
+            KeySet::List(keys) => (keys.iter().map(create_range).collect(), true),
+            KeySet::Range(range, matcher) => (vec![range.clone()], matcher.is_none()),
+        };
+        KeyCondition { ranges, is_exact, matches_missing: self.matches_missing }
     }
 
     pub(super) fn matches_value(&self, value: &Value) -> bool {

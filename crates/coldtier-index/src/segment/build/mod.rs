@@ -5,6 +5,7 @@
 //! merges the runs of each field. Staged rows and runs spill to files, so memory grows only by a
 //! few integers per row.
 
+mod buckets;
 mod dictionary;
 mod fields;
 mod invert;
@@ -206,10 +207,11 @@ impl SegmentBuilder {
         mut first_clustered: Option<ClusteredColumn>,
         ordinals: &[u32],
     ) -> Result<Vec<(AttributeId, VectorSection)>> {
+        let schema = (self.version >= FormatVersion::V2).then_some(&*self.schema);
         let write_index = |column: &VectorColumn| {
             let section = match first_clustered.take() {
-                Some(clustered) => clustered.write(output, None)?,
-                None => column.cluster(&self.rows)?.write(output, Some(ordinals))?,
+                Some(clustered) => clustered.write(output, None, schema)?,
+                None => column.cluster(&self.rows)?.write(output, Some(ordinals), schema)?,
             };
             Ok((column.attribute_id, section))
         };

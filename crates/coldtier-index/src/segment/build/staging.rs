@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use fsst::Compressor;
 use rayon::prelude::*;
 
@@ -92,10 +93,25 @@ impl StagedRows {
         (self.get_total_size() / u64::from(self.get_row_count().max(1))) as usize
     }
 
-    pub(super) fn read_document(&self, index: u32) -> Result<Document> {
+    fn read_row(&self, index: u32) -> Result<Bytes> {
         let mut bytes = vec![0; self.get_size(index..index + 1) as usize];
         self.read_at(self.offsets[index as usize], &mut bytes)?;
-        Row { bytes: bytes.into(), symbols: &SymbolTable::default() }.decode_document(|_| true)
+        Ok(bytes.into())
+    }
+
+    pub(super) fn read_document(&self, index: u32) -> Result<Document> {
+        Row { bytes: self.read_row(index)?, symbols: &SymbolTable::default() }
+            .decode_document(|_| true)
+    }
+
+    /// Calls `visit` with each of the rows `indexes`.
+    pub(super) fn visit_rows(
+        &self,
+        indexes: &[u32],
+        mut visit: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
+        let symbols = &SymbolTable::default();
+        indexes.iter().try_for_each(|&index| visit(&Row { bytes: self.read_row(index)?, symbols }))
     }
 
     /// Returns a compressor for the strings of the rows, or `None` if there are too few.

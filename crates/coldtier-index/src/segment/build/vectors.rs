@@ -1,13 +1,16 @@
 //! The vector columns of the staged rows.
 
+use super::buckets::bucket_attributes;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use crate::model::{
-    AttributeId, Document, ElementType, IndexError, Result, Value, Vector, VectorType,
+    AttributeId, Document, ElementType, IndexError, Result, Schema, Value, Vector, VectorType,
 };
 use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
-use crate::vector::{VectorClass, VectorLayout, VectorSource, classify_vector};
+use crate::vector::{
+    IndexOutput, OrderingAttributes, VectorClass, VectorLayout, VectorSource, classify_vector,
+};
 
 /// The locations of a column's vectors in the staged rows.
 pub(super) struct VectorColumn {
@@ -88,6 +91,16 @@ impl VectorSource for StagedVectors<'_> {
     }
 }
 
+impl IndexOutput for SpillBuffer {
+    fn get_offset(&self) -> u64 {
+        self.get_length()
+    }
+
+    fn read_written(&self, offset: u64, output: &mut [u8]) -> std::io::Result<()> {
+        self.read_at(offset, output)
+    }
+}
+
 /// A column whose cluster order is known.
 pub(super) struct ClusteredColumn<'a> {
     source: StagedVectors<'a>,
@@ -107,17 +120,22 @@ impl ClusteredColumn<'_> {
     }
 
     /// Writes the index. `ordinals` is by staged row index, or `None` if the rows are in the order
-    /// of [`Self::compute_row_order`].
+    /// of [`Self::compute_row_order`]. With a `schema`, its attributes may order a copy of the codes.
     pub(super) fn write(
         &self,
         output: &mut SpillBuffer,
         ordinals: Option<&[u32]>,
+        schema: Option<&Schema>,
     ) -> Result<VectorSection> {
         let row_indexes = &self.source.column.row_indexes;
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
+        let attributes = match schema.filter(|_| self.layout.is_worth_copying()) {
+            Some(schema) => bucket_attributes(schema, self.source.rows, row_indexes)?,
+            None => OrderingAttributes::default(),
+        };
         let start = output.get_length();
-        let root = self.layout.write(&self.source, ordinals.as_deref(), output)?;
+        let root = self.layout.write(&self.source, ordinals.as_deref(), &attributes, output)?;
         Ok(VectorSection { root: root.into(), start })
     }
 }

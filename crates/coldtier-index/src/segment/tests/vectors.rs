@@ -1,7 +1,5 @@
 //! Vector indexes address the rows that the builder wrote.
 
-use std::future::ready;
-
 use super::*;
 use crate::segment::{LiveSegment, Snapshot};
 use crate::vector::{VectorSearch, search_vectors};
@@ -21,7 +19,7 @@ fn assert_rows_find_themselves(fixture: &Fixture, name: &str) {
         let (neighbors, _) = fixture.run_plan(|reader| async move {
             let metric = DistanceMetric::EuclideanSquared;
             let search = VectorSearch { attribute_id, vector, metric, top_k: 1, is_exact: false };
-            search_vectors(snapshot, &reader, &search, ready(Ok(None))).await
+            search_vectors(snapshot, &reader, &search).await
         });
         assert_eq!((neighbors[0].ordinal, neighbors[0].distance), (ordinal, 0.0));
     }

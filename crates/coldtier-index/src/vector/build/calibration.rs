@@ -9,9 +9,8 @@ use super::matrix::PointMatrix;
 use super::points::Points;
 use super::temperature::{ScoreHistogram, fit_temperature};
 use crate::model::Result;
-use crate::size_threshold::resolve_threshold;
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
-use crate::vector::directory::{Directory, pack_key};
+use crate::vector::directory::{ClusterRanking, Directory, pack_key};
 use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel};
 use crate::vector::simd::{Simd, iterate_set_bits};
 use crate::vector::space::add_scaled;
@@ -30,9 +29,6 @@ const DEPTH_FACTOR: f32 = 1.4;
 /// The least growth of the depth when the neighbor count doubles. This is the growth that prose
 /// needs; that of the sample queries is slower.
 const DEPTH_GROWTH_MIN: f32 = 1.19;
-
-/// Shorter codes are within a few requests, so their segment gets no [`NeighborModel`].
-const MODELED_CODES_LENGTH_MIN: usize = 5 << 20;
 
 /// The temperature of real queries, relative to that of sums and to that of rows. The first is the
 /// least that was measured, and applies where duplicates make the rows too easy.
@@ -62,7 +58,7 @@ impl SampleQuery {
 
 /// Finds the true neighbors of sample queries, and how deep a search must probe to reach them.
 pub(super) struct Calibrator {
-    /// [`QUERY_COUNT`] sums of rows and then, for a model, as many single rows.
+    /// [`QUERY_COUNT`] sums of rows and then, for the model, as many single rows.
     queries: Vec<SampleQuery>,
     bit_count: usize,
     matrix: PointMatrix,
@@ -78,9 +74,7 @@ impl Calibrator {
         center: &[f32],
     ) -> Result<Self> {
         let sum_count = if clustered.len() > DEPTH_MIN as usize { QUERY_COUNT } else { 0 };
-        let is_modeled =
-            clustered.len() * loader.bit_count / 8 >= resolve_threshold(MODELED_CODES_LENGTH_MIN);
-        let query_count = if is_modeled { 2 * sum_count } else { sum_count };
+        let query_count = 2 * sum_count;
         let all_positions = Vec::from_iter(0..clustered.len() as u32);
         let positions = select_sample(&all_positions, sum_count * TERMS_PER_QUERY);
         let (size, mut queries) = (loader.bit_count, Vec::with_capacity(query_count));
@@ -219,7 +213,8 @@ fn locate_neighbors(
 
     let mut cluster_depths = vec![0; cluster_sizes.len()];
     let (mut depth, mut histogram) = (0, ScoreHistogram::default());
-    for (index, score) in directory.rank_clusters(&directory.create_tables(&query.vector)) {
+    let scores = directory.score_clusters(&directory.create_tables(&query.vector));
+    for (index, score) in ClusterRanking::new(&scores) {
         let index = index as usize;
         depth += cluster_sizes[index];
         cluster_depths[index] = depth;

@@ -6,18 +6,22 @@ mod encoding;
 mod kmeans;
 mod loader;
 mod matrix;
+mod ordered_copy;
 mod points;
 mod shaping;
 mod subspace;
 mod temperature;
 
 use std::io::Write;
+use std::ops::Range;
 
 use self::calibration::Calibrator;
 use self::encoding::{Encoder, encode_vectors};
 use self::loader::VectorLoader;
+use self::ordered_copy::CopyOrder;
+pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use super::codes::ErrorSample;
-use super::directory::{Directory, DirectoryWriter};
+use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::Header;
 use super::space::VectorClass;
@@ -33,6 +37,26 @@ const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
 
 /// The number of clusters that are encoded, in parallel, before they are written.
 const ENCODING_BATCH_LENGTH: usize = 128;
+
+/// Shorter codes cost less than three requests, so they get no ordered copy.
+const COPIED_CODES_LENGTH_MIN: usize = 256 << 10;
+
+/// The destination of an index.
+pub(crate) trait IndexOutput: Write {
+    /// Returns the number of bytes written.
+    fn get_offset(&self) -> u64;
+
+    /// Fills `output` from `offset`. The bytes must lie within one write.
+    fn read_written(&self, offset: u64, output: &mut [u8]) -> std::io::Result<()>;
+}
+
+/// A cluster in an [`IndexOutput`].
+struct WrittenCluster {
+    positions: Range<u32>,
+    /// The bytes of its blocks.
+    codes: Range<u64>,
+    penalty: f32,
+}
 
 /// The vectors of a column. They are read several times, in any order, from several threads.
 pub(crate) trait VectorSource: Sync {
@@ -83,38 +107,53 @@ impl VectorLayout {
         &self.order
     }
 
+    /// Reports whether the column has enough codes for an ordered copy.
+    pub(crate) fn is_worth_copying(&self) -> bool {
+        let code_length = self.vector_type.dimension_count.div_ceil(8) as usize;
+        self.cluster_sizes.len() > 1
+            && self.order.len() * code_length >= resolve_threshold(COPIED_CODES_LENGTH_MIN)
+    }
+
     /// Writes the data of the index, and returns its root. `ordinals` gives the row of each source
     /// index; `None` means that the rows are stored in the order of [`Self::get_order`].
     pub(crate) fn write(
         &self,
         source: &dyn VectorSource,
         ordinals: Option<&[u32]>,
-        output: &mut dyn Write,
+        attributes: &OrderingAttributes,
+        output: &mut dyn IndexOutput,
     ) -> Result<Vec<u8>> {
-        let mut write_data = |bytes: &[u8]| output.write_all(bytes).map_err(IndexError::from);
+        let convert_error = |error: postcard::Error| IndexError::Io(error.to_string());
         let loader = VectorLoader::new(self.vector_type, source);
-        let (mut header, directory) = self.write_clusters(&loader, &mut write_data)?;
+        let (mut header, directory, clusters) = self.write_clusters(&loader, output)?;
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
-            write_data(&self.order.iter().flat_map(encode_ordinal).collect::<Vec<_>>())?;
+            output.write_all(&self.order.iter().flat_map(encode_ordinal).collect::<Vec<_>>())?;
         }
-        let mut root =
-            postcard::to_stdvec(&header).map_err(|error| IndexError::Io(error.to_string()))?;
+        let mut root = postcard::to_stdvec(&header).map_err(convert_error)?;
         if header.is_directory_in_root {
             root.extend(directory);
         } else {
-            write_data(&directory)?;
+            output.write_all(&directory)?;
+        }
+        let clustered = &self.order[..header.clustered_count as usize];
+        if let Some(mut order) = CopyOrder::compute(attributes, clustered) {
+            if header.is_directory_in_root {
+                order.count_rows(&clusters);
+            }
+            order.write_codes(&clusters, header.bit_count as usize, output)?;
+            root = postcard::to_extend(&order.layout, root).map_err(convert_error)?;
         }
         Ok(root)
     }
 
-    /// Writes the clusters, and returns their header and directory.
+    /// Writes the clusters, and returns their header, directory and locations.
     fn write_clusters(
         &self,
         loader: &VectorLoader<'_>,
-        mut write_data: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<(Header, Vec<u8>)> {
+        output: &mut dyn IndexOutput,
+    ) -> Result<(Header, Vec<u8>, Vec<WrittenCluster>)> {
         let clustered_count: u32 = self.cluster_sizes.iter().sum();
         let clustered = &self.order[..clustered_count as usize];
         let center = loader.compute_center(clustered)?;
@@ -127,6 +166,7 @@ impl VectorLayout {
             Some(*end - size..*end)
         });
         let positions: Vec<_> = positions.collect();
+        let mut clusters = Vec::with_capacity(positions.len());
         for batch in positions.chunks(ENCODING_BATCH_LENGTH) {
             let results = loader.parallelism.map_items(batch, |positions| {
                 let indexes = &clustered[positions.start as usize..positions.end as usize];
@@ -135,9 +175,12 @@ impl VectorLayout {
                 let cluster = encode_vectors(&mut vectors, &encoder);
                 Ok::<_, IndexError>((cluster, matches))
             });
-            for result in results {
+            for (result, positions) in results.into_iter().zip(batch.iter().cloned()) {
                 let (cluster, matches) = result?;
-                write_data(&cluster.bytes)?;
+                output.write_all(&cluster.bytes)?;
+                let length = split_cluster(&cluster.bytes, encoder.size.dimension_count).1.len();
+                let codes = output.get_offset() - length as u64..output.get_offset();
+                clusters.push(WrittenCluster { positions, codes, penalty: cluster.penalty });
                 let code = cluster.centroid_code.as_ref();
                 directory.add_cluster(cluster.row_count, &cluster.centroid, code, cluster.penalty);
                 calibrator.add_matches(matches);
@@ -164,6 +207,6 @@ impl VectorLayout {
             center,
             error_sample: ErrorSample::new(&errors),
         };
-        Ok((header, directory))
+        Ok((header, directory, clusters))
     }
 }

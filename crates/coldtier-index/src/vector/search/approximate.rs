@@ -1,8 +1,10 @@
 //! Selects candidates from the codes of all segments together, and reranks them.
 
-use super::candidates::CandidateCollector;
-use super::column::MatchingRows;
-use super::probe::probe_clusters;
+use super::candidates::{Candidate, CandidateCollector};
+use super::column::{Column, MatchingRows};
+use super::probe::Probe;
+use super::rerank::select_rerank_rows;
+use super::selection::MatchCounts;
 use super::truncation::{EXTRA_DISTANCE_COUNT, are_distances_truncated};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::Result;
@@ -19,9 +21,8 @@ const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 
 /// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
-/// hold neighbors, so the bounds are widened. Behind an opposing filter, their number rises faster.
-const DENSE_CANDIDATE_RATIO: usize = 40;
-const OPPOSED_DENSE_CANDIDATE_RATIO: usize = 10;
+/// hold neighbors, so the bounds are widened.
+const DENSE_CANDIDATE_RATIO: usize = 6;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
@@ -49,178 +50,200 @@ const TIE_ERROR_COUNT: f32 = 5.0;
 /// The rounding error of an estimated distance, relative to it and to the query's norm.
 const ROUNDING_ERROR_RATIO: f32 = 1e-5;
 
-/// The parameters of one selection of candidates.
-struct Pass {
-    /// The number of neighbors for which clusters and candidates are chosen.
-    neighbor_count: usize,
-    /// The distance between an estimate and its bounds, in standard errors.
-    error_count: f32,
-    /// A known upper bound of the squared distance of the last neighbor.
-    threshold: f32,
-    /// Whether the probe may omit isolated clusters.
-    may_drop_clusters: bool,
-    /// Whether every row that may be within `threshold` is a candidate.
-    is_unlimited: bool,
+/// Reads the codes of a filtered search in the filter's own round, if the root can choose them.
+pub(super) async fn probe_by_bounds<'a>(
+    column: &Column<'a>,
+    search: &VectorSearch<'_>,
+    query: &[f32],
+) -> Result<Option<Probe<'a>>> {
+    let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_sufficient) else {
+        return Ok(None);
+    };
+    let live_mask = (!copy.is_preferred).then(|| column.get_live_mask()).flatten();
+    let counts = MatchCounts::Bounded(&copy.bounds, live_mask.as_ref());
+    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+    Probe::read(column, counts, query, neighbor_count, true).await.map(Some)
 }
 
-/// The outcome of one selection of candidates.
-struct Candidates {
-    /// The positions to score exactly in each segment.
-    positions: Vec<Vec<u32>>,
-    /// The number of those that codes selected. The others are scored whatever their distance.
-    candidate_count: usize,
+/// A search whose matches are known.
+pub(super) struct ApproximateSearch<'a> {
+    pub(super) rows: &'a [MatchingRows<'a>],
+    pub(super) search: &'a VectorSearch<'a>,
+    /// The normalized query.
+    pub(super) query: &'a [f32],
+    pub(super) is_filtered: bool,
+}
+
+/// The probe of each column that has one.
+type Probes<'a> = Vec<Option<Probe<'a>>>;
+
+impl<'a> ApproximateSearch<'a> {
+    /// Returns the nearest rows and their ties, zero vectors excepted. `probes` are the results of
+    /// [`probe_by_bounds`], if there is a filter.
+    pub(super) async fn find_neighbors(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
+        let Self { rows, search, query, .. } = *self;
+        let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
+        if match_count / 2 <= search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN) {
+            let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
+            return score_positions(rows, positions.collect(), search).await;
+        }
+        let mut neighbors = self.find_nearest(probes).await?;
+        let mut probed_count = 0;
+        while let Some(first_tie) = neighbors.iter().nth_back(SCATTERED_TIE_COUNT_MIN - 1)
+            && neighbors.last().is_some_and(|last| last.distance == first_tie.distance)
+            && 2 * neighbors.len() > probed_count
+        {
+            probed_count = TIE_GROWTH_FACTOR * neighbors.len();
+            let distance = convert_to_squared_distance(search.metric, first_tie.distance).sqrt();
+            let query_norm = Simd::detect().compute_dot_product(query, query).sqrt();
+            let threshold = (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2);
+            let collector = CandidateCollector::new(usize::MAX, TIE_ERROR_COUNT, threshold);
+            neighbors = self.extend_neighbors(neighbors, probed_count, collector).await?;
+        }
+        Ok(neighbors)
+    }
+
+    /// Returns the nearest rows, in one pass or two.
+    ///
+    /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
+    /// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
+    /// largest errors. The exact distances then refute its threshold, and give a second pass a true
+    /// one. Ranges of keys cannot express such a filter, so a search by their bounds takes one pass.
+    async fn find_nearest(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
+        let Self { rows, search, .. } = *self;
+        let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+        let may_have_cutoff = self.is_filtered && probes.iter().all(Option::is_none);
+        let probes = self.complete_probes(probes, neighbor_count, true).await?;
+        let oppositions = probes.iter().flatten().map(|probe| probe.opposition);
+        let is_opposed = oppositions.clone().any(|opposition| opposition.is_opposed);
+        let temperature =
+            oppositions.filter_map(|opposition| opposition.temperature).reduce(f32::max);
+
+        let scan_codes = |error_count| {
+            self.scan_probes(
+                &probes,
+                CandidateCollector::new(neighbor_count, error_count, f32::INFINITY),
+            )
+        };
+        let mut scan = scan_codes(FIRST_PASS_ERROR_COUNT);
+        let candidate_ratio = scan.candidates.len() / neighbor_count;
+        if candidate_ratio >= DENSE_CANDIDATE_RATIO {
+            scan = scan_codes(DENSE_ERROR_COUNT);
+        }
+        drop(probes);
+        let has_many_candidates = candidate_ratio >= SECOND_PASS_CANDIDATE_RATIO_MIN;
+        let threshold = scan.threshold;
+        scan.candidates = select_rerank_rows(rows, scan.candidates, neighbor_count);
+        if !may_have_cutoff {
+            return score_positions(rows, scan.into_positions(), search).await;
+        }
+
+        let extended_search =
+            VectorSearch { top_k: neighbor_count + EXTRA_DISTANCE_COUNT, ..*search };
+        let mut neighbors = score_positions(rows, scan.into_positions(), &extended_search).await?;
+        let squared_distances: Vec<_> = neighbors
+            .iter()
+            .map(|n| convert_to_squared_distance(search.metric, n.distance))
+            .collect();
+        retain_nearest(&mut neighbors, search.top_k);
+        let get_squared_distance =
+            |rank: usize| squared_distances.get(rank).copied().unwrap_or(0.0);
+        // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
+        let last_rank = neighbors.len().saturating_sub(1);
+        let tested_rank = if is_opposed { last_rank } else { last_rank / 2 };
+        let is_refuted = has_many_candidates && get_squared_distance(tested_rank) > threshold;
+        let default_temperature = DEFAULT_TEMPERATURE_RATIO * get_squared_distance(last_rank);
+        let temperature = temperature.or(has_many_candidates.then_some(default_temperature));
+        let is_truncated = is_opposed
+            && temperature.is_some_and(|temperature| {
+                are_distances_truncated(&squared_distances, search.top_k, temperature)
+            });
+        if !(is_refuted || is_truncated) {
+            return Ok(neighbors);
+        }
+
+        let probed_count = if is_refuted {
+            SECOND_PASS_NEIGHBOR_COUNT
+        } else {
+            SECOND_PASS_NEIGHBOR_COUNT.min(neighbor_count * TRUNCATED_NEIGHBOR_FACTOR)
+        };
+        let (probed_count, threshold) =
+            (probed_count.max(neighbor_count), get_squared_distance(last_rank));
+        let collector = CandidateCollector::new(probed_count, SECOND_PASS_ERROR_COUNT, threshold);
+        self.extend_neighbors(neighbors, probed_count, collector).await
+    }
+
+    /// Returns the nearest of `neighbors` and of what `collector` finds in a probe for `probed_count`.
+    async fn extend_neighbors(
+        &self,
+        mut neighbors: Vec<Neighbor>,
+        probed_count: usize,
+        collector: CandidateCollector,
+    ) -> Result<Vec<Neighbor>> {
+        let probes = self.complete_probes(Vec::new(), probed_count, false).await?;
+        let positions = self.scan_probes(&probes, collector).into_positions();
+        drop(probes);
+        // The collector may reject an earlier row, whose distance is the threshold itself.
+        neighbors.extend(score_positions(self.rows, positions, self.search).await?);
+        retain_nearest(&mut neighbors, usize::MAX);
+        neighbors.dedup();
+        retain_nearest(&mut neighbors, self.search.top_k);
+        Ok(neighbors)
+    }
+
+    /// Probes the columns that have matches, but no element of `probes`.
+    async fn complete_probes(
+        &self,
+        mut probes: Probes<'a>,
+        neighbor_count: usize,
+        may_drop_clusters: bool,
+    ) -> Result<Probes<'a>> {
+        probes.resize_with(self.rows.len(), || None);
+        let mut reads = Vec::with_capacity(probes.len());
+        for (rows, probe) in self.rows.iter().zip(probes) {
+            reads.push(async move {
+                if probe.is_some() || rows.count_clustered_matches() == 0 {
+                    return Ok(probe);
+                }
+                let counts = MatchCounts::Exact(rows);
+                Probe::read(rows.column, counts, self.query, neighbor_count, may_drop_clusters)
+                    .await
+                    .map(Some)
+            });
+        }
+        try_join_all(reads).await
+    }
+
+    /// Scans all segments against the threshold of one `collector`.
+    fn scan_probes(&self, probes: &Probes<'a>, mut collector: CandidateCollector) -> Scan {
+        let mut unscanned = Vec::with_capacity(probes.len());
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            let mut positions =
+                rows.list_scored_positions(rows.column.index.header.clustered_count);
+            if let Some(probe) = probe {
+                positions.extend(probe.scan_codes(rows, column_index, &mut collector));
+            }
+            unscanned.push(positions);
+        }
+        let (candidates, threshold) = collector.finish();
+        Scan { unscanned, candidates, threshold }
+    }
+}
+
+/// The rows to score exactly.
+struct Scan {
+    /// The positions of each column that are scored whatever their distance.
+    unscanned: Vec<Vec<u32>>,
+    candidates: Vec<Candidate>,
     /// The estimated upper bound of the squared distance of the last neighbor.
     threshold: f32,
-    /// Whether the filter excludes rows near the query in particular.
-    is_opposed: bool,
-    /// The highest temperature that a probe reports.
-    temperature: Option<f32>,
 }
 
-/// Returns the nearest rows to the normalized `query` and their ties, zero vectors excepted.
-pub(super) async fn search_approximately(
-    rows: &[MatchingRows<'_>],
-    search: &VectorSearch<'_>,
-    query: &[f32],
-) -> Result<Vec<Neighbor>> {
-    let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
-    if match_count / 2 <= search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN) {
-        let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
-        return score_positions(rows, positions.collect(), search).await;
-    }
-    let mut neighbors = find_nearest(rows, search, query).await?;
-    let mut probed_count = 0;
-    while let Some(first_tie) = neighbors.iter().nth_back(SCATTERED_TIE_COUNT_MIN - 1)
-        && neighbors.last().is_some_and(|last| last.distance == first_tie.distance)
-        && 2 * neighbors.len() > probed_count
-    {
-        probed_count = TIE_GROWTH_FACTOR * neighbors.len();
-        let distance = convert_to_squared_distance(search.metric, first_tie.distance).sqrt();
-        let query_norm = Simd::detect().compute_dot_product(query, query).sqrt();
-        let pass = Pass {
-            neighbor_count: probed_count,
-            error_count: TIE_ERROR_COUNT,
-            threshold: (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2),
-            may_drop_clusters: false,
-            is_unlimited: true,
-        };
-        neighbors = extend_neighbors(rows, search, query, &pass, neighbors).await?;
-    }
-    Ok(neighbors)
-}
-
-/// Returns the nearest rows, in one pass or two.
-///
-/// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
-/// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
-/// largest errors. The exact distances then refute its threshold, and give a second pass a true one.
-async fn find_nearest(
-    rows: &[MatchingRows<'_>],
-    search: &VectorSearch<'_>,
-    query: &[f32],
-) -> Result<Vec<Neighbor>> {
-    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-    let pass = Pass {
-        neighbor_count,
-        error_count: FIRST_PASS_ERROR_COUNT,
-        threshold: f32::INFINITY,
-        may_drop_clusters: true,
-        is_unlimited: false,
-    };
-    let mut candidates = select_candidates(rows, query, &pass).await?;
-    let dense_ratio =
-        if candidates.is_opposed { OPPOSED_DENSE_CANDIDATE_RATIO } else { DENSE_CANDIDATE_RATIO };
-    if candidates.candidate_count / dense_ratio >= neighbor_count {
-        let pass = Pass { error_count: DENSE_ERROR_COUNT, ..pass };
-        candidates = select_candidates(rows, query, &pass).await?;
-    }
-    let Candidates { positions, candidate_count, threshold, is_opposed, temperature } = candidates;
-    let extended_search = VectorSearch { top_k: neighbor_count + EXTRA_DISTANCE_COUNT, ..*search };
-    let mut neighbors = score_positions(rows, positions, &extended_search).await?;
-    let squared_distances: Vec<_> =
-        neighbors.iter().map(|n| convert_to_squared_distance(search.metric, n.distance)).collect();
-    retain_nearest(&mut neighbors, search.top_k);
-    let get_squared_distance = |rank: usize| squared_distances.get(rank).copied().unwrap_or(0.0);
-    let has_many_candidates = candidate_count / SECOND_PASS_CANDIDATE_RATIO_MIN >= neighbor_count;
-    // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
-    let last_rank = neighbors.len().saturating_sub(1);
-    let tested_rank = if is_opposed { last_rank } else { last_rank / 2 };
-    let is_refuted = has_many_candidates && get_squared_distance(tested_rank) > threshold;
-    let default_temperature = DEFAULT_TEMPERATURE_RATIO * get_squared_distance(last_rank);
-    let temperature = temperature.or(has_many_candidates.then_some(default_temperature));
-    let is_truncated = is_opposed
-        && temperature.is_some_and(|temperature| {
-            are_distances_truncated(&squared_distances, search.top_k, temperature)
-        });
-    if !(is_refuted || is_truncated) {
-        return Ok(neighbors);
-    }
-
-    let second_pass_count = if is_refuted {
-        SECOND_PASS_NEIGHBOR_COUNT
-    } else {
-        SECOND_PASS_NEIGHBOR_COUNT.min(neighbor_count * TRUNCATED_NEIGHBOR_FACTOR)
-    };
-    let pass = Pass {
-        neighbor_count: neighbor_count.max(second_pass_count),
-        error_count: SECOND_PASS_ERROR_COUNT,
-        threshold: get_squared_distance(last_rank),
-        may_drop_clusters: false,
-        is_unlimited: false,
-    };
-    extend_neighbors(rows, search, query, &pass, neighbors).await
-}
-
-/// Returns the nearest of `neighbors` and of the candidates of a further `pass`.
-async fn extend_neighbors(
-    rows: &[MatchingRows<'_>],
-    search: &VectorSearch<'_>,
-    query: &[f32],
-    pass: &Pass,
-    mut neighbors: Vec<Neighbor>,
-) -> Result<Vec<Neighbor>> {
-    let positions = select_candidates(rows, query, pass).await?.positions;
-    // The pass may reject an earlier row, whose distance is the threshold itself.
-    neighbors.extend(score_positions(rows, positions, search).await?);
-    retain_nearest(&mut neighbors, usize::MAX);
-    neighbors.dedup();
-    retain_nearest(&mut neighbors, search.top_k);
-    Ok(neighbors)
-}
-
-/// Scans all segments against one threshold.
-async fn select_candidates(
-    rows: &[MatchingRows<'_>],
-    query: &[f32],
-    pass: &Pass,
-) -> Result<Candidates> {
-    let probes = try_join_all(rows.iter().map(|rows| async move {
-        if rows.count_clustered_matches() == 0 {
-            return Ok(None);
+impl Scan {
+    fn into_positions(mut self) -> Vec<Vec<u32>> {
+        for candidate in self.candidates {
+            self.unscanned[candidate.column_index as usize].push(candidate.position);
         }
-        probe_clusters(rows, query, pass.neighbor_count, pass.may_drop_clusters).await.map(Some)
-    }))
-    .await?;
-
-    let is_opposed = probes.iter().flatten().any(|probe| probe.is_opposed);
-    let temperature =
-        probes.iter().flatten().filter_map(|probe| probe.temperature).reduce(f32::max);
-    let collected_count = if pass.is_unlimited { usize::MAX } else { pass.neighbor_count };
-    let mut collector = CandidateCollector::new(collected_count, pass.threshold);
-    let mut positions = Vec::with_capacity(rows.len());
-    for (column_index, (rows, probe)) in rows.iter().zip(probes).enumerate() {
-        let mut unscanned = rows.list_scored_positions(rows.column.index.header.clustered_count);
-        if let Some(probe) = probe {
-            probe.scan_clusters(rows, column_index as u32, pass.error_count, &mut collector);
-            unscanned.extend(probe.direct_positions);
-        }
-        positions.push(unscanned);
+        self.unscanned
     }
-    let candidates = collector.trim_candidates();
-    let candidate_count = candidates.len();
-    for candidate in candidates {
-        positions[candidate.column_index as usize].push(candidate.position);
-    }
-    let threshold = collector.get_threshold();
-    Ok(Candidates { positions, candidate_count, threshold, is_opposed, temperature })
 }

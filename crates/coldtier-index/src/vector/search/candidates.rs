@@ -11,6 +11,9 @@ const EXTRA_CANDIDATE_COUNT_MAX: usize = 4096;
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub(super) lower_bound: f32,
+    /// The estimated squared distance, and its standard error.
+    pub(super) estimate: f32,
+    pub(super) error: f32,
     pub(super) column_index: u32,
     pub(super) position: u32,
 }
@@ -19,6 +22,8 @@ pub(super) struct Candidate {
 pub(super) struct CandidateCollector {
     neighbor_count: usize,
     candidate_count_max: usize,
+    /// The distance between an estimate and its bounds, in standard errors.
+    error_count: f32,
     /// The smallest upper bounds, as bits: they are not negative, so they order alike.
     upper_bounds: BinaryHeap<u32>,
     threshold: f32,
@@ -26,14 +31,19 @@ pub(super) struct CandidateCollector {
 }
 
 impl CandidateCollector {
-    pub(super) fn new(neighbor_count: usize, threshold: f32) -> Self {
+    pub(super) fn new(neighbor_count: usize, error_count: f32, threshold: f32) -> Self {
         Self {
             neighbor_count,
             candidate_count_max: neighbor_count.min(1 << 28) * 4 + EXTRA_CANDIDATE_COUNT_MAX,
+            error_count,
             upper_bounds: BinaryHeap::with_capacity(neighbor_count.min(1024)),
             threshold,
             candidates: Vec::with_capacity(256),
         }
+    }
+
+    pub(super) fn get_error_count(&self) -> f32 {
+        self.error_count
     }
 
     /// Returns the greatest lower bound that a candidate can have.
@@ -41,7 +51,8 @@ impl CandidateCollector {
         self.threshold
     }
 
-    pub(super) fn add_candidate(&mut self, candidate: Candidate, upper_bound: f32) {
+    pub(super) fn add_candidate(&mut self, candidate: Candidate) {
+        let upper_bound = candidate.estimate + self.error_count * candidate.error;
         self.candidates.push(candidate);
         if upper_bound < self.threshold {
             let bits = upper_bound.max(f32::MIN_POSITIVE).to_bits();
@@ -61,8 +72,14 @@ impl CandidateCollector {
         }
     }
 
-    /// Drops the rows that later ones displaced, and returns the rest.
-    pub(super) fn trim_candidates(&mut self) -> &[Candidate] {
+    /// Returns the candidates and their threshold.
+    pub(super) fn finish(mut self) -> (Vec<Candidate>, f32) {
+        self.trim_candidates();
+        (self.candidates, self.threshold)
+    }
+
+    /// Drops the rows that later ones displaced.
+    fn trim_candidates(&mut self) {
         self.candidates.retain(|candidate| candidate.lower_bound <= self.threshold);
         if self.candidates.len() > self.candidate_count_max {
             let get_key =
@@ -72,6 +89,5 @@ impl CandidateCollector {
             self.threshold = first_dropped.lower_bound;
             self.candidates.truncate(self.candidate_count_max);
         }
-        &self.candidates
     }
 }

@@ -5,31 +5,41 @@ use std::ops::Range;
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 
+use super::copy_plan::CopyPlan;
+use super::extents::REQUEST_COST;
 use super::mask::BitMask;
 use super::{Neighbor, VectorSearch, retain_nearest};
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
-use crate::plan::{Reader, SegmentReader};
+use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
+use crate::vector::key_filter::KeyFilter;
 use crate::vector::simd::prefetch_bytes;
 
 /// Codes up to this length, about 100,000 rows of 768 dimensions, are requested whole when that
 /// saves a round: over a few connections they take less time than the round would.
-const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
+pub(super) const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
 
 /// In a larger segment, up to this many matches may be scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
 
-#[derive(Clone, Copy)]
+/// Beyond this length of the codes, the cost of a request grows with its square root, as the storage
+/// planner raises it for a round of many requests.
+const FIXED_COST_CODES_LENGTH_MAX: f32 = 6e6;
+
 pub(super) struct Column<'a> {
     pub(super) segment_index: usize,
     pub(super) index: &'a VectorIndex,
     /// The number of final positions whose distance is known to be that of a zero vector.
     zero_count: u32,
-    /// Whether some segment of the snapshot has too many codes to request them whole. Requesting
-    /// those of the others would then save no round.
-    pub(super) is_in_large_snapshot: bool,
+    /// Whether all clusters are requested beside the filter. That saves a round only if every
+    /// segment then has its codes.
+    pub(super) is_speculative: bool,
+    /// Whether the rows are in the head or read whole.
+    pub(super) are_rows_free: bool,
+    /// With a filter, in a segment that has an ordered copy.
+    pub(super) copy: Option<CopyPlan<'a>>,
     live: &'a LiveSegment,
     reader: &'a Reader,
 }
@@ -40,7 +50,9 @@ impl<'a> Column<'a> {
         snapshot: &'a Snapshot,
         reader: &'a Reader,
         search: &VectorSearch<'_>,
+        filter: Option<&KeyFilter>,
     ) -> Result<Vec<Self>> {
+        let is_read_whole = snapshot.is_read_whole();
         let mut columns = Vec::with_capacity(snapshot.segments.len());
         for (segment_index, live) in snapshot.segments.iter().enumerate() {
             let Some(index) = live.segment.get_vector_index(search.attribute_id) else { continue };
@@ -60,18 +72,28 @@ impl<'a> Column<'a> {
             }
             let is_cosine = search.metric == DistanceMetric::CosineDistance;
             let zero_count = if is_cosine { index.header.zero_count } else { 0 };
-            let is_in_large_snapshot = false;
-            columns.push(Self {
+            let is_inline = matches!(live.segment.get_location(), DataLocation::Inline(_));
+            let mut column = Self {
                 segment_index,
                 index,
                 zero_count,
-                is_in_large_snapshot,
+                is_speculative: false,
+                are_rows_free: is_read_whole || is_inline,
+                copy: None,
                 live,
                 reader,
-            });
+            };
+            column.copy = filter.and_then(|f| CopyPlan::new(index, f, column.get_request_cost()));
+            columns.push(column);
         }
-        let is_large = !columns.iter().all(Self::has_few_codes);
-        columns.iter_mut().for_each(|column| column.is_in_large_snapshot = is_large);
+        if columns.iter().all(|column| column.has_few_codes() || column.is_planned_from_root()) {
+            for column in &mut columns {
+                let awaits_ordinals =
+                    column.index.header.has_ordinals && !column.live.deleted.is_empty();
+                column.is_speculative =
+                    (filter.is_some() || awaits_ordinals) && !column.is_planned_from_root();
+            }
+        }
         Ok(columns)
     }
 
@@ -80,8 +102,40 @@ impl<'a> Column<'a> {
     }
 
     fn has_few_codes(&self) -> bool {
-        let range = self.index.get_clusters_range();
-        range.end - range.start <= SPECULATIVE_CODES_LENGTH_MAX
+        self.index.get_clusters_length() <= SPECULATIVE_CODES_LENGTH_MAX
+    }
+
+    /// Reports whether the codes of a filtered search are chosen without the filter's bytes.
+    pub(super) fn is_planned_from_root(&self) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.is_sufficient)
+    }
+
+    /// Returns the unneeded bytes that cost as much as one more request.
+    pub(super) fn get_request_cost(&self) -> f32 {
+        let ratio = self.index.get_clusters_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
+        REQUEST_COST * ratio.max(1.0).sqrt()
+    }
+
+    /// Returns about the bytes of the row of `position`. In a further column, no two are near.
+    pub(super) fn estimate_row_range(&self, position: u32) -> Range<u64> {
+        let size = self.live.segment.get_mean_row_size();
+        let spacing =
+            if self.index.header.has_ordinals { self.get_request_cost() as u64 } else { 0 };
+        let start = u64::from(position) * (size + spacing);
+        start..start + size
+    }
+
+    /// Returns the live positions, unless that is all of them or they need a read.
+    pub(super) fn get_live_mask(&self) -> Option<BitMask> {
+        self.live
+            .get_live_rows()
+            .filter(|_| !self.index.header.has_ordinals)
+            .map(BitMask::from_bit_set)
+    }
+
+    /// Returns the share of the segment's rows that are live.
+    pub(super) fn get_live_share(&self) -> f32 {
+        1.0 - self.live.deleted.len() as f32 / self.live.segment.get_row_count() as f32
     }
 
     /// Adds to the next round what the search will probably need once its matches are known.
@@ -91,7 +145,7 @@ impl<'a> Column<'a> {
         if is_approximate && let Some(range) = self.index.get_directory_range() {
             request_uncached_range(data, range);
         }
-        if is_approximate && !self.is_in_large_snapshot {
+        if is_approximate && self.is_speculative {
             request_uncached_range(data, self.index.get_clusters_range());
         }
     }
@@ -133,6 +187,10 @@ impl MatchingRows<'_> {
     /// Returns the position of the first zero vector.
     pub(super) fn get_zero_start(&self) -> u32 {
         self.column.index.get_vector_count() - self.column.zero_count
+    }
+
+    pub(super) fn is_match(&self, position: u32) -> bool {
+        self.mask.as_ref().is_none_or(|mask| mask.get_block_bits(position) & 1 == 1)
     }
 
     pub(super) fn count_matches(&self, positions: Range<u32>) -> usize {

@@ -1,71 +1,77 @@
-//! Drops the clusters that are not worth their reads.
+//! Chooses the clusters, or the rows, whose expected neighbors are worth their reads.
 //!
-//! In a large segment, the clusters at the end of a probe rarely hold a neighbor, and many lie far
-//! from the others, so that each costs a storage request. See `journal/cold-queries.md`.
+//! An item beside another costs its bytes, and an isolated one a storage request too. See
+//! `journal/selection-by-value.md`.
 
 use std::ops::Range;
 
-use super::selection::RankedCluster;
-
-/// The unneeded bytes that cost as much as one more request.
-const REQUEST_COST: f64 = 1e6;
+/// The unneeded bytes that cost as much as one more request, as in the storage planner.
+pub(super) const REQUEST_COST: f32 = 100e3;
 
 /// The factor by which the worth of the weight rises until little enough of it is dropped.
-const WORTH_FACTOR: f64 = 1.5;
-const ATTEMPT_COUNT_MAX: i32 = 12;
+const WORTH_FACTOR: f32 = 1.4;
+const ATTEMPT_COUNT_MAX: usize = 16;
 
-/// Keeps those of `clusters` that lie in extents that are worth their cost at `bytes_per_weight`,
-/// or at a higher rate if that would drop more than `dropped_weight_max`.
-pub(super) fn retain_cheap_clusters(
-    clusters: &mut Vec<RankedCluster>,
-    bytes_per_weight: f64,
-    dropped_weight_max: f32,
-) {
-    let mut stored: Vec<_> = clusters
-        .iter()
-        .enumerate()
-        .map(|(rank, cluster)| StoredCluster {
-            rank,
-            bytes: cluster.bytes.clone(),
-            weight: cluster.weight,
-        })
-        .collect();
-    stored.sort_unstable_by_key(|cluster| cluster.bytes.start);
-    for attempt in 0..ATTEMPT_COUNT_MAX {
-        let selection = select_extents(&stored, bytes_per_weight * WORTH_FACTOR.powi(attempt));
-        let dropped = stored.iter().filter(|cluster| !selection[cluster.rank]);
-        if dropped.map(|cluster| cluster.weight).sum::<f32>() <= dropped_weight_max {
-            let mut is_kept = selection.into_iter();
-            return clusters.retain(|_| is_kept.next() == Some(true));
+/// A range that may be read.
+#[derive(Clone)]
+pub(super) struct WeightedRange {
+    pub(super) bytes: Range<u64>,
+    /// Proportional to its expected neighbors, or infinite if it may not be dropped.
+    pub(super) weight: f32,
+}
+
+/// The terms of a choice, in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Prices {
+    pub(super) request_cost: f32,
+    pub(super) bytes_per_weight: f32,
+    /// `bytes_per_weight` rises until no more than this is dropped.
+    pub(super) dropped_weight_max: f32,
+}
+
+/// Returns the cost in bytes of reading the ascending `ranges`.
+pub(super) fn compute_read_cost<'a>(
+    ranges: impl IntoIterator<Item = &'a Range<u64>>,
+    request_cost: f32,
+) -> f32 {
+    let mut previous_end = None;
+    let compute_cost = |range: &Range<u64>| {
+        let gap = previous_end.replace(range.end).map(|end| range.start.saturating_sub(end) as f32);
+        gap.map_or(request_cost, |gap| gap.min(request_cost)) + (range.end - range.start) as f32
+    };
+    ranges.into_iter().map(compute_cost).sum()
+}
+
+/// Reports for each of the ascending `ranges` whether it is in an extent that is worth its cost.
+pub(super) fn select_ranges(ranges: &[WeightedRange], mut prices: Prices) -> Vec<bool> {
+    for _ in 0..ATTEMPT_COUNT_MAX {
+        let selection = select_extents(ranges, prices);
+        let dropped = ranges.iter().zip(&selection).filter(|(_, is_read)| !**is_read);
+        if dropped.map(|(range, _)| range.weight).sum::<f32>() <= prices.dropped_weight_max {
+            return selection;
         }
+        prices.bytes_per_weight *= WORTH_FACTOR;
     }
+    vec![true; ranges.len()]
 }
 
-/// A cluster in stored order.
-struct StoredCluster {
-    rank: usize,
-    bytes: Range<u64>,
-    weight: f32,
-}
-
-/// Returns, by rank, whether a cluster is in the extents that minimize the sum of their bytes, their
-/// requests and the dropped weight.
-fn select_extents(clusters: &[StoredCluster], bytes_per_weight: f64) -> Vec<bool> {
-    // The least costs so far if the last cluster is dropped, and if it is read.
-    let (mut dropped_cost, mut read_cost, mut previous_end) = (0.0f64, f64::INFINITY, 0);
-    // For each cluster and each of those cases, whether the previous cluster is read.
-    let mut predecessors = Vec::with_capacity(clusters.len());
-    for StoredCluster { bytes, weight, .. } in clusters {
-        let gap_cost = (bytes.start.saturating_sub(previous_end) as f64).min(REQUEST_COST);
-        let (continued_cost, opened_cost) = (read_cost + gap_cost, dropped_cost + REQUEST_COST);
-        predecessors.push([read_cost < dropped_cost, continued_cost < opened_cost]);
-        dropped_cost = dropped_cost.min(read_cost) + f64::from(*weight) * bytes_per_weight;
-        read_cost = continued_cost.min(opened_cost) + (bytes.end - bytes.start) as f64;
+/// Returns the selection that minimizes the sum of its bytes, its requests and the dropped weight.
+fn select_extents(ranges: &[WeightedRange], prices: Prices) -> Vec<bool> {
+    let Prices { request_cost, bytes_per_weight, .. } = prices;
+    // The least cost so far if the last range is read, minus that if it is dropped.
+    let (mut surplus, mut previous_end) = (f32::INFINITY, 0);
+    // For each range, whether the previous one is read if this one is dropped, and if it is read.
+    let mut predecessors = Vec::with_capacity(ranges.len());
+    for WeightedRange { bytes, weight } in ranges {
+        let gap_cost = (bytes.start.saturating_sub(previous_end) as f32).min(request_cost);
+        predecessors.push([surplus < 0.0, surplus + gap_cost < request_cost]);
+        let opening_cost = (surplus.max(0.0) + gap_cost).min(request_cost);
+        surplus = opening_cost + (bytes.end - bytes.start) as f32 - weight * bytes_per_weight;
         previous_end = bytes.end;
     }
-    let (mut selection, mut is_read) = (vec![false; clusters.len()], read_cost < dropped_cost);
-    for (cluster, predecessor) in clusters.iter().zip(predecessors).rev() {
-        selection[cluster.rank] = is_read;
+    let (mut selection, mut is_read) = (vec![false; ranges.len()], surplus < 0.0);
+    for (is_selected, predecessor) in selection.iter_mut().zip(predecessors).rev() {
+        *is_selected = is_read;
         is_read = predecessor[usize::from(is_read)];
     }
     selection
@@ -77,14 +83,21 @@ mod tests {
 
     /// Returns the ranks that remain of 100 clusters of 16 KiB, whose weights fall by 5% a rank.
     fn list_kept_ranks(locate_cluster: fn(u32) -> u32, dropped_weight_max: f32) -> Vec<u32> {
-        let create_cluster = |rank| {
+        let create_range = |&rank: &u32| {
             let start = u64::from(locate_cluster(rank)) << 14;
-            let weight = 0.05 * 0.95f32.powi(rank as i32);
-            RankedCluster { positions: rank..rank + 1, bytes: start..start + (1 << 14), weight }
+            WeightedRange {
+                bytes: start..start + (1 << 14),
+                weight: 0.05 * 0.95f32.powi(rank as i32),
+            }
         };
-        let mut clusters: Vec<_> = (0..100).map(create_cluster).collect();
-        retain_cheap_clusters(&mut clusters, 1e8, dropped_weight_max);
-        clusters.iter().map(|cluster| cluster.positions.start).collect()
+        let mut ranks = Vec::from_iter(0..100);
+        ranks.sort_by_key(|&rank| locate_cluster(rank));
+        let ranges: Vec<_> = ranks.iter().map(create_range).collect();
+        let prices = Prices { request_cost: 1e6, bytes_per_weight: 1e8, dropped_weight_max };
+        let mut is_kept = select_ranges(&ranges, prices).into_iter();
+        ranks.retain(|_| is_kept.next() == Some(true));
+        ranks.sort_unstable();
+        ranks
     }
 
     #[test]

@@ -3,27 +3,32 @@
 //! | Round | Reads |
 //! |---|---|
 //! | first | the filter's bytes, and directories that are not in the root |
-//! | next, or first if the codes are few or nothing precedes them | the probed clusters |
+//! | next, or first if the root suffices to choose them | the codes |
 //! | last | the rows whose estimates, within their error, may be among the nearest |
 
 mod approximate;
 mod candidates;
+mod cluster_scan;
 mod column;
+mod copy_plan;
+mod copy_scan;
 mod extents;
 mod mask;
+mod prepared;
 mod probe;
+mod rerank;
 mod selection;
 mod truncation;
 
-use std::future::Future;
-use std::pin::pin;
 use std::task::Poll;
 
 use fixedbitset::FixedBitSet;
+use futures::future::BoxFuture;
 
-use self::approximate::search_approximately;
+use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
 use super::distance::ZERO_VECTOR_DISTANCE;
+use super::key_filter::KeyFilter;
 use super::space::{VectorClass, normalize_vector};
 use crate::model::{AttributeId, DistanceMetric, Result};
 use crate::plan::{Reader, try_join_all};
@@ -55,30 +60,45 @@ pub struct Neighbor {
     pub distance: f64,
 }
 
+/// A filter's key ranges, and the future of its live matches in each segment.
+type PendingFilter<'a> = (&'a KeyFilter, BoxFuture<'a, Result<Vec<FixedBitSet>>>);
+
 /// Returns the `top_k` nearest live rows, nearest first, and every further row that ties with the
-/// last. `filter` yields the live matches of each segment, or `None` to match all live rows; its
-/// reads share a round with those of the search.
+/// last.
 pub async fn search_vectors(
     snapshot: &Snapshot,
     reader: &Reader,
     search: &VectorSearch<'_>,
-    filter: impl Future<Output = Result<Option<Vec<FixedBitSet>>>>,
 ) -> Result<Vec<Neighbor>> {
-    let columns = Column::open_all(snapshot, reader, search)?;
+    search_filtered_vectors(snapshot, reader, search, None).await
+}
+
+/// Like [`search_vectors`], among the matches of `filter`, whose reads share a round with its own.
+pub(crate) async fn search_filtered_vectors(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    search: &VectorSearch<'_>,
+    filter: Option<PendingFilter<'_>>,
+) -> Result<Vec<Neighbor>> {
+    let (key_filter, matches) = filter.unzip();
+    let columns = Column::open_all(snapshot, reader, search, key_filter)?;
     let mut query = search.vector.to_vec();
     let query_class = normalize_vector(search.metric, &mut query);
     let is_approximate = !search.is_exact
         && query_class == VectorClass::Quantizable
         && columns.iter().all(|column| column.index.header.vector_type.metric == search.metric);
 
-    let mut filter = pin!(filter);
-    let matches = match futures::poll!(&mut filter) {
-        Poll::Ready(matches) => matches?,
-        Poll::Pending => {
-            columns.iter().for_each(|column| column.request_index(is_approximate));
-            filter.await?
+    let read_matches = async {
+        let Some(mut matches) = matches else { return Ok(None) };
+        if let Poll::Ready(matches) = futures::poll!(&mut matches) {
+            return matches.map(Some);
         }
+        columns.iter().for_each(|column| column.request_index(is_approximate));
+        matches.await.map(Some)
     };
+    let probed_columns = if is_approximate && key_filter.is_some() { &columns[..] } else { &[] };
+    let probes = probed_columns.iter().map(|column| probe_by_bounds(column, search, &query));
+    let (matches, probes) = futures::try_join!(read_matches, try_join_all(probes))?;
     let rows = try_join_all(columns.iter().map(|column| {
         let matches = matches.as_ref().map(|matches| &matches[column.segment_index]);
         column.select_rows(matches, is_approximate)
@@ -87,7 +107,10 @@ pub async fn search_vectors(
 
     let is_zero = query_class == VectorClass::Zero;
     let mut neighbors = if is_approximate {
-        search_approximately(&rows, search, &query).await?
+        let is_filtered = key_filter.is_some();
+        ApproximateSearch { rows: &rows, search, query: &query, is_filtered }
+            .find_neighbors(probes)
+            .await?
     } else if is_zero {
         Vec::new()
     } else {

@@ -4,12 +4,16 @@
 
 use std::ops::Range;
 
-use super::column::MatchingRows;
-use super::extents::retain_cheap_clusters;
+use super::column::{Column, MatchingRows};
+use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
+use super::mask::BitMask;
+use super::prepared::PreparedQuery;
 use crate::model::Result;
-use crate::vector::depth::{ProbeDepths, ProbeProgress};
+use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{ClusterRanking, Directory};
-use crate::vector::neighbor_model::{NeighborModel, compute_decay};
+use crate::vector::neighbor_model::compute_decay;
+use crate::vector::ordered_copy::MatchBounds;
+use crate::vector::simd::Simd;
 
 /// All neighbors together are worth reading this many times the bytes of the segment's codes.
 /// Beyond about 1M rows, their worth grows only with the square root of those.
@@ -36,77 +40,155 @@ const UNRANKED_SHARE_MAX: f32 = 0.1;
 
 /// This many leading matches per neighbor, but at most a third of all, are kept whatever the model
 /// predicts. It was fitted without a filter, which on separated topics says little about the others.
-const REQUIRED_MATCHES_PER_NEIGHBOR: usize = 10;
+const REQUIRED_MATCHES_PER_NEIGHBOR: f32 = 10.0;
 
 /// This many more are kept for each match that the leading clusters lack. They cover a cutoff on the
 /// distance that removes too few matches for [`truncation`](super::truncation) to detect it.
-const EXTRA_MATCHES_PER_MISSING_MATCH: usize = 20;
+const EXTRA_MATCHES_PER_MISSING_MATCH: f32 = 20.0;
 
 /// The requests that the codes of a few scattered matches take, with their surplus candidates and
 /// a few for the round that they add.
 const SPARSE_CODES_REQUEST_COUNT: usize = 40;
 
-/// The selected clusters, nearest first, and what is read of them.
-pub(super) enum Selection {
-    Codes(Vec<RankedCluster>),
-    /// All matching rows, which saves a round.
-    Rows(Vec<RankedCluster>),
+/// Where the number of matches in a cluster comes from.
+#[derive(Clone, Copy)]
+pub(super) enum MatchCounts<'a> {
+    Exact(&'a MatchingRows<'a>),
+    /// The counts in the root, and the live positions if some are known to be deleted.
+    Bounded(&'a MatchBounds<'a>, Option<&'a BitMask>),
 }
 
-/// A cluster that has a match.
+impl MatchCounts<'_> {
+    /// Returns the number of certain matches in the segment.
+    fn count_all(self, column: &Column<'_>) -> f32 {
+        match self {
+            Self::Exact(rows) => rows.count_clustered_matches() as f32,
+            Self::Bounded(bounds, _) => bounds.certain_count as f32 * column.get_live_share(),
+        }
+    }
+
+    /// Returns the number of certain matches in a cluster, and that of possible ones.
+    #[inline(always)]
+    fn count_cluster(self, cluster_index: u32, positions: Range<u32>) -> [f32; 2] {
+        match self {
+            Self::Exact(rows) => [rows.count_matches(positions) as f32; 2],
+            Self::Bounded(bounds, live) => {
+                let [certain, possible] = Simd::detect().vectorize(
+                    #[inline(always)]
+                    || bounds.count_matches(cluster_index),
+                );
+                let row_count = positions.len();
+                let live_count = live.map_or(row_count, |mask| mask.count_bits(positions));
+                let certain = certain - (row_count - live_count) as f32;
+                [certain, possible].map(|count| count.clamp(0.0, live_count as f32))
+            }
+        }
+    }
+}
+
+/// The selected clusters of a segment.
+pub(super) struct Selection {
+    /// Nearest first.
+    pub(super) clusters: Vec<RankedCluster>,
+    /// Whether their matches are so few that their codes are not worth a round.
+    pub(super) are_rows_cheaper: bool,
+    pub(super) opposition: Opposition,
+    /// The worth in bytes of the neighbors that are expected in other clusters.
+    missed_worth: f32,
+}
+
+impl Selection {
+    /// Returns the cost in bytes of reading the clusters and missing the other neighbors.
+    pub(super) fn compute_cost(&self, column: &Column<'_>) -> f32 {
+        let mut ranges: Vec<_> = self.clusters.iter().map(|cluster| &cluster.range.bytes).collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        compute_read_cost(ranges, column.get_request_cost()) + self.missed_worth
+    }
+}
+
+/// The evidence that a filter excludes rows near the query in particular.
+#[derive(Clone, Copy)]
+pub(super) struct Opposition {
+    pub(super) is_opposed: bool,
+    /// The temperature of the neighbor model, if that selected the clusters, and if they lack
+    /// enough matches for a cutoff on the distance to matter.
+    pub(super) temperature: Option<f32>,
+}
+
+impl Opposition {
+    pub(super) const NONE: Self = Self { is_opposed: false, temperature: None };
+}
+
+/// A cluster that may have a match.
 pub(super) struct RankedCluster {
     pub(super) positions: Range<u32>,
-    pub(super) bytes: Range<u64>,
-    /// Proportional to its expected neighbors, or infinite if it may not be dropped.
-    pub(super) weight: f32,
+    pub(super) range: WeightedRange,
+}
+
+/// Selects the clusters that hold the `neighbor_count` matches nearest to `query`.
+pub(super) fn select_clusters(
+    column: &Column<'_>,
+    query: &PreparedQuery<'_>,
+    counts: MatchCounts<'_>,
+    neighbor_count: usize,
+    may_drop_clusters: bool,
+) -> Result<Selection> {
+    let header = &column.index.header;
+    let (match_count, row_count) = (counts.count_all(column), header.clustered_count);
+    let depths = header.depths.adjust_to_query(query.error_factor);
+    let mut selector = ClusterSelector {
+        column,
+        counts,
+        directory: query.get_directory(),
+        ranking: ClusterRanking::new(&query.cluster_scores),
+        neighbor_count: neighbor_count as f32,
+        match_count,
+        progress: ProbeProgress::new(depths, neighbor_count, match_count / row_count as f32),
+    };
+    let is_modeled = may_drop_clusters && !(column.are_rows_free || column.is_speculative);
+    let temperature = header.neighbor_model.filter(|_| is_modeled).map(|model| {
+        let matches_per_neighbor = match_count / neighbor_count as f32;
+        model.compute_temperature(query.squared_norm.sqrt(), matches_per_neighbor, row_count)
+    });
+    let mut selection = match temperature {
+        Some(temperature) => selector.select_by_model(temperature)?,
+        None => selector.select_by_depth()?,
+    };
+    let lacks_matches = selector.count_missing_matches() >= (neighbor_count / 2) as f32;
+    selection.opposition = Opposition {
+        is_opposed: selector.progress.is_opposed(),
+        temperature: temperature.filter(|_| lacks_matches),
+    };
+    Ok(selection)
 }
 
 /// A walk over the clusters in rank order.
-pub(super) struct ClusterSelector<'a> {
-    rows: &'a MatchingRows<'a>,
-    directory: &'a Directory<'a>,
+struct ClusterSelector<'a> {
+    column: &'a Column<'a>,
+    counts: MatchCounts<'a>,
+    directory: Directory<'a>,
     ranking: ClusterRanking,
-    neighbor_count: usize,
-    match_count: usize,
+    neighbor_count: f32,
+    match_count: f32,
     progress: ProbeProgress,
 }
 
-impl<'a> ClusterSelector<'a> {
-    pub(super) fn new(
-        rows: &'a MatchingRows<'a>,
-        directory: &'a Directory<'a>,
-        ranking: ClusterRanking,
-        depths: ProbeDepths,
-        neighbor_count: usize,
-    ) -> Self {
-        let match_count = rows.count_clustered_matches();
-        let selectivity = match_count as f32 / rows.column.index.header.clustered_count as f32;
-        let progress = ProbeProgress::new(depths, neighbor_count, selectivity);
-        Self { rows, directory, ranking, neighbor_count, match_count, progress }
-    }
-
-    /// Reports whether the filter excludes rows near the query in particular.
-    pub(super) fn is_opposed(&self) -> bool {
-        self.progress.is_opposed()
-    }
-
+impl ClusterSelector<'_> {
     /// Returns the number of matches that the leading clusters lack beyond chance.
-    pub(super) fn count_missing_matches(&self) -> usize {
-        let row_count = self.rows.column.index.header.clustered_count;
-        (self.progress.get_excluded_count() / row_count as f32 * self.match_count as f32) as usize
+    fn count_missing_matches(&self) -> f32 {
+        let row_count = self.column.index.header.clustered_count;
+        (self.progress.get_excluded_count() / row_count as f32 * self.match_count).floor()
     }
 
-    /// Returns the temperature of `model` for a query at `query_norm` from the center.
-    pub(super) fn compute_temperature(&self, model: NeighborModel, query_norm: f32) -> f32 {
-        let row_count = self.rows.column.index.header.clustered_count;
-        let matches_per_neighbor = self.match_count as f32 / self.neighbor_count as f32;
-        model.compute_temperature(query_norm, matches_per_neighbor, row_count)
+    fn may_score_directly(&self) -> bool {
+        matches!(self.counts, MatchCounts::Exact(rows) if rows.may_score_directly())
     }
 
-    /// Returns the next cluster that has a match, with its score and its number of matches.
+    /// Returns the next cluster that may have a match, with its score and its numbers of certain and
+    /// of possible matches.
     #[inline(always)]
-    fn take_cluster(&mut self) -> Result<Option<(RankedCluster, f32, usize)>> {
-        let (index, directory) = (self.rows.column.index, self.directory);
+    fn take_cluster(&mut self) -> Result<Option<(RankedCluster, f32, [f32; 2])>> {
+        let (index, directory) = (self.column.index, &self.directory);
         let header = &index.header;
         for (cluster_index, score) in &mut self.ranking {
             let positions = directory.get_positions(
@@ -114,19 +196,20 @@ impl<'a> ClusterSelector<'a> {
                 header.clustered_count,
                 header.block_count,
             )?;
-            let match_count = self.rows.count_matches(positions.clone());
-            self.progress.add_cluster(positions.len(), match_count);
-            if match_count > 0 {
+            let counts @ [certain_count, possible_count] =
+                self.counts.count_cluster(cluster_index, positions.clone());
+            self.progress.add_cluster(positions.len(), certain_count);
+            if possible_count > 0.0 {
                 let bytes = directory.get_byte_range(cluster_index, index.data_offset);
-                let cluster = RankedCluster { positions, bytes, weight: f32::INFINITY };
-                return Ok(Some((cluster, score, match_count)));
+                let range = WeightedRange { bytes, weight: f32::INFINITY };
+                return Ok(Some((RankedCluster { positions, range }, score, counts)));
             }
         }
         Ok(None)
     }
 
     /// Takes clusters until their rows reach the calibrated depth.
-    pub(super) fn select_by_depth(&mut self) -> Result<Selection> {
+    fn select_by_depth(&mut self) -> Result<Selection> {
         let mut clusters = Vec::with_capacity(256);
         while let Some((cluster, ..)) = self.take_cluster()? {
             clusters.push(cluster);
@@ -134,32 +217,36 @@ impl<'a> ClusterSelector<'a> {
                 break;
             }
         }
-        Ok(if self.rows.may_score_directly() {
-            Selection::Rows(clusters)
-        } else {
-            Selection::Codes(clusters)
+        let are_rows_cheaper = self.may_score_directly();
+        Ok(Selection {
+            clusters,
+            are_rows_cheaper,
+            opposition: Opposition::NONE,
+            missed_worth: 0.0,
         })
     }
 
     /// Takes the clusters that are cheapest to read among those that hold nearly all of the neighbors
     /// that the neighbor model predicts at `temperature`.
-    pub(super) fn select_by_model(&mut self, temperature: f32) -> Result<Selection> {
+    fn select_by_model(&mut self, temperature: f32) -> Result<Selection> {
         let Self { neighbor_count, match_count: total_count, .. } = *self;
-        let row_count = self.rows.column.index.header.clustered_count;
-        let required_count = (total_count / 3)
-            .min(neighbor_count.saturating_mul(REQUIRED_MATCHES_PER_NEIGHBOR))
+        let row_count = self.column.index.header.clustered_count;
+        let required_count = (total_count / 3.0)
+            .min(neighbor_count * REQUIRED_MATCHES_PER_NEIGHBOR)
             .max(neighbor_count);
 
-        let mut clusters = Vec::with_capacity(2048);
-        let (mut found_count, mut extra_count, mut total_weight) = (0, 0, 0.0);
+        let mut clusters = Vec::with_capacity(512);
+        let (mut found_count, mut extra_count, mut total_weight) = (0.0, 0.0, 0.0);
         // A row at the score of the k-th match is a neighbor with a probability of at most a half.
         let (mut pivot_score, mut share_factor) = (0.0, 1.0);
-        while let Some((mut cluster, score, match_count)) = self.take_cluster()? {
+        while let Some((mut cluster, score, [certain_count, possible_count])) =
+            self.take_cluster()?
+        {
             if found_count < neighbor_count {
                 pivot_score = score;
             }
             let odds = compute_decay((score - pivot_score) / (temperature * (2.0 - share_factor)));
-            let weight = match_count as f32 * odds / (1.0 + odds);
+            let chance = odds / (1.0 + odds);
             if found_count < required_count {
                 // Half of the mean density is within the variation of a directory.
                 let density = self.progress.compute_relative_density();
@@ -169,38 +256,65 @@ impl<'a> ClusterSelector<'a> {
                     .clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
                 let missing_count = self.count_missing_matches();
                 extra_count =
-                    EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2 * neighbor_count);
+                    EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2.0 * neighbor_count);
             } else if found_count >= required_count + extra_count {
-                let unranked_weight = (total_count - found_count) as f32 * odds;
+                let unranked_weight = (total_count - found_count) * odds;
                 if unranked_weight <= UNRANKED_SHARE_MAX * share_factor * total_weight {
                     break;
                 }
-                cluster.weight = weight;
+                cluster.range.weight = possible_count * chance;
             }
-            // The clusters of a corrupt directory may overlap.
-            found_count = total_count.min(found_count + match_count);
-            total_weight += weight;
+            found_count += certain_count;
+            total_weight += certain_count * chance;
             clusters.push(cluster);
         }
 
-        if self.rows.may_score_directly() {
+        let opposition = Opposition::NONE;
+        if self.may_score_directly() {
             let mut spare_weight = DIRECT_MISSED_SHARE * share_factor * total_weight;
             let last_rank = clusters.iter().rposition(|cluster| {
-                spare_weight -= cluster.weight;
+                spare_weight -= cluster.range.weight;
                 spare_weight < 0.0
             });
             let kept_count = last_rank.map_or(0, |rank| rank + 1);
-            if kept_count.saturating_sub(neighbor_count) <= SPARSE_CODES_REQUEST_COUNT {
+            if kept_count.saturating_sub(neighbor_count as usize) <= SPARSE_CODES_REQUEST_COUNT {
                 clusters.truncate(kept_count);
-                return Ok(Selection::Rows(clusters));
+                return Ok(Selection {
+                    clusters,
+                    are_rows_cheaper: true,
+                    opposition,
+                    missed_worth: 0.0,
+                });
             }
         }
-        let dropped_weight_max = MISSED_SHARE_MAX * share_factor * total_weight;
-        let codes = self.rows.column.index.get_clusters_range();
-        let length = (codes.end - codes.start) as f32;
+        let length = self.column.index.get_clusters_length() as f32;
         let worth =
             NEIGHBORS_WORTH_RATIO * (length * length.min(PROPORTIONAL_CODES_LENGTH_MAX)).sqrt();
-        retain_cheap_clusters(&mut clusters, (worth / total_weight).into(), dropped_weight_max);
-        Ok(Selection::Codes(clusters))
+        let prices = Prices {
+            request_cost: self.column.get_request_cost(),
+            bytes_per_weight: worth / total_weight.max(1.0),
+            dropped_weight_max: MISSED_SHARE_MAX * share_factor * total_weight,
+        };
+        let missed_worth = drop_costly_clusters(&mut clusters, prices) * prices.bytes_per_weight;
+        Ok(Selection { clusters, are_rows_cheaper: false, opposition, missed_worth })
     }
+}
+
+/// Removes the `clusters` that are not worth their reads, and returns their weight.
+fn drop_costly_clusters(clusters: &mut Vec<RankedCluster>, prices: Prices) -> f32 {
+    let create_key =
+        |(cluster, rank): (&RankedCluster, u64)| u64::from(cluster.positions.start) << 32 | rank;
+    let mut keys: Vec<_> = clusters.iter().zip(0..).map(create_key).collect();
+    keys.sort_unstable();
+    let ranks = keys.iter().map(|&key| key as u32 as usize);
+    let ranges: Vec<_> = ranks.clone().map(|rank| clusters[rank].range.clone()).collect();
+    let mut dropped_weight = 0.0;
+    for (rank, is_read) in ranks.zip(select_ranges(&ranges, prices)) {
+        if !is_read {
+            dropped_weight += clusters[rank].range.weight;
+            clusters[rank].positions = 0..0;
+        }
+    }
+    clusters.retain(|cluster| !cluster.positions.is_empty());
+    dropped_weight
 }

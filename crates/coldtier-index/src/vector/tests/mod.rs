@@ -9,12 +9,13 @@ mod stored_format;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use half::f16;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use roaring::RoaringBitmap;
 
-use super::{Neighbor, VectorSearch, search_vectors};
+use super::{KeyFilter, Neighbor, VectorSearch, search_filtered_vectors};
 use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
@@ -110,14 +111,14 @@ impl Fixture {
         matches: Option<Vec<RoaringBitmap>>,
     ) -> (Result<Vec<Neighbor>>, Vec<Round>) {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-            let filter = async {
-                if matches.is_some() {
-                    self.snapshot.segments[0].segment.open_data(&reader).read_range(0..1).await?;
-                }
+            let read_matches = async |matches: Vec<RoaringBitmap>| {
+                self.snapshot.segments[0].segment.open_data(&reader).read_range(0..1).await?;
                 let convert = |rows: &RoaringBitmap| rows.iter().map(|row| row as usize).collect();
-                Ok(matches.map(|matches| matches.iter().map(convert).collect()))
+                Ok(matches.iter().map(convert).collect())
             };
-            search_vectors(&self.snapshot, &reader, search, filter).await
+            let filter =
+                matches.map(|matches| (&KeyFilter::Unknown, read_matches(matches).boxed()));
+            search_filtered_vectors(&self.snapshot, &reader, search, filter).await
         });
         plan.run(|name, range| {
             self.data[name.nonce as usize].slice(range.start as usize..range.end as usize)

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod generator;
+mod ordered_copy;
 mod paging;
 mod properties;
 mod reference;

@@ -1,0 +1,54 @@
+//! A query in the space of one segment's codes.
+
+use bytes::Bytes;
+
+use super::column::Column;
+use crate::model::Result;
+use crate::vector::codes::LookupTables;
+use crate::vector::directory::Directory;
+use crate::vector::index::VectorIndex;
+use crate::vector::rotation::rotate_vector;
+use crate::vector::simd::Simd;
+use crate::vector::space::add_scaled;
+
+pub(super) struct PreparedQuery<'a> {
+    index: &'a VectorIndex,
+    directory: Bytes,
+    /// The query minus the center, rotated.
+    pub(super) rotated: Vec<f32>,
+    pub(super) squared_norm: f32,
+    pub(super) tables: LookupTables,
+    /// The error of a centroid's code for this query, if the codes are noise-shaped.
+    pub(super) error_factor: Option<f32>,
+    /// The result of [`Directory::score_clusters`].
+    pub(super) cluster_scores: Vec<f32>,
+}
+
+impl<'a> PreparedQuery<'a> {
+    /// Prepares the normalized `query`. It takes a round if the directory is not in the root.
+    pub(super) async fn read(column: &Column<'a>, query: &[f32]) -> Result<Self> {
+        let index = column.index;
+        let directory = index.read_directory(column.open_data()).await?;
+        let dimension_count = index.get_code_size().dimension_count;
+        let mut rotated = vec![0.0; dimension_count];
+        rotated[..query.len()].copy_from_slice(query);
+        add_scaled(&mut rotated, -1.0, &index.header.center);
+        rotate_vector(&mut rotated, &mut vec![0.0; dimension_count]);
+
+        let view = index.open_directory(&directory);
+        let tables = view.create_tables(&rotated);
+        Ok(Self {
+            index,
+            squared_norm: Simd::detect().compute_dot_product(&rotated, &rotated),
+            error_factor: index.header.error_sample.compute_error_factor(&rotated),
+            cluster_scores: view.score_clusters(&tables),
+            directory,
+            rotated,
+            tables,
+        })
+    }
+
+    pub(super) fn get_directory(&self) -> Directory<'_> {
+        self.index.open_directory(&self.directory)
+    }
+}

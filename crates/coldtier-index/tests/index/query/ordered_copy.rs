@@ -1,0 +1,95 @@
+//! Filtered vector searches whose codes are chosen from the root.
+
+use std::sync::Arc;
+
+use coldtier_index::model::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::fixture::*;
+
+const ROW_COUNT: u64 = 30_000;
+const VECTOR_LENGTH: usize = 768;
+const TOPIC_COUNT: u64 = 100;
+const QUERY_COUNT: u64 = 20;
+
+/// Returns a vector near `topic`. Repeating its elements lengthens only its code.
+fn generate_vector(topic: u64, seed: u64) -> Vec<f32> {
+    let [mut center, mut noise] = [topic, TOPIC_COUNT + seed].map(SmallRng::seed_from_u64);
+    let generate_element = |_| 1.5 * center.random::<f32>() + noise.random::<f32>();
+    Vec::from_iter((0..24).map(generate_element)).repeat(VECTOR_LENGTH / 24)
+}
+
+/// Each directory has one topic, so that most filters oppose most queries.
+fn generate_document(schema: &Schema, id: u64) -> Document {
+    let (file, topic) = (id / 10, id / 10 % TOPIC_COUNT);
+    let path = Value::String(format!("{}/{}/{file}.rs", topic / 10, topic % 10));
+    let values = vec![
+        ("vector", Value::Vector(Vector::F32(generate_vector(topic, id)))),
+        ("path", if file % 101 == 0 { Value::Null } else { path }),
+        ("size", Value::Int((file % 13).saturating_sub(9) as i64)),
+        ("weight", Value::Float((id * 7919 % ROW_COUNT) as f64)),
+    ];
+    create_document(schema, Id::Uint(id), values)
+}
+
+/// Returns a large segment in which a tenth of the directories are deleted, and a small one.
+fn create_namespace() -> Namespace {
+    let mut namespace = Namespace::new(create_schema(ScalarType::Uint));
+    let schema = Arc::make_mut(&mut namespace.snapshot.schema);
+    if let ValueType::Vector(vector_type) =
+        &mut schema.attributes.get_mut("vector").unwrap().value_type
+    {
+        vector_type.dimension_count = VECTOR_LENGTH as u32;
+    }
+    let (deleted, live): (Vec<_>, Vec<_>) = (0..ROW_COUNT).partition(|id| id / 10 % 10 == 5);
+    let [deleted, live] = [deleted, live]
+        .map(|ids| Vec::from_iter(ids.into_iter().map(|id| generate_document(schema, id))));
+    namespace.add_segment(&live[200..], &deleted, false);
+    namespace.add_segment(&live[..200], &[], false);
+    namespace
+}
+
+#[test]
+fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
+    use Comparison::*;
+    let namespace = create_namespace();
+    let compare =
+        |name, comparison, value| create_filter(name, Predicate::Compare(comparison, value));
+    let negate = |filter| Filter::Not(Box::new(filter));
+    let files = (0..3).map(|index| Value::String(format!("{index}/3/1{index}3.rs"))).collect();
+    // Each filter has the greatest share of all codes that it may read.
+    let cases = [
+        (create_glob("3/4/**"), 0.06),
+        (create_glob("3/**"), 0.15),
+        (create_glob("3/**/*7.rs"), 0.15),
+        (create_filter("path", Predicate::In(files)), 0.06),
+        (compare("path", Eq, Value::Null), 0.06),
+        (compare("path", Lt, Value::String("5".into())), 0.4),
+        (negate(create_glob("0/**")), 0.4),
+        (compare("size", Eq, Value::Int(2)), 0.1),
+        (compare("size", Eq, Value::Int(0)), 0.4),
+        (Filter::Or(vec![create_glob("1/**"), compare("size", Gt, Value::Int(2))]), 0.5),
+        (Filter::And(vec![create_glob("1/**"), compare("weight", Lt, Value::Float(3e3))]), 0.2),
+        (compare("weight", Lt, Value::Float(3e3)), 1.2),
+    ];
+    for (filter, share_max) in cases {
+        let (mut found_count, mut byte_count) = (0, 0);
+        for seed in 0..QUERY_COUNT {
+            let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
+            let vector = VectorQuery { attribute: "vector".into(), vector };
+            let exact = create_query(Ranking::ExactNearest(vector.clone()), Some(filter.clone()));
+            let query = RowQuery { ranking: Ranking::ApproximateNearest(vector), ..exact.clone() };
+            let expected = namespace.query_rows(exact).unwrap();
+            let rows = namespace.query_rows(query.clone()).unwrap();
+            found_count += expected.iter().filter(|row| rows.contains(row)).count();
+            let rounds = namespace.run_request(&create_request(vec![query])).1;
+            assert_eq!(rounds.len(), 2, "{filter:?}");
+            byte_count +=
+                rounds[0].values().flatten().map(|range| range.end - range.start).sum::<u64>();
+        }
+        let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
+        let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
+        assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");
+    }
+}
