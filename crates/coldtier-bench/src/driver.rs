@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,7 +14,9 @@ use rustc_hash::FxHashMap;
 
 use crate::client::{Client, Performance, RequestError, encode_write};
 use crate::corpus::{Corpus, Source};
-use crate::history::{Answer, History, QueryRecord, Timing, WriteOutcome, WriteRecord};
+use crate::history::{
+    Answer, FailedAttempt, History, QueryRecord, Timing, WriteOutcome, WriteRecord,
+};
 use crate::loader::for_each_namespace;
 use crate::model::Query;
 use crate::queries::QueryClass;
@@ -40,6 +42,13 @@ pub struct PlannedQuery {
     pub query: Query,
 }
 
+/// One transmission of a request.
+struct Attempt<T> {
+    node_index: usize,
+    timing: Timing,
+    result: Result<T, RequestError>,
+}
+
 /// The sender and recorder of one workload's requests.
 pub struct Driver {
     /// The nodes.
@@ -47,6 +56,7 @@ pub struct Driver {
     /// The namespaces.
     pub corpus: Arc<Corpus>,
     epoch: Instant,
+    has_sdk_retries: AtomicBool,
     history: Mutex<History>,
     /// By namespace. Writes that share a `snapshot_version` have no visible order, so the oracle
     /// can replay them only if they have no file in common.
@@ -63,11 +73,17 @@ impl Driver {
             client,
             corpus,
             epoch: Instant::now(),
+            has_sdk_retries: AtomicBool::new(false),
             history: Mutex::default(),
             rows_in_flight: Mutex::default(),
             write_count: AtomicU32::new(0),
             pending_counts: Mutex::default(),
         }
+    }
+
+    /// Makes later queries and writes retry as the SDKs do. Otherwise each is sent once.
+    pub fn enable_sdk_retries(&self) {
+        self.has_sdk_retries.store(true, Ordering::Relaxed);
     }
 
     /// Returns the time on the clock of all records.
@@ -102,10 +118,12 @@ impl Driver {
     ) -> usize {
         let PlannedQuery { namespace_index, class, query } = planned;
         let _pending = PendingRequest::new(self, scheduled);
-        let (node_index, name) = (self.client.choose_node(), self.corpus.get_name(namespace_index));
-        let sent = self.get_time();
-        let result = self.client.send_query(node_index, &name, &query).await;
-        let timing = Timing { scheduled, sent, finished: self.get_time() };
+        let (name, sent_query) = (&self.corpus.get_name(namespace_index), &query);
+        let send_query = |client: Client, node_index| async move {
+            client.send_query(node_index, name, sent_query).await
+        };
+        let Attempt { node_index, timing, result } =
+            self.send_attempts(scheduled, send_query, drop).await;
         let outcome = result.map_err(describe_error).map(|response| Answer {
             snapshot_version: response.snapshot_version,
             performance: response.performance,
@@ -129,27 +147,82 @@ impl Driver {
     ) {
         let source = self.corpus.get_source(namespace_index);
         let Some(rows) = self.reserve_rows(namespace_index, &*source, random) else { return };
-        let _pending = PendingRequest::new(self, scheduled);
         let revision = self.write_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let (node_index, name) = (self.client.choose_node(), self.corpus.get_name(namespace_index));
-        let body = encode_edit(source, rows.clone(), revision).await;
-        let sent = self.get_time();
-        let result = async { self.client.send_write(node_index, &name, body?).await }.await;
-        let timing = Timing { scheduled, sent, finished: self.get_time() };
-        let outcome = match result {
-            Ok(version) => WriteOutcome::Acknowledged(version),
-            Err(error) if error.is_outcome_unknown() => {
-                WriteOutcome::Unknown(describe_error(error))
-            }
-            Err(error) => WriteOutcome::Refused(describe_error(error)),
+        self.execute_write(namespace_index, rows.clone(), revision, scheduled).await;
+        let mut rows_in_flight = self.rows_in_flight.lock();
+        rows_in_flight.entry(namespace_index).or_default().retain(|other| *other != rows);
+    }
+
+    /// Sends `Source::generate_edit(rows, revision)`. No write in flight may have one of its files.
+    pub async fn execute_write(
+        &self,
+        namespace_index: usize,
+        rows: Range<usize>,
+        revision: u32,
+        scheduled: Duration,
+    ) {
+        let _pending = PendingRequest::new(self, scheduled);
+        let record_attempt = |Attempt { node_index, timing, result }| {
+            let outcome = match result {
+                Ok(version) => WriteOutcome::Acknowledged(version),
+                Err(error) if error.is_outcome_unknown() => {
+                    WriteOutcome::Unknown(describe_error(error))
+                }
+                Err(error) => WriteOutcome::Refused(describe_error(error)),
+            };
+            let rows = rows.clone();
+            let record =
+                WriteRecord { namespace_index, node_index, rows, revision, timing, outcome };
+            self.history.lock().writes.push(record);
         };
-        self.rows_in_flight
-            .lock()
-            .entry(namespace_index)
-            .or_default()
-            .retain(|other| *other != rows);
-        let record = WriteRecord { namespace_index, node_index, rows, revision, timing, outcome };
-        self.history.lock().writes.push(record);
+        let body = match encode_edit(
+            self.corpus.get_source(namespace_index),
+            rows.clone(),
+            revision,
+        )
+        .await
+        {
+            Ok(body) => body,
+            Err(error) => {
+                let timing = Timing { scheduled, sent: scheduled, finished: scheduled };
+                return record_attempt(Attempt { node_index: 0, timing, result: Err(error) });
+            }
+        };
+        let (name, body) = (&self.corpus.get_name(namespace_index), &body);
+        let send_write = |client: Client, node_index| async move {
+            client.send_write(node_index, name, body.clone()).await
+        };
+        // The checker must know of every attempt that may have been applied.
+        let record_retried = |attempt: Attempt<u64>| {
+            if attempt.result.as_ref().is_err_and(RequestError::is_outcome_unknown) {
+                record_attempt(attempt);
+            }
+        };
+        record_attempt(self.send_attempts(scheduled, send_write, record_retried).await);
+    }
+
+    /// Sends a request to random nodes and returns its last attempt. `on_retry` gets the others.
+    async fn send_attempts<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        scheduled: Duration,
+        send_request: impl Fn(Client, usize) -> F,
+        on_retry: impl Fn(Attempt<T>),
+    ) -> Attempt<T> {
+        let mut retry_count = self.has_sdk_retries.load(Ordering::Relaxed).then_some(0);
+        loop {
+            let (node_index, sent) = (self.client.choose_node(), self.get_time());
+            let result = send_request(self.client.with_retry_count(retry_count), node_index).await;
+            let timing = Timing { scheduled, sent, finished: self.get_time() };
+            let attempt = Attempt { node_index, timing, result };
+            let (Some(count), Err(error)) = (retry_count, &attempt.result) else { return attempt };
+            let status = error.get_status();
+            self.history.lock().failed_attempts.push(FailedAttempt { timing, status });
+            let jitter = Random::new(sent.as_nanos() as u64, 0).sample_fraction();
+            let Some(delay) = error.get_sdk_retry_delay(count, jitter) else { return attempt };
+            on_retry(attempt);
+            tokio::time::sleep(delay).await;
+            retry_count = Some(count + 1);
+        }
     }
 
     /// Writes revision 0 of every edited file, so that a later run finds the corpus as loaded.

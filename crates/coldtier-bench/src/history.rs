@@ -15,7 +15,7 @@ use crate::queries::QueryClass;
 pub struct Timing {
     /// When the request was due. Latency counts from here.
     pub scheduled: Duration,
-    /// A time just before its first byte was sent.
+    /// A time just before the first byte of its last attempt was sent.
     pub sent: Duration,
     /// A time just after its response or failure.
     pub finished: Duration,
@@ -58,7 +58,7 @@ pub struct WriteRecord {
     pub node_index: usize,
     /// The rows of the files that it replaces.
     pub rows: Range<usize>,
-    /// Unique among the writes of a history.
+    /// Unique among the writes of a history, unless it is `DELETED_REVISION`.
     pub revision: u32,
     /// Its times.
     pub timing: Timing,
@@ -77,6 +77,15 @@ pub enum WriteOutcome {
     Unknown(String),
 }
 
+/// An attempt of a query or write that got no successful response.
+#[derive(Clone, Copy, Debug)]
+pub struct FailedAttempt {
+    /// Its times.
+    pub timing: Timing,
+    /// The HTTP status, if there was a response.
+    pub status: Option<u16>,
+}
+
 /// All finished requests, in order of completion.
 #[derive(Clone, Debug, Default)]
 pub struct History {
@@ -84,9 +93,16 @@ pub struct History {
     pub queries: Vec<QueryRecord>,
     /// The writes.
     pub writes: Vec<WriteRecord>,
+    /// Recorded only if the driver retries as the SDKs do.
+    pub failed_attempts: Vec<FailedAttempt>,
 }
 
 impl Timing {
+    /// Returns the latency of the last attempt alone.
+    pub fn get_attempt_latency(self) -> Duration {
+        self.finished - self.sent
+    }
+
     /// Returns the latency in milliseconds; a failed request is infinitely slow.
     fn get_latency_ms(self, is_success: bool) -> f64 {
         let latency = self.finished.saturating_sub(self.scheduled);
@@ -126,6 +142,7 @@ impl History {
     pub fn append_history(&mut self, later: Self) {
         self.queries.extend(later.queries);
         self.writes.extend(later.writes);
+        self.failed_attempts.extend(later.failed_attempts);
     }
 
     /// Returns the queries scheduled in `window`.

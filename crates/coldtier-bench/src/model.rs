@@ -31,6 +31,10 @@ pub enum Filter {
     PathIn(Vec<String>),
     /// The path is in this directory (no trailing slash) or one of its descendants.
     InDirectory(String),
+    /// The path ends with this text, which has no slash.
+    PathEndsWith(String),
+    /// The start line is at least this.
+    StartLineAtLeast(u32),
     /// The language equals this.
     LanguageEquals(String),
     /// The id is at least this.
@@ -51,6 +55,8 @@ impl Filter {
             Self::InDirectory(directory) => {
                 document.path.strip_prefix(directory).is_some_and(|rest| rest.starts_with('/'))
             }
+            Self::PathEndsWith(suffix) => document.path.ends_with(suffix),
+            Self::StartLineAtLeast(line) => document.start_line >= *line,
             Self::LanguageEquals(language) => document.language == *language,
             Self::IdAtLeast(id) => document.id >= *id,
             Self::Not(operand) => !operand.matches_document(document),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::checker::CheckReport;
 use crate::client::{Client, decode_rows};
-use crate::corpus::{Corpus, Source};
+use crate::corpus::{Corpus, DELETED_REVISION, Source};
 use crate::driver::merge_ranges;
 use crate::history::{WriteOutcome, WriteRecord};
 use crate::loader::for_each_namespace;
@@ -100,6 +100,9 @@ fn find_wrong_files(
         let path = source.get_path(file.rows.start);
         let stored = stored_files.get(&Some(path.clone()));
         let has_revision = |&revision: &u32| {
+            if revision == DELETED_REVISION {
+                return stored.is_none();
+            }
             let documents =
                 file.rows.clone().map(|index| source.generate_document(index, revision));
             stored == Some(&documents.map(|document| (document.id, Some(document.text))).collect())

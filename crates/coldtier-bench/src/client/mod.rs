@@ -1,5 +1,6 @@
 //! A client of a cluster's HTTP API.
 
+mod retry;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,8 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 
+use self::retry::RETRY_COUNT_HEADER;
+pub use self::retry::RetryHeaders;
 pub(crate) use self::wire::encode_bulk_write;
 pub use self::wire::{Performance, QueryResponse, decode_rows, encode_query, encode_write};
 use crate::model::Query;
@@ -54,6 +57,8 @@ pub enum RequestError {
         status: u16,
         /// The response body.
         message: String,
+        /// The server's advice to the SDKs.
+        retry_headers: RetryHeaders,
     },
     /// A body did not have the expected JSON shape.
     #[error("malformed JSON body")]
@@ -61,6 +66,11 @@ pub enum RequestError {
 }
 
 impl RequestError {
+    /// Returns the HTTP status, if the failure is an error response.
+    pub fn get_status(&self) -> Option<u16> {
+        if let Self::Status { status, .. } = self { Some(*status) } else { None }
+    }
+
     /// Reports whether a write that failed this way may have been applied.
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
@@ -93,6 +103,7 @@ pub struct Client {
     unready_nodes: Arc<Mutex<BTreeSet<usize>>>,
     api_key: Option<Arc<str>>,
     choice_count: Arc<AtomicU64>,
+    retry_count: Option<u32>,
 }
 
 impl Client {
@@ -110,7 +121,13 @@ impl Client {
             unready_nodes: Arc::default(),
             api_key: api_key.map(Arc::from),
             choice_count: Arc::default(),
+            retry_count: None,
         })
+    }
+
+    /// Returns a client whose requests state their earlier attempts, as those of the SDKs do.
+    pub(crate) fn with_retry_count(&self, retry_count: Option<u32>) -> Self {
+        Self { retry_count, ..self.clone() }
     }
 
     /// Returns the number of nodes.
@@ -361,6 +378,9 @@ impl Client {
         if let Some(api_key) = &self.api_key {
             request = request.bearer_auth(api_key);
         }
+        if let Some(retry_count) = self.retry_count {
+            request = request.header(RETRY_COUNT_HEADER, retry_count);
+        }
         request.header(CONTENT_TYPE, "application/json").body(body)
     }
 }
@@ -381,11 +401,12 @@ pub(crate) async fn retry_request<T, F: Future<Output = Result<T, RequestError>>
 }
 
 async fn read_response(response: reqwest::Response) -> Result<Bytes, RequestError> {
-    let status = response.status();
+    let (status, retry_headers) =
+        (response.status(), RetryHeaders::parse_headers(response.headers()));
     let body = response.bytes().await?;
     if status.is_success() {
         return Ok(body);
     }
     let message = String::from_utf8_lossy(&body).into_owned();
-    Err(RequestError::Status { status: status.as_u16(), message })
+    Err(RequestError::Status { status: status.as_u16(), message, retry_headers })
 }

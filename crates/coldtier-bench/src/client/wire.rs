@@ -153,6 +153,10 @@ fn encode_filter(filter: &Filter) -> Value {
     match filter {
         Filter::PathIn(paths) => json!(["path", "In", paths]),
         Filter::InDirectory(directory) => json!(["path", "Glob", escape_glob(directory) + "/**"]),
+        Filter::PathEndsWith(suffix) => {
+            json!(["path", "Glob", format!("**/*{}", escape_glob(suffix))])
+        }
+        Filter::StartLineAtLeast(line) => json!(["start_line", "Gte", line]),
         Filter::LanguageEquals(language) => json!(["language", "Eq", language]),
         Filter::IdAtLeast(id) => json!(["id", "Gte", id]),
         Filter::Not(operand) => json!(["Not", encode_filter(operand)]),

@@ -15,7 +15,7 @@ use clap::value_parser;
 use serde::Serialize;
 
 pub use self::directory::{DirectorySource, export_source};
-pub use self::source::{QueryInput, QueryKind, Source};
+pub use self::source::{DELETED_REVISION, QueryInput, QueryKind, Source};
 pub use self::synthetic::SyntheticSource;
 use crate::cli::parse_positive;
 use crate::random::{Random, derive_seed};

@@ -6,6 +6,10 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::model::{Document, Filter, Write};
+use crate::queries::get_ancestors;
+
+/// The revision of an edit that deletes a directory.
+pub const DELETED_REVISION: u32 = u32::MAX;
 
 /// What a user typed or pasted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,8 +60,15 @@ pub trait Source: Send + Sync {
         rows.into_par_iter().map(|row_index| self.generate_document(row_index, 0)).collect()
     }
 
-    /// Returns the write that deletes by path the whole files `rows` and upserts `revision`.
+    /// Returns the write that deletes by path the whole files `rows` and upserts `revision`. With
+    /// [`DELETED_REVISION`], `rows` must be those of a directory.
     fn generate_edit(&self, rows: Range<usize>, revision: u32) -> Write {
+        if revision == DELETED_REVISION {
+            let (first, last) = (self.get_path(rows.start), self.get_path(rows.end - 1));
+            let common = get_ancestors(&first).zip(get_ancestors(&last)).filter(|(a, b)| a == b);
+            let delete_filter = common.last().map(|(path, _)| Filter::InDirectory(path.to_owned()));
+            return Write { delete_filter, ..Write::default() };
+        }
         let upserts: Vec<_> = rows.map(|index| self.generate_document(index, revision)).collect();
         let mut paths: Vec<_> = upserts.iter().map(|document| document.path.clone()).collect();
         paths.dedup();

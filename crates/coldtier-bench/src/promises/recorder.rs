@@ -309,7 +309,7 @@ impl Namespace {
 /// Besides a 4xx and a refused connection, the code `unavailable` rules out that a write applies.
 fn convert_error(error: RequestError) -> Failure {
     let (status, code) = match &error {
-        RequestError::Status { status, message } => {
+        RequestError::Status { status, message, .. } => {
             (Some(*status), serde_json::from_str(message).ok().map(|ErrorResponse { code }| code))
         }
         RequestError::Json(_) => (Some(200), None),

@@ -49,6 +49,18 @@ pub enum Search {
     /// Nearest neighbors in a directory far from the query, with 10% of the rows.
     #[value(name = "opposing-10")]
     Opposing10Percent,
+    /// Nearest neighbors among the paths that end like a random one.
+    SuffixGlob,
+    /// Nearest neighbors whose `start_line` is at least a random row's.
+    LineRange,
+    /// Nearest neighbors outside the directory nearest to the query, which has 10% of the rows.
+    Excluding,
+}
+
+impl Search {
+    /// The production mix, in equal shares.
+    pub const MIX: [Self; 5] =
+        [Self::Vector, Self::Vector, Self::Keyword, Self::Filtered, Self::Hybrid];
 }
 
 impl fmt::Display for Search {
@@ -126,6 +138,15 @@ impl QueryArgs {
             Search::Filtered99Percent => select_share(0.01, None).map(Box::new).map(Filter::Not),
             Search::Opposing1Percent => select_share(0.01, Some(&vector)),
             Search::Opposing10Percent => select_share(0.1, Some(&vector)),
+            Search::Excluding => {
+                let opposite: Vec<_> = vector.iter().map(|element| -element).collect();
+                Some(Filter::Not(Box::new(catalog.select_share(0.1, Some(&opposite), random))))
+            }
+            Search::SuffixGlob => Some(sample_suffix_filter(source, random)),
+            Search::LineRange => {
+                let row_index = random.sample_index(source.get_row_count());
+                Some(Filter::StartLineAtLeast(source.generate_document(row_index, 0).start_line))
+            }
             Search::Filtered | Search::HybridFiltered => Some(sample_filter(source, random)),
         };
         let ranking = match class.search {
@@ -153,7 +174,15 @@ fn sample_filter(source: &dyn Source, random: &mut Random) -> Filter {
     }
 }
 
+/// Selects a random row's extension and the last 0 to 2 characters before it.
+fn sample_suffix_filter(source: &dyn Source, random: &mut Random) -> Filter {
+    let path = source.get_path(random.sample_index(source.get_row_count()));
+    let name = path.rsplit('/').next().unwrap_or_default();
+    let start = name.rfind('.').unwrap_or(0).saturating_sub(random.sample_index(3));
+    Filter::PathEndsWith(name[name.floor_char_boundary(start)..].to_owned())
+}
+
 /// Returns the directories that contain `path`, outermost first.
-fn get_ancestors(path: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn get_ancestors(path: &str) -> impl Iterator<Item = &str> {
     path.match_indices('/').map(|(offset, _)| &path[..offset])
 }

@@ -68,6 +68,14 @@ impl PathCatalog {
         }
     }
 
+    /// Returns the rows of one of the largest directories with at most `rows_max` rows.
+    pub fn sample_directory(&self, rows_max: usize, random: &mut Random) -> Option<Range<usize>> {
+        let entries = self.entries.get_or_init(|| list_entries(&*self.source));
+        let mut candidates = find_candidates(entries, rows_max, &[]);
+        candidates.retain(|entry| matches!(entry.filter, Filter::InDirectory(_)));
+        candidates.get(random.sample_index(candidates.len())).map(|entry| entry.rows.clone())
+    }
+
     fn choose_farthest<'a>(
         &self,
         candidates: &[&'a Entry],

@@ -2,9 +2,10 @@
 
 mod popularity;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -104,8 +105,8 @@ pub struct Traffic {
     event_stream: Mutex<(Popularity, Random)>,
     active_namespaces: Vec<usize>,
     shard_query_rate: f64,
-    /// The share of `shard_query_rate` that the open loop sends.
-    rate_percent: AtomicU32,
+    /// The future changes of the open loop's rate, in order: a window and its share of the rate.
+    phases: Mutex<VecDeque<(Range<Duration>, f64)>>,
     /// Every response whose index is a multiple of this is a sample.
     sample_interval: AtomicU64,
     response_count: AtomicU64,
@@ -148,7 +149,7 @@ impl Traffic {
             shard_query_rate: arguments.rate.unwrap_or(default_rate) * popularity.get_shard_share(),
             event_stream: Mutex::new((popularity, random)),
             driver,
-            rate_percent: AtomicU32::new(100),
+            phases: Mutex::default(),
             sample_interval: AtomicU64::new(1),
             response_count: AtomicU64::new(0),
             cache_miss_count: AtomicU64::new(0),
@@ -185,11 +186,10 @@ impl Traffic {
         tasks.wait().await;
     }
 
-    /// Scales the open loop's rate, and takes `--check-count` new samples in the next `duration`.
-    pub fn start_phase(&self, rate_percent: u32, duration: Duration) {
-        self.rate_percent.store(rate_percent, Ordering::Relaxed);
-        self.cache_miss_count.store(0, Ordering::Relaxed);
-        self.plan_samples(self.get_query_rate(), duration);
+    /// Multiplies the open loop's rate by `factor` from the start of `window`, and takes
+    /// `--check-count` new samples in it. Phases must be added in order.
+    pub fn add_phase(&self, window: Range<Duration>, factor: f64) {
+        self.phases.lock().push_back((window, factor));
     }
 
     /// Makes [`Self::run_open_loop`] send no further events.
@@ -232,8 +232,8 @@ impl Traffic {
         self.sample_interval.store((interval as u64).max(1), Ordering::Relaxed);
     }
 
-    fn get_query_rate(&self) -> f64 {
-        self.shard_query_rate * (f64::from(self.rate_percent.load(Ordering::Relaxed)) / 100.0)
+    fn take_started_phase(&self, time: Duration) -> Option<(Range<Duration>, f64)> {
+        self.phases.lock().pop_front_if(|(window, _)| window.start <= time)
     }
 
     /// Returns the events per query: one for each write and each query outside a burst.
@@ -249,9 +249,14 @@ impl Traffic {
         let progress =
             create_progress_bar("traffic, seconds", (window.end - window.start).as_secs());
         let (tasks, runtime) = (TaskTracker::new(), Handle::current());
-        let mut scheduled = window.start;
+        let (mut scheduled, mut query_rate) = (window.start, self.shard_query_rate);
         loop {
-            let event_rate = self.get_query_rate() * self.get_event_ratio();
+            while let Some((phase, factor)) = self.take_started_phase(scheduled) {
+                query_rate = self.shard_query_rate * factor;
+                self.cache_miss_count.store(0, Ordering::Relaxed);
+                self.plan_samples(query_rate, phase.end - phase.start);
+            }
+            let event_rate = query_rate * self.get_event_ratio();
             let gap_seconds = self.event_stream.lock().1.sample_exponential() / event_rate;
             let gap = Duration::try_from_secs_f64(gap_seconds).unwrap_or(Duration::MAX);
             scheduled = scheduled.saturating_add(gap);
@@ -294,7 +299,7 @@ impl Traffic {
     async fn execute_query(&self, namespace_index: usize, scheduled: Duration, mut random: Random) {
         use Search::{Filtered, Hybrid, Keyword, Vector};
         let search = match self.arguments.mix {
-            Mix::Mixed => *random.choose_item(&[Vector, Vector, Keyword, Filtered, Hybrid]),
+            Mix::Mixed => *random.choose_item(&Search::MIX),
             Mix::Vector => Vector,
             Mix::Keyword => Keyword,
             Mix::Filtered => Filtered,

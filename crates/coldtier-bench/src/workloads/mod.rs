@@ -7,6 +7,7 @@ mod deploy;
 mod hot_tenant;
 mod ingest;
 mod node_loss;
+mod overload;
 mod scenario;
 mod steady;
 mod time_series;
@@ -51,6 +52,8 @@ pub(crate) enum Workload {
     Deploy(deploy::DeployArgs),
     /// The mix while one tenant sends half of all traffic, overloads the cluster or bulk-loads.
     HotTenant(hot_tenant::HotTenantArgs),
+    /// The mix at multiples of the capacity, with the SDKs' retries, and the recovery from it.
+    Overload(overload::OverloadArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
     /// The mix through a list of phases: cache losses, store faults and changes of rate.
@@ -192,6 +195,7 @@ impl Workload {
             Self::NodeLoss(arguments) => ("node-loss", &arguments.common),
             Self::Deploy(arguments) => ("deploy", &arguments.common),
             Self::HotTenant(arguments) => ("hot-tenant", &arguments.common),
+            Self::Overload(arguments) => ("overload", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
             Self::Scenario(arguments) => ("scenario", &arguments.common),
         }
@@ -232,6 +236,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         Workload::HotTenant(arguments) => {
             hot_tenant::measure_hot_tenant(&mut run, arguments).await?
         }
+        Workload::Overload(arguments) => overload::measure_overload(&mut run, arguments).await?,
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
         Workload::Scenario(arguments) => scenario::measure_scenario(&mut run, arguments).await?,
     };

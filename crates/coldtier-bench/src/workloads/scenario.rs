@@ -195,6 +195,8 @@ fn run_phases(
     for (index, phase) in phases.into_iter().enumerate() {
         let (start, duration) = (end, phase.get_duration());
         end += duration;
+        let rate_percent = phase.rate_percent.map_or(100, NonZeroU32::get);
+        traffic.add_phase(start..end, f64::from(rate_percent) / 100.0);
         if phase.drop_caches {
             cache_loss = CacheLoss::Drop(start);
         }
@@ -202,7 +204,6 @@ fn run_phases(
             let set_up_phase = async {
                 let is_elected =
                     wait_for_election(run, arguments, &format!("phase-{index}"), start).await;
-                traffic.start_phase(phase.rate_percent.map_or(100, NonZeroU32::get), duration);
                 if !is_elected {
                     return PhaseSetup::default();
                 }

@@ -21,7 +21,7 @@ use crate::target::Resources;
 use crate::traffic::{Traffic, TrafficArgs};
 
 /// Only spaces the oracle's samples in a saturation run.
-const EXPECTED_QUERY_RATE_PER_CONNECTION: f64 = 200.0;
+pub(super) const EXPECTED_QUERY_RATE_PER_CONNECTION: f64 = 200.0;
 
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct SteadyArgs {

@@ -53,7 +53,7 @@ fn build_query(sent_seconds: u64, snapshot_version: u64, is_edited: bool) -> Que
 fn check_queries(queries: Vec<QueryRecord>, outcome: WriteOutcome) -> CheckReport {
     check_history(
         &open_small_corpus(),
-        &mut History { queries, writes: vec![build_write(outcome)] },
+        &mut History { queries, writes: vec![build_write(outcome)], ..History::default() },
     )
 }
 

@@ -25,8 +25,8 @@ async fn run_workload(options: &str) -> Value {
 async fn cold_workload_counts_one_read_for_a_small_edited_namespace() {
     let _reservation = reserve_cluster_cores().await;
     let report =
-        run_workload("cold --nodes 1 --rows 50 --namespaces 26 --samples 1 --edits 2").await;
-    assert_eq!(report["check"]["oracle_count"], 52);
+        run_workload("cold --nodes 1 --rows 50 --namespaces 32 --samples 1 --edits 2").await;
+    assert_eq!(report["check"]["oracle_count"], 64);
     let results = &report["results"]["all"];
     assert_eq!(results["cold"]["reported_cost"]["max_round_trips"], 1);
     // Each class has one query. No read is hedged before 1.75 times the store's latency of 80 ms.
@@ -217,4 +217,33 @@ async fn hot_tenant_workload_checks_the_answers_of_a_saturated_namespace() {
     let phases = &report["results"]["phases"];
     assert!(phases[0]["tenant_queries"]["sample_count"].as_u64() > Some(0));
     assert!(phases[1]["record"]["expensive_queries"]["answered_count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn cold_workload_checks_and_restores_deleted_directories() {
+    let _reservation = reserve_cluster_cores().await;
+    let directory = tempfile::tempdir().unwrap();
+    let options = format!(
+        "cold --data-dir {} --store-arg=--profile=instant --nodes 1 --rows 2000 --namespaces 1 \
+         --classes keyword,excluding --samples 2 --cold-only",
+        directory.path().display()
+    );
+    let report = run_workload(&format!("{options} --edits 4 --directory-deletes 2")).await;
+    assert_eq!(report["results"]["edits"]["branch_switches"]["count"], 2);
+    assert_eq!(report["check"]["oracle_count"], 8);
+    assert_eq!(run_workload(&format!("{options} --skip-load")).await["check"]["oracle_count"], 8);
+}
+
+#[tokio::test]
+async fn overload_workload_offers_each_multiple_of_the_capacity() {
+    let _reservation = reserve_cluster_cores().await;
+    let options = "--nodes 1 --rows 50 --namespaces 4 --rate 100 --write-ratio 0";
+    let phases = "--factors 2,4 --warmup 1s --duration 2s --recovery 1s";
+    let report = run_workload(&format!("overload {options} {phases}")).await;
+    for (index, expected_rate) in [200.0, 400.0].into_iter().enumerate() {
+        let overload = &report["results"]["overloads"][index];
+        let offered_rate = overload["offered_rate"].as_f64().unwrap();
+        assert!((offered_rate / expected_rate - 1.0).abs() < 0.2, "offered_rate is {offered_rate}");
+        assert_eq!(overload["time_series"].as_array().unwrap().len(), 3);
+    }
 }

@@ -105,7 +105,7 @@ async fn damaged_object_is_an_error_that_names_it_until_it_is_restored() {
             damage.send().await.unwrap().error_for_status().unwrap();
             client.drop_caches().await.unwrap();
             let result = client.send_query(0, &namespace.name, &namespace.build_scan()).await;
-            let Err(RequestError::Status { status: 500, message }) = &result else {
+            let Err(RequestError::Status { status: 500, message, .. }) = &result else {
                 panic!("object {key} is damaged, and the result is {:?}", result.map(drop));
             };
             assert!(message.contains(key), "{message}");

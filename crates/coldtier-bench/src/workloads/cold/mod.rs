@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use super::{CommonArgs, Measurement, Run};
 use crate::cli::parse_positive;
+use crate::corpus::DELETED_REVISION;
 use crate::driver::{Driver, PlannedQuery};
 use crate::progress::create_progress_bar;
 use crate::queries::{PathCatalog, QueryArgs, QueryClass, Search};
@@ -27,6 +28,9 @@ use crate::summary::compute_mean;
 const PREFETCHED_ROW_RATE: f64 = 250_000.0;
 /// The longest wait for prefetch in each round.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A deleted directory has at most this share of the rows, and few enough to restore in one write.
+const DELETED_SHARE_MAX: f64 = 0.04;
+const DELETED_ROWS_MAX: f64 = 5000.0;
 
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct ColdArgs {
@@ -43,6 +47,9 @@ pub(crate) struct ColdArgs {
     /// First edit each namespace this many times, then kill the nodes and empty their disks.
     #[arg(long, default_value_t = 0)]
     edits: u32,
+    /// How many of --edits delete a directory with up to 4% of the rows.
+    #[arg(long, default_value_t = 0, requires = "edits")]
+    directory_deletes: u32,
     /// Send a file save as each namespace's first request, and the query once it is acknowledged.
     #[arg(long)]
     write_first: bool,
@@ -86,18 +93,18 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
     let mut classes = QueryClass::list_classes(searches).repeat(arguments.samples as usize);
     classes.sort_by_cached_key(|_| random.sample_u64());
     let namespaces: Vec<_> = run.corpus.get_shard_namespaces().take(classes.len()).collect();
+    let catalogs: Vec<_> = namespaces
+        .iter()
+        .map(|&index| (index, PathCatalog::new(run.corpus.get_source(index))))
+        .collect();
     if arguments.edits > 0 {
-        send_edits(run, &namespaces, arguments.edits, &mut random).await;
+        send_edits(run, &catalogs, arguments, &mut random).await;
         run.target.restart_with_empty_disks().await?;
     }
 
     let row_counts = namespaces.iter().map(|&index| f64::from(run.corpus.get_row_counts()[index]));
     let default_rate = (PREFETCHED_ROW_RATE / compute_mean(row_counts)).clamp(0.5, 50.0);
     let interval = Duration::try_from_secs_f64(1.0 / arguments.rate.unwrap_or(default_rate))?;
-    let catalogs: Vec<_> = namespaces
-        .iter()
-        .map(|&index| (index, PathCatalog::new(run.corpus.get_source(index))))
-        .collect();
     let progress = create_progress_bar("cold queries", classes.len() as u64);
     let start_usage = run.target.stores.get_usage().await?;
     let mut samples = Vec::new();
@@ -129,15 +136,30 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
 }
 
 /// The namespaces advance in step, so that none has time to settle before the nodes are killed.
-async fn send_edits(run: &Run, namespaces: &[usize], edit_count: u32, random: &mut Random) {
-    let progress = create_progress_bar("edits per namespace", edit_count.into());
-    for _ in 0..edit_count {
+async fn send_edits(
+    run: &Run,
+    catalogs: &[(usize, PathCatalog)],
+    arguments: &ColdArgs,
+    random: &mut Random,
+) {
+    let (driver, edit_count) = (&run.driver, u64::from(arguments.edits));
+    let progress = create_progress_bar("edits per namespace", edit_count);
+    let count_deletes = |position| position * u64::from(arguments.directory_deletes) / edit_count;
+    for position in 0..edit_count {
         let seed = random.sample_u64();
-        let send_edit = async |&index: &usize| {
-            let mut random = Random::new(seed, index as u64);
-            run.driver.execute_edit(index, run.driver.get_time(), &mut random).await;
+        let send_edit = async |(index, catalog): &(usize, PathCatalog)| {
+            let mut random = Random::new(seed, *index as u64);
+            let row_count = f64::from(run.corpus.get_row_counts()[*index]);
+            let rows_max = (row_count * DELETED_SHARE_MAX).min(DELETED_ROWS_MAX) as usize;
+            if count_deletes(position + 1) > count_deletes(position)
+                && let Some(rows) = catalog.sample_directory(rows_max, &mut random)
+            {
+                driver.execute_write(*index, rows, DELETED_REVISION, driver.get_time()).await;
+            } else {
+                driver.execute_edit(*index, driver.get_time(), &mut random).await;
+            }
         };
-        join_all(namespaces.iter().map(&send_edit)).await;
+        join_all(catalogs.iter().map(&send_edit)).await;
         progress.inc(1);
     }
 }

@@ -9,8 +9,9 @@ use super::Sample;
 use super::attribution::attribute_reads;
 use super::breakdown::Breakdown;
 use crate::history::History;
+use crate::queries::{QueryClass, Search};
 use crate::stores::StoreUsage;
-use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
+use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary, compute_mean};
 use crate::table;
 use crate::workloads::{Headline, Measurement, Run};
 
@@ -47,9 +48,12 @@ impl ClassReport {
         }
     }
 
+    fn get_cold_cost(&self) -> &ReadCost {
+        self.store_log.as_ref().map_or(&self.cold.reported_cost, |log| &log.query)
+    }
+
     fn print_cold_row(&self, label: &str) {
-        let cost = self.store_log.as_ref().map_or(&self.cold.reported_cost, |log| &log.query);
-        table::print_queries_with_cost(label, &self.cold, cost);
+        table::print_queries_with_cost(label, &self.cold, self.get_cold_cost());
     }
 }
 
@@ -70,6 +74,19 @@ impl LogReport {
             time_to_warm: Latency::new(reads.iter().map(|r| r.time_to_warm.as_secs_f64() * 1e3)),
         }
     }
+}
+
+/// Weights the classes as the production mix does, if all of them were measured.
+fn compute_mix_cost(classes: &BTreeMap<String, ClassReport>) -> Option<ReadCost> {
+    let get_cost = |class: &QueryClass| Some(classes.get(&class.to_string())?.get_cold_cost());
+    let costs: Vec<_> =
+        QueryClass::list_classes(&Search::MIX).iter().map(get_cost).collect::<Option<_>>()?;
+    Some(ReadCost {
+        mean_round_trips: compute_mean(costs.iter().map(|cost| cost.mean_round_trips)),
+        max_round_trips: costs.iter().map(|cost| cost.max_round_trips).max()?,
+        mean_requests: compute_mean(costs.iter().map(|cost| cost.mean_requests)),
+        mean_megabytes: compute_mean(costs.iter().map(|cost| cost.mean_megabytes)),
+    })
 }
 
 pub(super) fn report_cold(
@@ -96,6 +113,10 @@ pub(super) fn report_cold(
     table::print_queries("all bursts", &all.burst);
     table::print_queries("all repeated warm", &all.warm);
     table::print_writes("", &edits);
+    let mix_cost = compute_mix_cost(&classes);
+    if let Some(ReadCost { mean_requests, mean_megabytes, .. }) = mix_cost {
+        println!("mean of the mix: {mean_requests:.1} GETs, {mean_megabytes:.2} MB");
+    }
     if let Some(LogReport { mean_breakdown, slowest_breakdown, .. }) = &all.store_log {
         println!("mean: {mean_breakdown}\nslowest 2%: {slowest_breakdown}");
     }
@@ -117,6 +138,12 @@ pub(super) fn report_cold(
     }
 
     let headline = Headline { name: "cold query p99", value: all.cold.latency.p99_ms, unit: "ms" };
-    let results = json!({"all": all, "classes": classes, "edits": edits, "store_usage": usage});
+    let results = json!({
+        "all": all,
+        "classes": classes,
+        "mix_cost": mix_cost,
+        "edits": edits,
+        "store_usage": usage,
+    });
     Measurement { results, headline }
 }
