@@ -19,7 +19,11 @@ metadata:
   name: coldtier-nodes
 spec:
   clusterIP: None
+  # The metrics of an unready pod are the ones that matter.
+  publishNotReadyAddresses: true
   selector: { app: coldtier }
+  ports:
+    - { name: api, port: 8080 }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -59,17 +63,16 @@ spec:
             matchLabels: { app: coldtier }
       containers:
         - name: coldtier
-          image: coldtier:0.1.0
+          image: coldtier:0.2.0
           ports:
             - { name: api, containerPort: 8080 }
           envFrom:
             - secretRef: { name: coldtier-storage }
           env:
-            - name: POD_IP
+            - name: COLDTIER_ADVERTISE
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             - name: COLDTIER_NODE_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
-            - { name: COLDTIER_ADVERTISE, value: "$(POD_IP):8080" }
             - { name: COLDTIER_STORE, value: "s3://BUCKET/PREFIX" }
             - { name: AWS_REGION, value: us-east-1 }
             - { name: COLDTIER_API_KEYS_FILE, value: /etc/coldtier/keys.json }
@@ -80,8 +83,9 @@ spec:
             # No CPU limit: throttling would pause the thread that renews the lease.
             requests: { cpu: "4", memory: 9Gi }
             limits: { memory: 9Gi }
+          # Unlike /readyz, this keeps the pods in the Service during an outage of the store.
           readinessProbe:
-            httpGet: { path: /readyz, port: api }
+            httpGet: { path: /readyz/reads, port: api }
             periodSeconds: 1
           # The port opens only after the start-up check of the store.
           startupProbe:

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::Storage;
 use futures::future::RemoteHandle;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Request};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -17,11 +17,12 @@ use crate::context::Context;
 use crate::forwarded_writes::ForwardedWrites;
 use crate::lease::Tenure;
 use crate::map::{Incarnation, Member, RoutingMap, Slot, SlotTransfer};
-use crate::peer::{Message, Peers, SECRET_HEADER, encode_message, encode_secret};
+use crate::peer::{Message, Peers, encode_secret};
 use crate::state::{AdmissionError, Phase, State};
 use crate::tasks::spawn_tasks;
 use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
+use crate::wire::{SECRET_HEADER, UnknownMessage, decode_message, encode_message};
 
 /// The identity of a node.
 #[derive(Clone, Debug)]
@@ -32,6 +33,8 @@ pub struct ClusterConfig {
     pub address: String,
     /// The number of slots if this node creates the map. An existing map keeps its own.
     pub slot_count: NonZeroU16,
+    /// The newest format version that the cluster may write while this node is a member.
+    pub format_version_max: u8,
 }
 
 /// The failure of [`Cluster::acquire_permit`].
@@ -73,12 +76,20 @@ impl Cluster {
         storage: Storage,
         transport: Arc<dyn PeerTransport>,
     ) -> Self {
-        let ClusterConfig { name, address, slot_count } = config;
+        let ClusterConfig { name, address, slot_count, format_version_max } = config;
         let incarnation = Incarnation::from_bits(runtime.generate_u64());
-        let identity = Member { name, address, incarnation, created_epoch: 0, is_draining: false };
+        let identity = Member {
+            name,
+            address,
+            incarnation,
+            created_epoch: 0,
+            is_draining: false,
+            format_version: Some(format_version_max),
+        };
         let map = RoutingMap::new(slot_count, runtime.generate_u128());
         let context = Arc::new(Context {
             storage,
+            format_version_max,
             peers: Peers::new(runtime.clone(), transport),
             state: RwLock::new(State::new(identity, map, runtime.now())),
             state_changed: Notify::new(),
@@ -122,6 +133,11 @@ impl Cluster {
         self.context.get_map()
     }
 
+    /// Returns [`ClusterConfig::format_version_max`].
+    pub fn get_format_version_max(&self) -> u8 {
+        self.context.format_version_max
+    }
+
     /// Returns this node's incarnation, which changes when the node is evicted.
     pub fn get_incarnation(&self) -> Incarnation {
         self.context.get_incarnation()
@@ -130,12 +146,6 @@ impl Cluster {
     /// Returns the time since the last successful read of the map was sent.
     pub fn get_lease_age(&self) -> Duration {
         self.context.get_status().lease_age
-    }
-
-    /// Returns whether this node is a member that reaches storage, has activated its initial
-    /// tenures and is not draining.
-    pub fn is_ready(&self) -> bool {
-        self.context.state.read().is_ready(self.context.runtime.now())
     }
 
     /// Completes when this node has seen a map newer than `epoch`.
@@ -265,19 +275,22 @@ impl Cluster {
         headers.get(SECRET_HEADER).and_then(parse) == Some(self.context.state.read().map.secret)
     }
 
-    /// Processes the `body` of a request for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
-    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if `body` is malformed
-    /// or asks for the confirmation of an abandoned write.
-    pub async fn handle_message(&self, body: &[u8]) -> Option<Bytes> {
-        match postcard::from_bytes(body).ok()? {
+    /// Processes a `request` for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
+    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if it asks for the
+    /// confirmation of an abandoned write.
+    pub async fn handle_message(
+        &self,
+        request: Request<Bytes>,
+    ) -> Result<Option<Bytes>, UnknownMessage> {
+        match decode_message(&request)? {
             Message::ConfirmWrite { commit_id }
                 if !self.context.forwarded_writes.is_awaited(commit_id) =>
             {
-                return None;
+                return Ok(None);
             }
             message => self.context.process_message(message).await,
         }
-        Some(encode_message(&self.context.get_status()))
+        Ok(Some(encode_message(&self.context.get_status())))
     }
 
     /// Hands this node's slots to the other members, and waits until those no longer forward to it.

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::forwarded_writes::ForwardedWrites;
-use crate::map::{Incarnation, MapDecodeError, RoutingMap};
+use crate::map::{Incarnation, MapDecodeError, PREFIX_BYTES, RoutingMap};
 use crate::peer::Peers;
 use crate::state::State;
 use crate::successor::SuccessorCache;
@@ -34,6 +34,7 @@ enum ReadError {
 pub(crate) struct Context {
     pub(crate) runtime: Runtime,
     pub(crate) storage: Storage,
+    pub(crate) format_version_max: u8,
     pub(crate) peers: Peers,
     pub(crate) forwarded_writes: ForwardedWrites,
     pub(crate) state: RwLock<State>,
@@ -91,28 +92,45 @@ impl Context {
     pub(crate) async fn read_map(&self) {
         if let Err(error) = self.try_read_map().await {
             tracing::warn!(%error, "cannot read the routing map");
+            self.state.write().read_error = Some(error.to_string());
         }
     }
 
+    /// Reads the prefix if that is likely to suffice, and otherwise or after it the whole map.
     async fn try_read_map(&self) -> Result<(), ReadError> {
-        let (known_map, etag) = self.get_map_version();
-        let sent_at = self.runtime.now();
-        match self.storage.get(MAP_KEY, etag.as_ref(), &create_request_context(sent_at)).await? {
-            GetOutcome::Found { bytes, etag } => {
-                let map = RoutingMap::decode(&bytes)?;
-                if known_map.epoch > 0 && map.secret != known_map.secret {
-                    return Err(ReadError::Replaced);
+        let mut range = self.get_map().is_prefix_sufficient().then_some(0..PREFIX_BYTES as u64);
+        loop {
+            let (known_map, etag) = self.get_map_version();
+            let (sent_at, is_prefix) = (self.runtime.now(), range.is_some());
+            let request_context = create_request_context(sent_at);
+            let read =
+                self.storage.get_part(MAP_KEY, range.take(), etag.as_ref(), &request_context);
+            let (bytes, etag) = match read.await? {
+                GetOutcome::Found { bytes, etag } => (bytes, etag),
+                GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
+                GetOutcome::NotFound | GetOutcome::NotModified => {
+                    self.update_state(|state, _| {
+                        if state.map.epoch == known_map.epoch {
+                            state.confirm_map(sent_at);
+                        }
+                    });
+                    return Ok(());
                 }
-                self.accept_map(map, etag, sent_at);
+            };
+            let map = match is_prefix {
+                true => known_map.apply_prefix(&bytes),
+                false => Some(RoutingMap::decode(&bytes)?),
+            };
+            let Some(map) = map else { continue };
+            if known_map.epoch > 0 && map.secret != known_map.secret {
+                return Err(ReadError::Replaced);
             }
-            GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
-            GetOutcome::NotFound | GetOutcome::NotModified => self.update_state(|state, _| {
-                if state.map.epoch == known_map.epoch {
-                    state.confirm_map(sent_at);
-                }
-            }),
+            if map.format_version > self.format_version_max {
+                return Err(MapDecodeError::Version(map.format_version).into());
+            }
+            self.accept_map(map, etag, sent_at);
+            return Ok(());
         }
-        Ok(())
     }
 
     /// Swaps in the result of `edit`, which runs again on the newer map after a lost race. Returns
@@ -154,9 +172,11 @@ impl Context {
             if epoch > state.map.epoch {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
-                state.install_map(map, etag, spare_incarnation, now);
+                state.install_map(map, spare_incarnation, now);
             }
             if epoch == state.map.epoch {
+                // The store may change the ETag of an unchanged object, as by re-encrypting it.
+                state.etag = Some(etag);
                 state.confirm_map(sent_at);
             }
         });

@@ -16,16 +16,25 @@ mod forwarded_writes;
 mod lease;
 mod map;
 mod peer;
+mod readiness;
 mod state;
 mod successor;
 mod tasks;
 mod timing;
 mod transport;
+mod wire;
 
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
 pub use forwarded_writes::WriteRegistration;
-pub use map::{Incarnation, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer};
-pub use peer::{CONTROL_PATH, SECRET_HEADER};
+pub use map::{
+    Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer,
+};
+pub use peer::CONTROL_PATH;
+pub use readiness::ReadinessError;
 pub use state::AdmissionError;
 pub use timing::LEASE_DURATION;
 pub use transport::{PeerTransport, TransportError};
+pub use wire::{
+    PROTOCOL_VERSION, SECRET_HEADER, UnknownMessage, create_peer_request, decode_message,
+    encode_message, extract_reply,
+};

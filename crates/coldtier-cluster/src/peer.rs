@@ -4,26 +4,32 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime, TaskClass};
 use futures::StreamExt;
 use futures::future::{FutureExt, RemoteHandle, Shared};
 use futures::stream::FuturesUnordered;
-use http::{HeaderName, HeaderValue, Request};
+use http::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::lease::Tenure;
-use crate::map::{Change, Incarnation, Member, RoutingMap};
-use crate::timing::{LEASE_DURATION, PROBE_REUSE_DURATION, PROBE_TIMEOUT};
+use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
+use crate::timing::{FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_REUSE_DURATION, PROBE_TIMEOUT};
 use crate::transport::PeerTransport;
+use crate::wire::{create_peer_request, extract_reply};
 
 /// The route of membership messages, whose handler is
 /// [`Cluster::handle_message`](crate::Cluster::handle_message).
 pub const CONTROL_PATH: &str = "/internal/cluster";
 
-/// The header that authenticates a request from a peer.
-pub const SECRET_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-secret");
+/// A message to many members is sent in batches of this size. Each may need a new connection, whose
+/// handshake occupies the thread that renews the lease.
+const FAN_OUT_BATCH_SIZE: usize = 64;
+
+/// Returns the delay of the request at `index` in a message to many members.
+fn compute_fan_out_delay(index: usize) -> Duration {
+    FAN_OUT_INTERVAL * (index / FAN_OUT_BATCH_SIZE) as u32
+}
 
 /// A request to a peer. Every reply is the peer's [`Status`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,16 +70,19 @@ pub(crate) struct Status {
     pub(crate) lease_age: Duration,
     /// All the node's tenures that began at or before this epoch are active.
     pub(crate) active_epoch: u64,
+    /// The newest format version that the node reads.
+    pub(crate) format_version: u8,
 }
 
 impl Status {
+    fn decode(reply: &[u8]) -> Option<Self> {
+        // The reply of release 0.1 ends before `format_version`.
+        postcard::from_bytes(&[reply, &[FIRST_FORMAT_VERSION]].concat()).ok()
+    }
+
     pub(crate) fn is_healthy(&self) -> bool {
         self.lease_age < LEASE_DURATION
     }
-}
-
-pub(crate) fn encode_message(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("serializing into a vector does not fail").into()
 }
 
 pub(crate) fn encode_secret(map: &RoutingMap) -> HeaderValue {
@@ -117,18 +126,14 @@ impl Peers {
         message: &Message,
         timeout: Duration,
     ) -> impl Future<Output = Option<Status>> + use<> {
-        let request = Request::post(CONTROL_PATH)
-            .header(SECRET_HEADER, encode_secret(map))
-            .body(encode_message(message));
+        let request = create_peer_request(CONTROL_PATH, encode_secret(map), message);
         let (runtime, transport) = (self.runtime.clone(), self.transport.clone());
         let (address, incarnation) = (member.address.clone(), member.incarnation);
         async move {
-            let response = transport.send(&address, request.ok()?);
+            let response = transport.send(&address, request);
             let response = runtime.run_until(runtime.now() + timeout, response).await.ok()?.ok()?;
-            let body = response.status().is_success().then(|| response.body())?;
-            postcard::from_bytes(body)
-                .ok()
-                .filter(|status: &Status| status.incarnation == incarnation)
+            Status::decode(&extract_reply(&address, response)?)
+                .filter(|status| status.incarnation == incarnation)
         }
     }
 
@@ -150,8 +155,8 @@ impl Peers {
         self.probes.lock().retain(|_, probe| now - probe.started_at < PROBE_TIMEOUT);
     }
 
-    /// Probes all `members` at once and returns the statuses of those that answer, stopping at
-    /// `enough_count` answers or after `timeout`.
+    /// Probes `members` and returns the statuses of those that answer, stopping at `enough_count`
+    /// answers or `timeout` after the last request.
     pub(crate) async fn collect_statuses(
         &self,
         map: &RoutingMap,
@@ -159,8 +164,14 @@ impl Peers {
         enough_count: usize,
         timeout: Duration,
     ) -> BTreeMap<Incarnation, Status> {
-        let mut probes: FuturesUnordered<_> =
-            members.into_iter().map(|member| self.probe(map, member)).collect();
+        let deadline = self.runtime.now() + compute_fan_out_delay(members.len()) + timeout;
+        let mut probes = FuturesUnordered::new();
+        for (index, member) in members.into_iter().enumerate() {
+            probes.push(async move {
+                self.wait_for_batch(index).await;
+                self.probe(map, member).await
+            });
+        }
         let mut statuses = BTreeMap::new();
         let collect = async {
             while statuses.len() < enough_count
@@ -169,8 +180,32 @@ impl Peers {
                 statuses.extend(result.map(|status| (status.incarnation, status)));
             }
         };
-        let _ = self.runtime.run_until(self.runtime.now() + timeout, collect).await;
+        let _ = self.runtime.run_until(deadline, collect).await;
         statuses
+    }
+
+    /// Sends `message` to `members`, and waits up to `timeout` for each reply.
+    pub(crate) async fn send_to_all(
+        &self,
+        map: &RoutingMap,
+        members: Vec<&Member>,
+        message: &Message,
+        timeout: Duration,
+    ) {
+        let requests = FuturesUnordered::new();
+        for (index, member) in members.into_iter().enumerate() {
+            requests.push(async move {
+                self.wait_for_batch(index).await;
+                self.send(map, member, message, timeout).await;
+            });
+        }
+        requests.collect().await
+    }
+
+    async fn wait_for_batch(&self, index: usize) {
+        if index >= FAN_OUT_BATCH_SIZE {
+            self.runtime.sleep(compute_fan_out_delay(index)).await;
+        }
     }
 
     /// Returns the first of `candidates` that is healthy. They are probed in groups of doubling

@@ -47,6 +47,14 @@ pub(crate) struct State {
     pub(crate) requested_epoch: u64,
     /// When the last successful map read was sent; before the first one, when the node started.
     pub(crate) confirmed_at: Instant,
+    /// The failure of the latest map read.
+    pub(crate) read_error: Option<String>,
+    /// When this node last saw a sign of a storage fault that is not confined to one other member.
+    pub(crate) shared_fault_seen_at: Option<Instant>,
+    /// Since when at least half of the observed members have been healthy.
+    pub(crate) peers_healthy_since: Option<Instant>,
+    /// The latest attempt to join found no member that answers.
+    pub(crate) is_isolated: bool,
     pub(crate) was_evicted: bool,
     /// The current incarnation has had all its tenures active at some time.
     was_fully_active: bool,
@@ -71,6 +79,10 @@ impl State {
             leases: LeaseTable::default(),
             requested_epoch: 0,
             confirmed_at: now,
+            read_error: None,
+            shared_fault_seen_at: None,
+            peers_healthy_since: None,
+            is_isolated: false,
             was_evicted: false,
             was_fully_active: false,
             last_tick_at: now,
@@ -87,7 +99,6 @@ impl State {
     pub(crate) fn install_map(
         &mut self,
         map: RoutingMap,
-        etag: ETag,
         spare_incarnation: Incarnation,
         now: Instant,
     ) {
@@ -107,6 +118,12 @@ impl State {
             self.identity.incarnation = spare_incarnation;
             self.identity.created_epoch = map.epoch;
         }
+        if map.format_version != self.map.format_version || self.map.epoch == 0 {
+            tracing::info!(
+                format_version = map.format_version,
+                "the cluster writes this format version"
+            );
+        }
         if map.takeover != self.map.takeover {
             self.takeover_seen_at = now;
             if map.takeover.is_none() {
@@ -115,12 +132,12 @@ impl State {
         }
         self.leases.apply_map(&map, self.identity.incarnation, now);
         self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
-        self.etag = Some(etag);
     }
 
     /// Records that a request sent at `sent_at` showed the installed map.
     pub(crate) fn confirm_map(&mut self, sent_at: Instant) {
         self.confirmed_at = self.confirmed_at.max(sent_at);
+        self.read_error = None;
         self.leases.renew(sent_at + LEASE_DURATION);
     }
 
@@ -130,6 +147,9 @@ impl State {
         self.last_tick_at = now;
         if was_paused {
             self.quarantine_ends_at = now + PAUSE_QUARANTINE;
+        }
+        if self.read_error.is_some() && !self.leases.is_valid(now) && !was_paused {
+            self.shared_fault_seen_at = Some(now);
         }
         if was_paused || now - self.confirmed_at >= LEASE_DURATION {
             self.suspicion_resumes_at = now + LEASE_DURATION;
@@ -157,14 +177,20 @@ impl State {
         }
     }
 
+    /// Returns whether a newer process has taken this node's name. Replacing that process would
+    /// make the two evict each other in turn.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.was_evicted && self.map.find_member_by_name(&self.identity.name).is_some()
+    }
+
     pub(crate) fn is_member(&self) -> bool {
         self.map.has_member(self.identity.incarnation)
     }
 
-    pub(crate) fn is_ready(&self, now: Instant) -> bool {
+    /// Returns whether this node is a serving member that has activated its initial tenures.
+    pub(crate) fn is_established(&self, now: Instant) -> bool {
         self.phase == Phase::Serving
             && self.is_member()
-            && self.admit_write(now).is_ok()
             && (self.was_fully_active || self.leases.is_fully_active(now))
     }
 
@@ -196,7 +222,7 @@ mod tests {
 
     fn install_map(state: &mut State, map: RoutingMap) {
         let spare_incarnation = Incarnation::from_bits(map.epoch);
-        state.install_map(map, ETag::new("etag"), spare_incarnation, Instant::default());
+        state.install_map(map, spare_incarnation, Instant::default());
     }
 
     #[test]
@@ -219,15 +245,18 @@ mod tests {
     }
 
     #[test]
-    fn expired_incarnation_is_replaced_by_one_that_can_join() {
+    fn new_node_can_join_at_every_epoch() {
         let (node, mut map) = (create_member(2, 0), create_map(8, 2));
-        let mut state = State::new(node.clone(), map.clone(), Instant::default());
-        map.epoch += JOIN_EPOCH_COUNT;
-        assert_eq!(apply_changes(&map, &[Change::Join(node)]), map);
-        install_map(&mut state, map.clone());
-        assert!(!state.was_evicted);
-        let joined = apply_changes(&map, &[Change::Join(state.identity.clone())]);
-        assert!(joined.has_member(state.identity.incarnation));
+        for epoch in map.epoch..JOIN_EPOCH_COUNT * 3 {
+            let mut state = State::new(node.clone(), map.clone(), Instant::default());
+            map.skip_to_epoch(epoch);
+            let is_refused = apply_changes(&map, &[Change::Join(node.clone())]) == map;
+            assert_eq!(is_refused, epoch >= JOIN_EPOCH_COUNT);
+            install_map(&mut state, map.clone());
+            assert!(!state.was_evicted);
+            let joined = apply_changes(&map, &[Change::Join(state.identity.clone())]);
+            assert!(joined.has_member(state.identity.incarnation), "epoch {epoch}");
+        }
     }
 
     #[test]

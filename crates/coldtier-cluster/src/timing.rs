@@ -58,7 +58,7 @@ pub(crate) const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
 /// The minimum interval between a cleared takeover request and the next one.
 pub(crate) const TAKEOVER_BACKOFF: Duration = Duration::from_secs(10);
 
-/// The member at index i checks a takeover request after i times this duration.
+/// The member at index i checks a takeover request from i times this duration on.
 pub(crate) const TAKEOVER_CHECK_STAGGER: Duration = Duration::from_millis(150);
 
 /// The limit on each of the two phases of a shutdown.
@@ -67,3 +67,13 @@ pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// For this long after an activation, the previous owner may be asked for heads. A draining node
 /// keeps its port open for as long.
 pub(crate) const SUCCESSION_DURATION: Duration = Duration::from_secs(1);
+
+/// While several members lack storage, one that answers is evicted only at this lease age. A sign
+/// of such a fault also counts for this long.
+pub(crate) const SHARED_FAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The interval between the batches of a message to many members.
+pub(crate) const FAN_OUT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The interval at which a node logs why it is not ready.
+pub(crate) const UNREADY_LOG_INTERVAL: Duration = Duration::from_secs(5);

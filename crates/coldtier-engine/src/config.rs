@@ -31,6 +31,11 @@ pub struct EngineConfig {
     pub garbage_grace_period: Duration,
     /// The time in which a node sweeps each of its slots once.
     pub sweep_interval: Duration,
+    /// The swaps whose outcome a head can prove. A writer that learns of a later head only after
+    /// more swaps than this reports an unknown outcome.
+    pub swap_id_count_max: usize,
+    /// The writes whose repeats a head recognizes. The default takes about 160 KiB of it.
+    pub receipt_count_max: usize,
 }
 
 impl Default for EngineConfig {
@@ -46,6 +51,8 @@ impl Default for EngineConfig {
             settle_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),
             sweep_interval: Duration::from_secs(24 * 60 * 60),
+            swap_id_count_max: 128,
+            receipt_count_max: 4096,
         }
     }
 }

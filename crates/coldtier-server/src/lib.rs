@@ -1,5 +1,6 @@
 //! HTTP API, forwarding, authentication and metrics.
 
+mod address;
 mod admission;
 pub mod api;
 mod handover;

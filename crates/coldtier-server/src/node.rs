@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use coldtier_cluster::{Cluster, ClusterConfig, PeerTransport};
+use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
 use coldtier_engine::{Engine, EngineConfig};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
@@ -48,6 +49,7 @@ impl NodeConfig {
                 name: address.to_owned(),
                 address: address.to_owned(),
                 slot_count: const { NonZeroU16::new(SLOT_COUNT as u16).expect("there are slots") },
+                format_version_max: FormatVersion::LATEST.get_number(),
             },
             storage: StorageConfig::default(),
             cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
@@ -170,8 +172,12 @@ struct Monitor {
 }
 
 impl NodeMonitor for Monitor {
-    fn is_ready(&self) -> bool {
-        self.cluster.is_ready()
+    fn check_readiness(&self) -> Result<(), ReadinessError> {
+        self.cluster.check_readiness()
+    }
+
+    fn check_read_readiness(&self) -> Result<(), ReadinessError> {
+        self.cluster.check_read_readiness()
     }
 
     fn get_status(&self) -> serde_json::Value {
@@ -183,13 +189,18 @@ impl NodeMonitor for Monitor {
                 "address": member.address,
                 "incarnation": member.incarnation.to_string(),
                 "is_draining": member.is_draining,
+                "max_format_version": member.format_version,
                 "slot_count": slot_count,
             })
         });
         json!({
             "name": self.name,
+            "version": env!("CARGO_PKG_VERSION"),
+            "protocol_version": PROTOCOL_VERSION,
+            "max_format_version": self.cluster.get_format_version_max(),
+            "format_version": map.get_format_version(),
             "incarnation": self.cluster.get_incarnation().to_string(),
-            "is_ready": self.is_ready(),
+            "is_ready": self.cluster.is_ready(),
             "lease_age_ms": self.cluster.get_lease_age().as_millis() as u64,
             "map_epoch": map.get_epoch(),
             "is_balanced": map.is_balanced(),
@@ -218,6 +229,16 @@ impl NodeMonitor for Monitor {
             Metric::new_counter("process_cpu_seconds", "User and system CPU time", cpu_seconds),
             Metric::new_gauge("lease_age_seconds", "Time since the last map read", lease_age),
             Metric::new_gauge("map_epoch", "Version of the routing map", map.get_epoch() as f64),
+            Metric::new_gauge(
+                "format_version",
+                "Format version that the cluster writes",
+                map.get_format_version().into(),
+            ),
+            Metric::new_gauge(
+                "max_format_version",
+                "Newest format version that this node permits",
+                self.cluster.get_format_version_max().into(),
+            ),
             Metric::new_gauge("members", "Members of the cluster", map.get_members().len() as f64),
             Metric::new_gauge("owned_slots", "Slots of this node", owned_slots.count() as f64),
             create_counter("forwarded_requests", "Requests sent to an owner", forward_count),

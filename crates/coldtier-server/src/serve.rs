@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use coldtier_cluster::PROTOCOL_VERSION;
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
 use http::uri::Authority;
-use tokio::net::{TcpSocket, lookup_host};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::address::{bind_socket, format_peer_address, parse_advertised_address};
 use crate::admission::memory_governor::{limit_build_threads, start_governor};
 use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
@@ -32,7 +34,7 @@ pub struct ServeArgs {
     pub listen: String,
     /// Address at which the other nodes reach this one [default: the listen address, with the host
     /// name in place of a wildcard].
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = parse_advertised_address)]
     pub advertise: Option<Authority>,
     /// Unique name that keeps this node's namespaces on it across restarts [default: the
     /// advertised address].
@@ -70,6 +72,11 @@ pub struct ServeArgs {
     /// [default: 24h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
     #[arg(long, value_name = "DURATION", value_parser = parse_sweep_interval)]
     pub sweep_interval: Option<Duration>,
+    /// Newest stored format that the cluster may write while this node is a member. 1 keeps a
+    /// rollback to release 0.1 possible.
+    #[arg(long, value_name = "N", default_value_t = FormatVersion::LATEST.get_number())]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=FormatVersion::LATEST as i64))]
+    pub max_format_version: u8,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -106,12 +113,18 @@ pub enum ServeError {
 /// Runs a node on the current Tokio runtime until SIGTERM or SIGINT, and then drains it.
 /// `purge_freed_memory` makes the global allocator return freed memory to the system.
 pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), ServeError> {
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        protocol_version = PROTOCOL_VERSION,
+        max_format_version = args.max_format_version,
+        "starting"
+    );
     let thread_count = args.get_thread_count();
     let build_thread_count = limit_build_threads(thread_count, args.memory_cache_size.as_u64());
     let platform = SystemPlatform::start_with_build_threads(thread_count, build_thread_count);
     let runtime = Runtime::new(platform.map_err(ServeError::Process)?);
     let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
-    let socket = bind_socket(&args.listen).await.map_err(convert_error)?;
+    let socket = bind_socket(&args.listen, args.advertise.as_ref()).await.map_err(convert_error)?;
     let address = socket.local_addr().map_err(convert_error)?;
     let config = args.create_node_config(address, &runtime)?;
     let tls = args.tls.load_config(&runtime)?;
@@ -158,7 +171,8 @@ impl ServeArgs {
         listen_address: SocketAddr,
         runtime: &Runtime,
     ) -> Result<NodeConfig, ServeError> {
-        let mut config = NodeConfig::new(&self.get_advertised_address(listen_address));
+        let mut config =
+            NodeConfig::new(&format_peer_address(self.advertise.as_ref(), listen_address));
         config.api_keys = self.api_keys.load_keys(listen_address.ip(), runtime)?;
         if let Some(name) = &self.node_name {
             config.cluster.name = name.clone();
@@ -175,6 +189,7 @@ impl ServeArgs {
         }
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.fairness = FairnessConfig::new(self.get_thread_count());
+        config.cluster.format_version_max = self.max_format_version;
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
@@ -187,17 +202,6 @@ impl ServeArgs {
         };
         Ok(config)
     }
-
-    fn get_advertised_address(&self, listen_address: SocketAddr) -> String {
-        let port = listen_address.port();
-        match &self.advertise {
-            Some(address) => format!("{}:{}", address.host(), address.port_u16().unwrap_or(port)),
-            None if listen_address.ip().is_unspecified() => {
-                format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
-            }
-            None => listen_address.to_string(),
-        }
-    }
 }
 
 fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
@@ -205,14 +209,6 @@ fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
         Ok(interval) if interval < Duration::from_secs(1) => Err("expected at least 1s".into()),
         result => result.map_err(|error| error.to_string()),
     }
-}
-
-async fn bind_socket(listen: &str) -> io::Result<TcpSocket> {
-    let address = lookup_host(listen).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    Ok(socket)
 }
 
 fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {

@@ -85,7 +85,11 @@ impl Host {
             disk.apply_state(disk_state, random).expect("the temporary directory is writable");
         }
         let address = format_address(node_index);
-        let config = world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
+        let mut config =
+            world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
+        if random.sample_bool(world.scenario.old_version_probability) {
+            config.cluster.format_version_max = world.read_format_version();
+        }
         let timing = world.scenario.sample_timing(random);
         tracing::info!(node_index, ?disk_state, ?timing, "starting a node");
         let platform =
@@ -98,6 +102,16 @@ impl Host {
         );
         let (requests, is_listening) = (Arc::default(), AtomicBool::new(true));
         *self.node.lock() = Some(Arc::new(RunningNode { node, platform, requests, is_listening }));
+    }
+
+    /// Replaces a process that the cluster's format version excludes, as an operator must.
+    pub(crate) fn upgrade_excluded_node(&self, world: &Arc<World>) {
+        let version = self.get_node().map(|node| node.node.get_cluster().get_format_version_max());
+        if version.is_some_and(|version| version < world.read_format_version()) {
+            world.count_event("excluded old nodes");
+            self.kill_node();
+            self.start_node(world, DiskState::Intact);
+        }
     }
 
     pub(crate) fn kill_node(&self) {

@@ -16,7 +16,7 @@ use crate::world::World;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Covers a takeover request that was cleared, its backoff, and the next takeover.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
+pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Covers a request that the store applies late, and the wall-clock skew.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
@@ -44,7 +44,7 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
 }
 
 /// Waits until every node is ready and has the stored map, which is balanced.
-async fn wait_for_convergence(world: &World, deadline: Duration) -> Check {
+pub(crate) async fn wait_for_convergence(world: &Arc<World>, deadline: Duration) -> Check {
     let is_converged = || {
         let map = world.read_map()?;
         let mut nodes = world.hosts.iter().filter_map(|host| host.get_node());
@@ -63,6 +63,7 @@ async fn wait_for_convergence(world: &World, deadline: Duration) -> Check {
             return ViolationKind::NoRecovery
                 .fail(format!("membership has not converged: {:?}", world.read_map()));
         }
+        world.hosts.iter().for_each(|host| host.upgrade_excluded_node(world));
         world.executor.sleep_for(CHECK_INTERVAL).await;
     }
     Ok(())

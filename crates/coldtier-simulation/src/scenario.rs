@@ -36,6 +36,8 @@ pub(crate) struct Scenario {
     /// The mean of half a storage round trip.
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
+    /// The share of the processes that permit only format version 1, until the cluster has left it.
+    pub(crate) old_version_probability: f64,
     pub(crate) engine: EngineConfig,
     storage: StorageConfig,
     slot_count: NonZeroU16,
@@ -69,6 +71,7 @@ impl Scenario {
             message_fault_probability: random.choose_item(&[0.0, 0.0, 0.005, 0.05]),
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
             has_disks: random.sample_bool(0.15),
+            old_version_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.6]),
             engine: EngineConfig {
                 head_cache_bytes: random.choose_item(&[0, 10_000, 1 << 20, 1 << 20]),
                 validate_reads: random.sample_bool(0.05),
@@ -77,6 +80,8 @@ impl Scenario {
                 compaction_concurrency: random.sample_range(1..=2),
                 settle_delay: random.sample_duration(20.0..=2000.0),
                 garbage_grace_period: random.sample_duration(1.0..=3000.0),
+                swap_id_count_max: random.choose_item(&[1, 3, 128]),
+                receipt_count_max: random.choose_item(&[2, 8, 4096, 4096]),
                 ..EngineConfig::default()
             },
             storage: StorageConfig {

@@ -36,6 +36,10 @@ pub enum ViolationKind {
     AnswerDuringOutage,
     /// A request failed in a way that no injected fault explains.
     UnexpectedError,
+    /// The store has a format version that a member does not permit, or that version fell.
+    IncompatibleFormat,
+    /// A fault evicted a member of the majority.
+    UnjustifiedEviction,
     /// The cluster did not recover after the faults stopped.
     NoRecovery,
     /// A task panicked.

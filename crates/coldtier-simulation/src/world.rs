@@ -64,7 +64,10 @@ impl World {
             store,
             storage_rules: Mutex::default(),
             map_changed: Notify::new(),
-            checker: Mutex::new(Checker::new(scenario.namespaces.len())),
+            checker: Mutex::new(Checker::new(
+                scenario.namespaces.len(),
+                scenario.engine.receipt_count_max,
+            )),
             is_fault_phase: AtomicBool::new(true),
             read_tokens,
             violation: Mutex::default(),
@@ -125,6 +128,10 @@ impl World {
         RoutingMap::decode(&self.store.get_object(MAP_KEY)?).ok()
     }
 
+    pub(crate) fn read_format_version(&self) -> u8 {
+        self.read_map().map_or(1, |map| map.get_format_version())
+    }
+
     /// Returns the index of the node that owns the namespace in the stored map.
     pub(crate) fn find_owner(&self, namespace_index: usize) -> Option<usize> {
         let map = self.read_map()?;
@@ -148,8 +155,10 @@ impl World {
         if key == MAP_KEY {
             self.count_event("map swaps");
             self.map_changed.notify_waiters();
-            self.read_map().inspect(|map| self.checker.lock().record_map(map, now));
-            return Ok(());
+            let map = self.read_map().expect("a node stores only valid maps");
+            self.checker.lock().record_map(&map, now);
+            let old_map = old_object.and_then(|bytes| RoutingMap::decode(&bytes).ok());
+            return self.check_format_version(&map, old_map);
         }
         let namespaces = &self.scenario.namespaces;
         match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
@@ -166,6 +175,23 @@ impl World {
         }
     }
 
+    fn check_format_version(&self, map: &RoutingMap, old_map: Option<RoutingMap>) -> Check {
+        let version = map.get_format_version();
+        let old_version = old_map.map_or(version, |map| map.get_format_version());
+        let has_older_member = self.hosts.iter().filter_map(Host::get_node).any(|node| {
+            let cluster = node.node.get_cluster();
+            map.has_member(cluster.get_incarnation()) && cluster.get_format_version_max() < version
+        });
+        if has_older_member || version < old_version {
+            return ViolationKind::IncompatibleFormat
+                .fail(format!("{map:?} follows version {old_version}"));
+        }
+        if version > old_version {
+            self.count_event("format upgrades");
+        }
+        Ok(())
+    }
+
     fn check_head(&self, namespace_index: usize, bytes: &[u8]) -> Check {
         self.count_event("head swaps");
         let name = &self.scenario.namespaces[namespace_index];
@@ -177,6 +203,10 @@ impl World {
         }
         if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));
+        }
+        if head.segment_format_version > self.read_format_version() {
+            return ViolationKind::IncompatibleFormat
+                .fail(format!("{head:?} precedes the upgrade"));
         }
         let contents = self.store_reader.read_contents(name)?;
         self.checker.lock().check_head(namespace_index, head, contents)

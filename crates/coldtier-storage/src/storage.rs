@@ -62,7 +62,18 @@ impl Storage {
         if_none_match: Option<&ETag>,
         context: &RequestContext,
     ) -> Result<GetOutcome, StorageError> {
-        let operation = Operation::Get { range: None, if_none_match: if_none_match.cloned() };
+        self.get_part(key, None, if_none_match, context).await
+    }
+
+    /// Like [`Self::get`], but reads only `range` if there is one. Its end may exceed the object's.
+    pub async fn get_part(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        if_none_match: Option<&ETag>,
+        context: &RequestContext,
+    ) -> Result<GetOutcome, StorageError> {
+        let operation = Operation::Get { range, if_none_match: if_none_match.cloned() };
         match self.execute(key, operation, context).await {
             Ok(Response::Object { bytes, etag, .. }) => Ok(GetOutcome::Found { bytes, etag }),
             Ok(Response::NotModified) if if_none_match.is_some() => Ok(GetOutcome::NotModified),

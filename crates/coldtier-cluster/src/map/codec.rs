@@ -1,12 +1,14 @@
-//! The stored format: a version byte, a postcard payload and an XXH3 checksum of both.
+//! The stored format: a version byte, postcard records and an XXH3 checksum of both.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
+use super::edit_log::{EditLog, Prefix};
+use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
+use crate::wire::encode_message;
 
-const FORMAT_VERSION: u8 = 1;
+const LATEST_FORMAT_VERSION: u8 = 2;
 
 /// The failure of [`RoutingMap::decode`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,8 +16,8 @@ pub enum MapDecodeError {
     /// The object is truncated or corrupt.
     #[error("routing map has a wrong checksum")]
     Checksum,
-    /// The object was written by an incompatible release.
-    #[error("routing map has format version {0}, expected {FORMAT_VERSION}")]
+    /// The cluster has been upgraded beyond this node.
+    #[error("routing map has format version {0}, which this node does not read; upgrade it")]
     Version(u8),
     /// The payload does not parse.
     #[error("routing map is malformed: {0}")]
@@ -61,6 +63,19 @@ impl StoredSlot {
 impl RoutingMap {
     /// Returns the stored representation.
     pub fn encode(&self) -> Bytes {
+        let (mut bytes, state) = (vec![self.format_version], self.encode_state());
+        if self.has_edit_log() {
+            let (state_checksum, edit_log) = (xxh3_64(&state), self.edit_log.clone());
+            let prefix = Prefix { epoch: self.epoch, state_checksum, edit_log };
+            bytes.extend_from_slice(&encode_message(&prefix));
+        }
+        bytes.extend_from_slice(&state);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Encodes a [`StoredMap`] and then the members' format versions, which release 0.1 ignores.
+    pub(super) fn encode_state(&self) -> Bytes {
         let encode_slot = |slot: &Slot| StoredSlot {
             owner_number: slot
                 .owner
@@ -78,10 +93,8 @@ impl RoutingMap {
             tombstones: self.tombstones.clone(),
             slots: self.slots.iter().map(encode_slot).collect(),
         };
-        let mut bytes = postcard::to_extend(&stored, vec![FORMAT_VERSION])
-            .expect("serializing into a vector does not fail");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        bytes.into()
+        let versions = Vec::from_iter(self.members.iter().map(|member| member.format_version));
+        encode_message(&(stored, versions))
     }
 
     /// Verifies and parses the output of [`Self::encode`].
@@ -90,11 +103,24 @@ impl RoutingMap {
         if xxh3_64(content) != u64::from_le_bytes(*checksum) {
             return Err(MapDecodeError::Checksum);
         }
-        let (&version, payload) = content.split_first().ok_or(MapDecodeError::Checksum)?;
-        if version != FORMAT_VERSION {
-            return Err(MapDecodeError::Version(version));
+        let (edit_log, format_version, state) = match *content {
+            [] => return Err(MapDecodeError::Checksum),
+            [version @ FIRST_FORMAT_VERSION, ref state @ ..] => {
+                (EditLog::default(), version, state)
+            }
+            [version @ LATEST_FORMAT_VERSION, ref records @ ..] => {
+                let (Prefix { edit_log, .. }, state) = postcard::take_from_bytes(records)?;
+                (edit_log, version, state)
+            }
+            [version, ..] => return Err(MapDecodeError::Version(version)),
+        };
+        let (mut stored, trailer) = postcard::take_from_bytes::<StoredMap>(state)?;
+        if !trailer.is_empty() {
+            let versions: Vec<_> = postcard::from_bytes(trailer)?;
+            for (member, version) in stored.members.iter_mut().zip(versions) {
+                member.format_version = version;
+            }
         }
-        let stored: StoredMap = postcard::from_bytes(payload)?;
         if !stored.members.is_sorted_by(|left, right| left.incarnation < right.incarnation) {
             return Err(MapDecodeError::Invalid("member order"));
         }
@@ -104,6 +130,16 @@ impl RoutingMap {
         let slots: Option<_> = stored.slots.iter().map(|slot| slot.decode(&stored)).collect();
         let slots = slots.ok_or(MapDecodeError::Invalid("slot"))?;
         let StoredMap { epoch, secret, editor, takeover, members, tombstones, .. } = stored;
-        Ok(Self { epoch, secret, editor, takeover, members, tombstones, slots })
+        Ok(Self {
+            epoch,
+            format_version,
+            secret,
+            editor,
+            takeover,
+            members,
+            tombstones,
+            slots,
+            edit_log,
+        })
     }
 }

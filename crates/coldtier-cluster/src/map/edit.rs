@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::edit_log::Edit;
 use super::placement::compute_moves;
 use super::{Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone, is_join_expired};
 
 /// One change of the map. Applying a change twice has the effect of applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
-    /// Adds a member, unless it is retired. It inherits the slots of an earlier incarnation with the
-    /// same name.
+    /// Adds a member, unless it is retired or cannot read the map's format version. It inherits the
+    /// slots of an earlier incarnation with the same name.
     Join(Member),
     /// Moves all slots away from a member.
     Drain(Incarnation),
@@ -19,6 +20,8 @@ pub(crate) enum Change {
     RequestTakeover(Incarnation),
     /// Removes the takeover request.
     ClearTakeover,
+    /// Records the newest format version that a member reads.
+    SetFormatVersion(Incarnation, u8),
 }
 
 impl RoutingMap {
@@ -30,20 +33,53 @@ impl RoutingMap {
         changes: &[Change],
         is_movable: impl Fn(&Slot) -> bool,
     ) -> Option<Self> {
+        let mut edit = Edit { editor, changes: Vec::new(), moves: Vec::new() };
+        for change in changes.iter().filter(|change| self.permits_change(change)) {
+            edit.changes.push(change.clone());
+            // An encoded member has no version.
+            if let Change::Join(Member { incarnation, format_version: Some(version), .. }) = *change
+            {
+                edit.changes.push(Change::SetFormatVersion(incarnation, version));
+            }
+        }
         let mut next = self.clone();
-        next.epoch += 1;
-        for change in changes {
-            next.apply_change(change);
-        }
-        next.tombstones.retain(|removed| !is_join_expired(removed.created_epoch, next.epoch));
-        for (slot_index, owner) in compute_moves(&next, is_movable) {
-            next.slots[slot_index].assign(owner, next.epoch);
-        }
-        next.editor = Some(editor);
+        next.edit_members(&edit);
+        edit.moves = (compute_moves(&next, is_movable).into_iter())
+            .filter_map(|(slot_index, owner)| Some((slot_index, next.find_member_index(owner)?)))
+            .collect();
+        next.complete_edit(&edit)?;
         let is_unchanged = next.members == self.members
             && next.takeover == self.takeover
             && next.slots == self.slots;
         (!is_unchanged).then_some(next)
+    }
+
+    /// A joiner evaluates the same predicate on the same version, so it learns of each refusal.
+    fn permits_change(&self, change: &Change) -> bool {
+        let Change::Join(member) = change else { return true };
+        !self.is_retired(member) && member.get_known_format_version() >= self.format_version
+    }
+
+    /// Applies all of `edit` but its moves.
+    pub(super) fn edit_members(&mut self, edit: &Edit) {
+        self.epoch += 1;
+        self.editor = Some(edit.editor);
+        edit.changes.iter().for_each(|change| self.apply_change(change));
+        self.tombstones.retain(|removed| !is_join_expired(removed.created_epoch, self.epoch));
+        let common_version = self.members.iter().map(Member::get_known_format_version).min();
+        self.format_version = self.format_version.max(common_version.unwrap_or_default());
+    }
+
+    /// Applies the moves of `edit`, and logs it. Returns `None` if an index is out of range.
+    pub(super) fn complete_edit(&mut self, edit: &Edit) -> Option<()> {
+        for &(slot_index, member_index) in &edit.moves {
+            let owner = self.members.get(member_index)?.incarnation;
+            self.slots.get_mut(slot_index)?.assign(owner, self.epoch);
+        }
+        if self.has_edit_log() {
+            self.edit_log.append_edit(edit);
+        }
+        Some(())
     }
 
     fn apply_change(&mut self, change: &Change) {
@@ -59,11 +95,16 @@ impl RoutingMap {
                 self.takeover = Some(Takeover { requester, epoch: self.epoch });
             }
             Change::ClearTakeover => self.takeover = None,
+            &Change::SetFormatVersion(incarnation, version) => {
+                if let Some(index) = self.find_member_index(incarnation) {
+                    self.members[index].format_version = Some(version);
+                }
+            }
         }
     }
 
     fn add_member(&mut self, member: &Member) {
-        if self.has_member(member.incarnation) || self.is_retired(member) {
+        if self.has_member(member.incarnation) || self.has_tombstone(member) {
             return;
         }
         if let Some(predecessor) = self.find_member_by_name(&member.name) {

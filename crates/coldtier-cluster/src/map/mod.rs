@@ -2,6 +2,7 @@
 
 mod codec;
 mod edit;
+mod edit_log;
 mod placement;
 #[cfg(test)]
 mod stored_format_tests;
@@ -16,18 +17,26 @@ use serde::{Deserialize, Serialize};
 
 pub use codec::MapDecodeError;
 pub(crate) use edit::Change;
+use edit_log::EditLog;
+pub(crate) use edit_log::PREFIX_BYTES;
 pub use transfer::SlotTransfer;
+
+/// The format version of release 0.1, whose nodes do not report one.
+pub(crate) const FIRST_FORMAT_VERSION: u8 = 1;
 
 /// The number of members that send heartbeats to each member.
 const OBSERVER_COUNT: usize = 4;
 
+/// The number of members that decide whether a node has a majority.
+const VOTER_COUNT_MAX: usize = 63;
+
 /// The number of epochs after its creation in which an incarnation can join. It bounds how long the
 /// map remembers a removed member.
-pub(crate) const JOIN_EPOCH_COUNT: u64 = 64;
+pub const JOIN_EPOCH_COUNT: u64 = 64;
 
-/// Returns whether an incarnation from `created_epoch` can no longer join at `epoch`.
+/// Returns whether no edit of version `epoch` admits an incarnation from `created_epoch`.
 fn is_join_expired(created_epoch: u64, epoch: u64) -> bool {
-    created_epoch + JOIN_EPOCH_COUNT < epoch
+    created_epoch + JOIN_EPOCH_COUNT <= epoch
 }
 
 /// Identifies one period of membership of one process. A restart or an eviction ends it.
@@ -60,6 +69,16 @@ pub struct Member {
     pub created_epoch: u64,
     /// A draining member forwards requests but is assigned no slots.
     pub is_draining: bool,
+    /// The newest format version that the node reads. An edit by release 0.1 erases it.
+    #[serde(skip)]
+    pub format_version: Option<u8>,
+}
+
+impl Member {
+    /// Returns the format version that the node is known to read.
+    fn get_known_format_version(&self) -> u8 {
+        self.format_version.unwrap_or(FIRST_FORMAT_VERSION)
+    }
 }
 
 /// A former member whose request to join has not expired.
@@ -93,6 +112,8 @@ pub(crate) struct Takeover {
 pub struct RoutingMap {
     /// Rises by one with every swap. Epoch 0 stands for an absent object.
     pub(crate) epoch: u64,
+    /// The format version that the members write, and that a joiner must read. It never falls.
+    pub(crate) format_version: u8,
     /// Authenticates peers: only a node with access to the store knows it.
     pub(crate) secret: u128,
     /// The author of this version, and so a member that was recently alive.
@@ -102,19 +123,39 @@ pub struct RoutingMap {
     pub(crate) members: Vec<Member>,
     pub(crate) tombstones: Vec<Tombstone>,
     pub(crate) slots: Vec<Slot>,
+    edit_log: EditLog,
 }
 
 impl RoutingMap {
     /// Creates the map of a cluster that does not exist yet.
     pub(crate) fn new(slot_count: NonZeroU16, secret: u128) -> Self {
-        let slots = vec![Slot::default(); usize::from(slot_count.get())];
-        let (members, tombstones) = (Vec::new(), Vec::new());
-        Self { epoch: 0, secret, editor: None, takeover: None, members, tombstones, slots }
+        Self {
+            epoch: 0,
+            format_version: FIRST_FORMAT_VERSION,
+            secret,
+            editor: None,
+            takeover: None,
+            members: Vec::new(),
+            tombstones: Vec::new(),
+            slots: vec![Slot::default(); usize::from(slot_count.get())],
+            edit_log: EditLog::default(),
+        }
+    }
+
+    /// Returns the newest format version that every present and future member reads.
+    pub fn get_format_version(&self) -> u8 {
+        self.format_version
     }
 
     /// Returns the version of the map.
     pub fn get_epoch(&self) -> u64 {
         self.epoch
+    }
+
+    /// Raises the epoch to `epoch`, as edits would that cancel each other. For simulations.
+    pub fn skip_to_epoch(&mut self, epoch: u64) {
+        self.epoch = self.epoch.max(epoch);
+        self.edit_log = EditLog::default();
     }
 
     /// Returns all members.
@@ -182,6 +223,12 @@ impl RoutingMap {
         slot_counts
     }
 
+    /// Returns the members of which a majority must answer. They are a random sample that is the
+    /// same on every node, so at most one side of a partition has a majority.
+    pub(crate) fn get_voters(&self) -> &[Member] {
+        &self.members[..self.members.len().min(VOTER_COUNT_MAX)]
+    }
+
     /// Returns the members that `observer` sends heartbeats to: its successors on the ring.
     pub(crate) fn get_observed_members(
         &self,
@@ -201,6 +248,7 @@ impl fmt::Debug for RoutingMap {
         formatter
             .debug_struct("RoutingMap")
             .field("epoch", &self.epoch)
+            .field("format_version", &self.format_version)
             .field("takeover", &self.takeover)
             .field("members", &self.members)
             .finish_non_exhaustive()

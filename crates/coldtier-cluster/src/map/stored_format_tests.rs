@@ -10,7 +10,7 @@ fn get_fixtures_directory() -> PathBuf {
 }
 
 /// Returns a map that uses every field. The values differ, so that reordered fields are detected.
-fn create_expected_map() -> RoutingMap {
+fn create_expected_map(format_version: u8) -> RoutingMap {
     let create_incarnation = |number: u64| Incarnation::from_bits(number * 0x2001_0203_0405_0607);
     let create_member = |number, created_epoch, is_draining| Member {
         name: format!("node-{number}"),
@@ -18,6 +18,7 @@ fn create_expected_map() -> RoutingMap {
         incarnation: create_incarnation(number),
         created_epoch,
         is_draining,
+        format_version: (format_version > 1).then_some(format_version + number as u8),
     };
     let create_slot = |owner_number: Option<u64>, epoch, previous_epoch| Slot {
         owner: owner_number.map(create_incarnation),
@@ -26,6 +27,8 @@ fn create_expected_map() -> RoutingMap {
     };
     RoutingMap {
         epoch: 1000,
+        format_version,
+        edit_log: EditLog::default(),
         secret: 0xfedc_ba98_7654_3210_0123_4567_89ab_cdef,
         editor: Some(create_incarnation(2)),
         takeover: Some(Takeover { requester: create_incarnation(7), epoch: 999 }),
@@ -54,8 +57,9 @@ fn every_fixture_decodes_to_the_expected_map() {
     assert!(!entries.is_empty());
     for entry in entries {
         let path = entry.unwrap().path();
-        let map = RoutingMap::decode(&fs::read(&path).unwrap());
-        assert_eq!(map, Ok(create_expected_map()), "{}", path.display());
+        let bytes = fs::read(&path).unwrap();
+        let expected = create_expected_map(bytes[0]);
+        assert_eq!(RoutingMap::decode(&bytes), Ok(expected), "{}", path.display());
     }
 }
 
@@ -63,5 +67,5 @@ fn every_fixture_decodes_to_the_expected_map() {
 #[ignore = "replaces the fixture of the current version"]
 fn write_fixture() {
     let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".map"));
-    fs::write(path, create_expected_map().encode()).unwrap();
+    fs::write(path, create_expected_map(2).encode()).unwrap();
 }

@@ -16,6 +16,7 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
         )),
         created_epoch: 0,
         is_draining: false,
+        format_version: Some(2),
     }
 }
 
@@ -134,6 +135,54 @@ fn decoding_rejects_every_truncation_and_bit_flip() {
     }
 }
 
+fn encode_prefix(map: &RoutingMap) -> Vec<u8> {
+    map.encode().into_iter().take(PREFIX_BYTES).collect()
+}
+
+#[test]
+fn prefix_updates_only_the_versions_that_its_log_reaches() {
+    let mut maps = vec![create_map(16384, 100)];
+    for index in 0..20 {
+        let removal = Change::Remove(create_member(index, 0).incarnation);
+        maps.push(apply_changes(&maps[index], &[removal]));
+    }
+    let updates = maps.iter().filter_map(|map| map.apply_prefix(&encode_prefix(&maps[20])));
+    let update_count = updates.inspect(|map| assert_eq!(map, &maps[20])).count();
+    assert!((4..10).contains(&update_count), "{update_count}");
+}
+
+#[test]
+fn corrupt_prefix_never_yields_a_wrong_map() {
+    let old_map = create_map(16, 3);
+    let map = apply_changes(&old_map, &[Change::Join(create_member(3, 0))]);
+    let bytes = encode_prefix(&map);
+    for bit_index in 0..bytes.len() * 8 {
+        let mut corrupt_bytes = bytes.clone();
+        corrupt_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert!(old_map.apply_prefix(&corrupt_bytes).is_none_or(|result| result == map));
+    }
+}
+
+#[test]
+fn format_version_rises_with_the_last_member_and_then_excludes_older_nodes() {
+    let create_join = |index, start_count, format_version| {
+        Change::Join(Member { format_version, ..create_member(index, start_count) })
+    };
+    let joins = [create_join(0, 0, Some(2)), create_join(1, 0, Some(1)), create_join(2, 0, None)];
+    let mut map = apply_changes(&create_map(8, 0), &joins);
+    let set_version = Change::SetFormatVersion(create_member(2, 0).incarnation, 2);
+    for change in [create_join(1, 1, Some(2)), set_version] {
+        assert_eq!(map.encode()[0], 1);
+        map = apply_changes(&RoutingMap::decode(&map.encode()).unwrap(), &[change]);
+    }
+    assert_eq!(map.encode()[0], 2);
+    let removals = Vec::from_iter(map.members.iter().map(|m| Change::Remove(m.incarnation)));
+    for map in [apply_changes(&map, &removals), map] {
+        let joins = [create_join(0, 1, Some(1)), create_join(3, 0, None)];
+        assert_eq!(map.apply_changes(EDITOR, &joins, |_| true), None);
+    }
+}
+
 fn generate_change() -> impl Strategy<Value = Change> {
     (0..4, 0..12usize, 0..2usize).prop_map(|(kind, name_index, start_count)| {
         let member = create_member(name_index, start_count);
@@ -155,6 +204,8 @@ proptest! {
         for changes in batches {
             let map = apply_changes(&old_map, &changes);
             prop_assert_eq!(&RoutingMap::decode(&map.encode()).unwrap(), &map);
+            let replayed = old_map.apply_prefix(&encode_prefix(&map));
+            prop_assert_eq!(replayed.as_ref(), (map.epoch > 0).then_some(&map));
             let slot_counts: Vec<_> = (map.members.iter().filter(|member| !member.is_draining))
                 .map(|member| list_slots(&map, member).len())
                 .collect();
@@ -176,7 +227,7 @@ proptest! {
     }
 
     #[test]
-    fn decoding_a_checksummed_mutation_does_not_panic(index in 0..200usize, byte: u8) {
+    fn decoding_a_checksummed_mutation_does_not_panic(index in 0..1000usize, byte: u8) {
         let mut bytes = create_map(16, 3).encode().to_vec();
         bytes.truncate(bytes.len() - 8);
         let index = index % bytes.len();

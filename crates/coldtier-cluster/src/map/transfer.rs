@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Change, Incarnation, Member, RoutingMap};
+use super::{Change, Incarnation, Member, RoutingMap, Slot};
 
 /// The slots that move between this node and one other.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,14 @@ impl RoutingMap {
     /// Returns the slots that `owner` has in this map but not in `next`, by their new owner.
     pub fn list_lost_slots(&self, owner: Incarnation, next: &Self) -> Vec<SlotTransfer> {
         self.group_slots(owner, next, next)
+    }
+
+    /// Returns both states of each slot that differs in `next`.
+    pub(crate) fn list_changed_slots<'a>(
+        &'a self,
+        next: &'a Self,
+    ) -> impl Iterator<Item = (&'a Slot, &'a Slot)> {
+        self.slots.iter().zip(&next.slots).filter(|(slot, next_slot)| slot != next_slot)
     }
 
     /// Groups the slots of `owner` by their owner in `other`, if that is in `membership`.

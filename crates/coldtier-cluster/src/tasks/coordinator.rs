@@ -5,19 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use futures::future::join_all;
 
-use super::takeover::advance_takeover;
+use super::eviction::EvictionPolicy;
 use crate::context::Context;
-use crate::map::{Change, Incarnation, Member, RoutingMap, Slot, Takeover};
+use crate::map::{Change, Incarnation, RoutingMap, Slot};
 use crate::peer::{Message, Status};
-use crate::timing::{PROBE_TIMEOUT, SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT};
+use crate::timing::{PROBE_TIMEOUT, SUSPICION_TIMEOUT, VETO_TIMEOUT};
 
-/// The number of observers whose reports an eviction requires, if the cluster has that many.
-const REQUIRED_REPORT_COUNT: usize = 2;
+/// The rounds of probes before a rebalancing. Each replaces the owners that the last ruled out.
+const OWNER_PROBE_ROUND_COUNT: usize = 3;
 
 /// The requests that wait for this node's next edit.
 #[derive(Default)]
@@ -44,13 +42,14 @@ impl Inbox {
 }
 
 /// Queues `change` for the next edit.
-pub(crate) async fn receive_change(context: &Context, change: Change) {
+pub(crate) async fn receive_change(context: &Context, mut change: Change) {
     // A node that its peers cannot reach would join and be evicted in an endless cycle.
-    if let Change::Join(member) = &change
-        && context.peers.probe(&context.get_map(), member).await.is_none()
-    {
-        tracing::warn!(member.name, member.address, "refused a join: the node is unreachable");
-        return;
+    if let Change::Join(member) = &mut change {
+        let Some(status) = context.peers.probe(&context.get_map(), member).await else {
+            tracing::warn!(member.name, member.address, "refused a join: the node is unreachable");
+            return;
+        };
+        member.format_version = Some(status.format_version);
     }
     context.inbox.lock().changes.push(change);
     context.inbox_changed.notify_one();
@@ -62,14 +61,14 @@ pub(crate) fn receive_report(context: &Context, observer: Incarnation, suspects:
     context.inbox_changed.notify_one();
 }
 
-/// Sends `message` to the first healthy member outside `suspects`, which may be this node.
+/// Sends `message` to the first healthy voter outside `suspects`, or else to this node.
 pub(super) async fn send_to_coordinator(
     context: &Context,
     suspects: &[Incarnation],
     message: Message,
 ) {
     let (map, incarnation) = (context.get_map(), context.get_incarnation());
-    let candidates: Vec<_> = (map.members.iter())
+    let candidates: Vec<_> = (map.get_voters().iter())
         .take_while(|member| member.incarnation != incarnation)
         .filter(|member| !suspects.contains(&member.incarnation))
         .collect();
@@ -81,8 +80,7 @@ pub(super) async fn send_to_coordinator(
 
 struct Coordinator {
     context: Arc<Context>,
-    majority_confirmed_at: Option<Instant>,
-    checked_takeover: Option<Takeover>,
+    eviction_policy: EvictionPolicy,
     /// The latest epoch that is known to need no rebalancing.
     balanced_epoch: u64,
 }
@@ -90,8 +88,7 @@ struct Coordinator {
 pub(super) async fn coordinate(context: Arc<Context>) {
     let mut coordinator = Coordinator {
         context: context.clone(),
-        majority_confirmed_at: None,
-        checked_takeover: None,
+        eviction_policy: EvictionPolicy::new(context.clone()),
         balanced_epoch: 0,
     };
     loop {
@@ -114,14 +111,17 @@ impl Coordinator {
             self.context.inbox.lock().changes.clear();
             return;
         };
-        let mut changes = self.decide_evictions(&map, &report_counts).await;
+        let mut changes = self.eviction_policy.decide_evictions(&map, &report_counts).await;
         let is_evicting = !changes.is_empty();
-        changes.extend(self.check_takeover(&map, member_index).await);
+        changes.extend(self.eviction_policy.check_takeover(&map, member_index).await);
+        if member_index == 0 && !is_evicting {
+            changes.extend(self.probe_format_versions(&map).await);
+        }
         changes.append(&mut self.context.inbox.lock().changes);
 
         // An eviction does not wait for the probes that rebalancing needs.
         let statuses = if !is_evicting && self.needs_rebalancing(&map, member_index, &changes) {
-            self.collect_statuses(&map, usize::MAX, VETO_TIMEOUT).await
+            self.probe_owners(&map, &changes).await
         } else if changes.is_empty() {
             return;
         } else {
@@ -131,57 +131,14 @@ impl Coordinator {
         self.commit_changes(&changes, &statuses).await;
     }
 
-    /// Returns the evictions that the reports justify. Without a majority there are none, and this
-    /// node works toward a takeover instead.
-    async fn decide_evictions(
-        &mut self,
-        map: &RoutingMap,
-        report_counts: &BTreeMap<Incarnation, usize>,
-    ) -> Vec<Change> {
-        if report_counts.is_empty() {
-            return Vec::new();
-        }
-        let (incarnation, now) = (self.context.get_incarnation(), self.context.runtime.now());
-        let required_count = REQUIRED_REPORT_COUNT.min(map.members.len() - 1);
-        let suspects: Vec<&Member> = (report_counts.iter())
-            .filter(|&(&suspect, &count)| count >= required_count && suspect != incarnation)
-            .filter_map(|(&suspect, _)| map.find_member(suspect))
-            .collect();
-        // One broken link causes reports indefinitely, and must not cause as many probes.
-        let is_majority_recent =
-            self.majority_confirmed_at.is_some_and(|instant| now - instant < SUSPICION_TIMEOUT);
-        if suspects.is_empty() && is_majority_recent {
-            return Vec::new();
-        }
-        let peers = &self.context.peers;
-        let (has_majority, statuses) = futures::join!(
-            self.has_majority(map),
-            peers.collect_statuses(map, suspects.clone(), usize::MAX, VETO_TIMEOUT)
-        );
-        if !has_majority {
-            advance_takeover(&self.context).await;
-            return Vec::new();
-        }
-        self.majority_confirmed_at = Some(now);
-        (suspects.into_iter())
-            .filter(|suspect| !statuses.get(&suspect.incarnation).is_some_and(Status::is_healthy))
-            .inspect(|suspect| tracing::warn!(suspect.name, "evicting an unresponsive member"))
-            .map(|suspect| Change::Remove(suspect.incarnation))
+    /// Returns the format versions that the map lacks. The edit that completes them may raise the
+    /// cluster's.
+    async fn probe_format_versions(&self, map: &RoutingMap) -> Vec<Change> {
+        let members = map.members.iter().filter(|member| member.format_version.is_none()).collect();
+        let statuses = self.context.collect_statuses(map, members, usize::MAX, VETO_TIMEOUT).await;
+        (statuses.into_values())
+            .map(|status| Change::SetFormatVersion(status.incarnation, status.format_version))
             .collect()
-    }
-
-    /// Clears a takeover request if this node hears from a majority. Members check each request
-    /// once and in turn, so that the first one usually saves the others the probes.
-    async fn check_takeover(&mut self, map: &RoutingMap, member_index: usize) -> Option<Change> {
-        let age = self.context.runtime.now() - self.context.state.read().takeover_seen_at;
-        if map.takeover.is_none()
-            || map.takeover == self.checked_takeover
-            || age < TAKEOVER_CHECK_STAGGER * member_index as u32
-        {
-            return None;
-        }
-        self.checked_takeover = map.takeover;
-        self.has_majority(map).await.then_some(Change::ClearTakeover)
     }
 
     /// A join rebalances at once. The first member finishes what was not movable then.
@@ -203,34 +160,37 @@ impl Coordinator {
         self.balanced_epoch != map.epoch
     }
 
-    async fn has_majority(&self, map: &RoutingMap) -> bool {
-        let majority_count = map.members.len() / 2 + 1;
-        self.collect_statuses(map, majority_count, PROBE_TIMEOUT).await.len() >= majority_count
-    }
-
-    /// Returns up to `enough_count` statuses of members, including this node's.
-    async fn collect_statuses(
+    /// Returns the statuses of the members that a rebalancing after `changes` takes slots from.
+    async fn probe_owners(
         &self,
         map: &RoutingMap,
-        enough_count: usize,
-        timeout: Duration,
+        changes: &[Change],
     ) -> BTreeMap<Incarnation, Status> {
-        let own_status = self.context.get_status();
-        let others = map.members.iter().filter(|other| other.incarnation != own_status.incarnation);
-        let peers = &self.context.peers;
-        let mut statuses =
-            peers.collect_statuses(map, others.collect(), enough_count - 1, timeout).await;
-        statuses.insert(own_status.incarnation, own_status);
+        let context = &self.context;
+        let (mut probed, mut statuses) = (BTreeSet::new(), BTreeMap::new());
+        for _ in 0..OWNER_PROBE_ROUND_COUNT {
+            let may_move =
+                |slot: &Slot| !probed.contains(&slot.owner) || is_active(slot, &statuses);
+            let Some(next) = map.apply_changes(context.get_incarnation(), changes, may_move) else {
+                break;
+            };
+            let moved: Vec<_> = map.list_changed_slots(&next).map(|(slot, _)| slot).collect();
+            let owners = (moved.iter().filter(|slot| probed.insert(slot.owner)))
+                .filter_map(|slot| next.find_member(slot.owner?))
+                .collect();
+            statuses.extend(context.collect_statuses(map, owners, usize::MAX, VETO_TIMEOUT).await);
+            let is_owned = |slot: &&Slot| slot.owner.is_some_and(|owner| next.has_member(owner));
+            if moved.into_iter().filter(is_owned).all(|slot| is_active(slot, &statuses)) {
+                break;
+            }
+        }
         statuses
     }
 
     /// Applies `changes`, and rebalances with the tenures that `statuses` show to be active.
     async fn commit_changes(&self, changes: &[Change], statuses: &BTreeMap<Incarnation, Status>) {
         let editor = self.context.get_incarnation();
-        let is_active = |slot: &Slot| {
-            let status = slot.owner.and_then(|owner| statuses.get(&owner));
-            status.is_some_and(|status| slot.epoch <= status.active_epoch)
-        };
+        let is_active = |slot: &Slot| is_active(slot, statuses);
         let edit = |map: &RoutingMap| {
             map.has_member(editor).then(|| map.apply_changes(editor, changes, is_active)).flatten()
         };
@@ -240,11 +200,15 @@ impl Coordinator {
     }
 }
 
+fn is_active(slot: &Slot, statuses: &BTreeMap<Incarnation, Status>) -> bool {
+    let status = slot.owner.and_then(|owner| statuses.get(&owner));
+    status.is_some_and(|status| slot.epoch <= status.active_epoch)
+}
+
 /// Saves the members whose slots or membership changed since `old_map` the wait for a poll.
 pub(super) async fn notify_affected_members(context: &Context, old_map: &RoutingMap) {
     let map = context.get_map();
-    let mut affected: BTreeSet<_> = (old_map.slots.iter().zip(&map.slots))
-        .filter(|(old_slot, slot)| old_slot != slot)
+    let mut affected: BTreeSet<_> = (old_map.list_changed_slots(&map))
         .flat_map(|(old_slot, slot)| [old_slot.owner, slot.owner])
         .flatten()
         .collect();
@@ -253,7 +217,5 @@ pub(super) async fn notify_affected_members(context: &Context, old_map: &Routing
     affected.remove(&context.get_incarnation());
     let message = Message::Refresh { epoch: map.epoch };
     let members = affected.into_iter().filter_map(|incarnation| map.find_member(incarnation));
-    let requests: Vec<_> =
-        members.map(|member| context.peers.send(&map, member, &message, VETO_TIMEOUT)).collect();
-    join_all(requests).await;
+    context.peers.send_to_all(&map, members.collect(), &message, VETO_TIMEOUT).await;
 }

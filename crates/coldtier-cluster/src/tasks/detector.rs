@@ -46,13 +46,16 @@ impl Detector {
     }
 
     fn find_suspects(&self, observed: &[&Member], now: Instant) -> Vec<Incarnation> {
-        let is_suspicion_suspended = now < self.context.state.read().suspicion_resumes_at;
         let mut healthy_at = self.healthy_at.lock();
         healthy_at.retain(|&key, _| observed.iter().any(|member| member.incarnation == key));
-        (observed.iter().map(|member| member.incarnation))
+        let suspects: Vec<_> = (observed.iter().map(|member| member.incarnation))
             .filter(|&member| now - *healthy_at.entry(member).or_insert(now) >= SUSPICION_TIMEOUT)
-            .filter(|_| !is_suspicion_suspended)
-            .collect()
+            .collect();
+        let are_peers_healthy = !observed.is_empty() && suspects.len() * 2 <= observed.len();
+        let mut state = self.context.state.write();
+        state.peers_healthy_since =
+            are_peers_healthy.then(|| state.peers_healthy_since.unwrap_or(now));
+        if now < state.suspicion_resumes_at { Vec::new() } else { suspects }
     }
 
     async fn send_heartbeat(&self, map: &RoutingMap, member: &Member) {

@@ -1,5 +1,6 @@
 //! Keeps this node's entry in the map in line with its phase: joins, rejoins, drains and leaves.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use coldtier_runtime::Instant;
@@ -17,16 +18,15 @@ use crate::timing::{POLL_INTERVAL, PROBE_TIMEOUT};
 const JOIN_CANDIDATE_COUNT: usize = 3;
 
 pub(super) async fn maintain_membership(context: Arc<Context>) {
-    let mut was_isolated = false;
     loop {
         let change = context.wait_for(select_change).await;
         let map = context.get_map();
         if let Change::Join(identity) = change {
             let is_isolated = !attempt_join(&context, &map, identity).await;
+            let was_isolated = replace(&mut context.state.write().is_isolated, is_isolated);
             if is_isolated && was_isolated {
                 advance_takeover(&context).await;
             }
-            was_isolated = is_isolated;
         } else {
             send_to_coordinator(&context, &[], Message::Submit(change)).await;
         }
@@ -46,8 +46,7 @@ fn select_change(state: &State, now: Instant) -> Option<Change> {
 /// Returns false if this node found no way to join.
 async fn attempt_join(context: &Context, map: &RoutingMap, identity: Member) -> bool {
     let has_predecessor = map.find_member_by_name(&identity.name).is_some();
-    // A newer process has taken the name. Replacing it would make the two evict each other in turn.
-    let is_superseded = has_predecessor && context.state.read().was_evicted;
+    let is_superseded = context.state.read().is_superseded();
     let candidates = select_candidates(context, map, &identity.name);
     let editor = identity.incarnation;
     let change = Change::Join(identity);

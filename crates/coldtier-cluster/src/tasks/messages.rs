@@ -1,7 +1,11 @@
 //! Handles the messages of peers.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use super::coordinator::{receive_change, receive_report};
 use crate::context::Context;
+use crate::map::{Incarnation, Member, RoutingMap};
 use crate::peer::{Message, Status};
 use crate::timing::{ANNOUNCEMENT_HOLD_DURATION, LEASE_DURATION};
 
@@ -26,6 +30,23 @@ impl Context {
         }
     }
 
+    /// Returns up to `enough_count` statuses of `members`, which may include this node.
+    pub(crate) async fn collect_statuses(
+        &self,
+        map: &RoutingMap,
+        mut members: Vec<&Member>,
+        enough_count: usize,
+        timeout: Duration,
+    ) -> BTreeMap<Incarnation, Status> {
+        let own_status = self.get_status();
+        let own_entry =
+            members.extract_if(.., |member| member.incarnation == own_status.incarnation);
+        let mut statuses = BTreeMap::from_iter(own_entry.map(|own| (own.incarnation, own_status)));
+        let enough_count = enough_count - statuses.len();
+        statuses.extend(self.peers.collect_statuses(map, members, enough_count, timeout).await);
+        statuses
+    }
+
     pub(crate) fn get_status(&self) -> Status {
         let state = self.state.read();
         let now = self.runtime.now();
@@ -33,6 +54,7 @@ impl Context {
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,
             active_epoch: if state.leases.is_fully_active(now) { state.map.epoch } else { 0 },
+            format_version: self.format_version_max,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod coordinator;
 mod detector;
+mod eviction;
 mod membership;
 mod messages;
 mod renewal;
@@ -16,6 +17,7 @@ use futures::future::{FutureExt, RemoteHandle};
 use futures::stream::FuturesUnordered;
 
 use crate::context::Context;
+use crate::readiness::log_unreadiness;
 use crate::timing::STALL_TICK_INTERVAL;
 
 /// Starts the tasks. They run until their handles are dropped.
@@ -27,6 +29,7 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         detector::detect_failures(context.clone()).boxed(),
         membership::maintain_membership(context.clone()).boxed(),
         coordinator::coordinate(context.clone()).boxed(),
+        log_unreadiness(context.clone()).boxed(),
     ]
     .into_iter()
     .map(|task| context.runtime.spawn_scoped(TaskClass::Control, task))

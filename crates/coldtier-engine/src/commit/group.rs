@@ -167,7 +167,8 @@ async fn apply_pending(
             let mut outcome = pending.mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
-            head.log.add_receipt(receipt::create_receipt(options, &outcome, scope.now_ms));
+            let receipt = receipt::create_receipt(options, &outcome, scope.now_ms);
+            head.log.add_receipt(receipt, scope.engine.config.receipt_count_max);
             head.contents.iter_mut().for_each(|contents| contents.updated_at_ms = scope.now_ms);
             outcome
         }

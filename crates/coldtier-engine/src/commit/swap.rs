@@ -51,7 +51,7 @@ impl Engine {
     ) -> bool {
         let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
         fence(&mut head);
-        head.log.record_swap(self.runtime.generate_u64());
+        head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
         let body = head.encode(self.ownership.get_write_version());
         let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
@@ -77,7 +77,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<SwapResult> {
         let swap_id = self.runtime.generate_u64();
-        head.log.record_swap(swap_id);
+        head.log.record_swap(swap_id, self.config.swap_id_count_max);
         let (key, body) =
             (namespace.get_head_key(), head.encode(self.ownership.get_write_version()));
         // Whether an attempt may have applied, or may still apply.

@@ -16,13 +16,6 @@ pub use summary::HeadSummary;
 
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
-/// The swaps whose outcome a head can prove. A writer that learns of a later head only after more
-/// swaps than this reports an unknown outcome.
-const SWAP_ID_COUNT_MAX: usize = 128;
-
-/// Bounds the receipts to about 160 KiB of the head.
-const RECEIPT_COUNT_MAX: usize = 4096;
-
 /// The state of a namespace. The default value stands for an absent head object.
 #[derive(Clone, Default)]
 pub(crate) struct Head {
@@ -145,9 +138,9 @@ impl Head {
 
 impl Log {
     /// Makes this the log that the swap `swap_id` produces.
-    pub(crate) fn record_swap(&mut self, swap_id: u64) {
+    pub(crate) fn record_swap(&mut self, swap_id: u64, swap_id_count_max: usize) {
         self.sequence += 1;
-        if self.swap_ids.len() == SWAP_ID_COUNT_MAX {
+        if self.swap_ids.len() >= swap_id_count_max {
             self.swap_ids.pop_front();
         }
         self.swap_ids.push_back(swap_id);
@@ -163,10 +156,13 @@ impl Log {
         self.receipts.iter().find(|receipt| receipt.key == key).copied()
     }
 
-    /// Adds `receipt`. When the log is full, it replaces the one that expires first.
-    pub(crate) fn add_receipt(&mut self, receipt: Receipt) {
-        if self.receipts.len() == RECEIPT_COUNT_MAX {
-            self.receipts.pop_front();
+    /// Adds `receipt`. In a full log, it replaces the first to expire among those of earlier commits.
+    pub(crate) fn add_receipt(&mut self, receipt: Receipt, receipt_count_max: usize) {
+        let is_earlier = |other: &Receipt| other.snapshot_version < receipt.snapshot_version;
+        if self.receipts.len() >= receipt_count_max
+            && let Some(index) = self.receipts.iter().position(is_earlier)
+        {
+            self.receipts.remove(index);
         }
         let index = self.receipts.partition_point(|r| r.expires_at_ms <= receipt.expires_at_ms);
         self.receipts.insert(index, receipt);

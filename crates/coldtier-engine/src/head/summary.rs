@@ -21,6 +21,10 @@ pub struct HeadSummary {
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
     /// hash of its `Idempotency-Key`, or else its commit id. Either kind is in commit order.
     pub latest_writes: Vec<(u128, RowCounts)>,
+    /// The keys of all receipts.
+    pub receipt_keys: Vec<u128>,
+    /// The newest format version of a segment, or 0 if there is none.
+    pub segment_format_version: u8,
 }
 
 impl HeadSummary {
@@ -40,6 +44,10 @@ impl HeadSummary {
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
+            receipt_keys: log.receipts.iter().map(|receipt| receipt.key).collect(),
+            segment_format_version: (head.get_segments().iter())
+                .map(|segment| segment.live.segment.get_format_version().get_number())
+                .fold(0, u8::max),
         })
     }
 }

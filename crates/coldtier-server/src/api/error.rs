@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
+use coldtier_cluster::UnknownMessage;
 use coldtier_engine::{EngineError, OwnershipError};
 use coldtier_index::model::IndexError;
 use coldtier_storage::StorageError;
@@ -48,6 +49,8 @@ pub(crate) enum ErrorKind {
     UnknownOutcome,
     /// An earlier attempt of the write may have been applied, and no further retry can tell.
     AmbiguousRetry,
+    /// A peer of another release has sent a message that this node does not know.
+    UnknownMessage,
 }
 
 impl ErrorKind {
@@ -69,6 +72,7 @@ impl ErrorKind {
             Self::UnknownOutcome | Self::AmbiguousRetry => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unknown_outcome")
             }
+            Self::UnknownMessage => (StatusCode::NOT_IMPLEMENTED, "unknown_message"),
         }
     }
 }
@@ -106,6 +110,12 @@ impl ApiError {
     /// Prefixes the message with the field that caused the error.
     pub(super) fn add_context(self, field: impl Display) -> Self {
         Self::new(self.kind, format!("{field}: {}", self.message))
+    }
+}
+
+impl From<UnknownMessage> for ApiError {
+    fn from(error: UnknownMessage) -> Self {
+        Self::new(ErrorKind::UnknownMessage, error.to_string())
     }
 }
 

@@ -10,6 +10,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::Api;
@@ -92,6 +93,11 @@ impl RequestMetrics {
 /// Returns every metric of the node in the OpenMetrics text format.
 pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     let mut registry = Registry::with_prefix("coldtier");
+    registry.register(
+        "build",
+        "Release of this node",
+        Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+    );
     let RequestMetrics { request_duration, query_duration, query_round_trips } = &api.metrics;
     let help = "Time to answer an HTTP request";
     registry.register("http_request_duration_seconds", help, request_duration.clone());

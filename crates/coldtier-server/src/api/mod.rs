@@ -20,6 +20,7 @@ mod wire;
 use std::sync::Arc;
 
 use axum::Router;
+use coldtier_cluster::ReadinessError;
 use coldtier_engine::Engine;
 use coldtier_runtime::Runtime;
 use coldtier_storage::{BlockCache, Storage};
@@ -55,8 +56,10 @@ pub(crate) struct ConfirmedSequence(pub(crate) u64);
 
 /// What the API reports about the node's membership in the cluster.
 pub(crate) trait NodeMonitor: Send + Sync {
-    /// Reports whether the node can take reads and writes.
-    fn is_ready(&self) -> bool;
+    /// Succeeds if the node can take reads and writes.
+    fn check_readiness(&self) -> Result<(), ReadinessError>;
+    /// Also succeeds in a storage outage of the whole cluster.
+    fn check_read_readiness(&self) -> Result<(), ReadinessError>;
     /// Returns the `node` field of `GET /admin/status`.
     fn get_status(&self) -> serde_json::Value;
     /// Returns further samples for `GET /metrics`.

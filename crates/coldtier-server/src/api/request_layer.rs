@@ -47,7 +47,8 @@ async fn process_request(
     api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
     if let Some(error) = response.extensions().get::<ApiError>() {
         let (route, status) = (label, status.as_u16());
-        if status >= 500 && route != Route::GetReadiness.get_label() {
+        let probes = [Route::GetReadiness, Route::GetReadReadiness];
+        if status >= 500 && probes.iter().all(|probe| probe.get_label() != route) {
             tracing::warn!(?request_id, route, status, %error, "request failed");
         } else {
             // The message of a rejection may quote a tenant's data.

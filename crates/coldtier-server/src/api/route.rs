@@ -14,6 +14,8 @@ pub(crate) enum Route {
     GetHealth,
     /// `GET /readyz`.
     GetReadiness,
+    /// `GET /readyz/reads`.
+    GetReadReadiness,
     /// `GET /openapi.json`.
     GetOpenApi,
     /// `GET /metrics`.
@@ -47,9 +49,10 @@ pub(crate) enum NamespaceOperation {
 }
 
 /// The method and path segments of each route that names no namespace.
-pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 7] = [
+pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 8] = [
     ("GET", &["healthz"], Route::GetHealth),
     ("GET", &["readyz"], Route::GetReadiness),
+    ("GET", &["readyz", "reads"], Route::GetReadReadiness),
     ("GET", &["openapi.json"], Route::GetOpenApi),
     ("GET", &["metrics"], Route::GetMetrics),
     ("GET", &["admin", "status"], Route::GetStatus),
@@ -121,7 +124,9 @@ impl Route {
     pub(super) fn get_required_permission(&self) -> Option<Permission> {
         use NamespaceOperation::*;
         match self {
-            Self::GetHealth | Self::GetReadiness | Self::GetOpenApi => None,
+            Self::GetHealth | Self::GetReadiness | Self::GetReadReadiness | Self::GetOpenApi => {
+                None
+            }
             Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
                 Some(Permission::Admin)
             }
@@ -143,6 +148,7 @@ impl Route {
         match self {
             Self::GetHealth => "get_health",
             Self::GetReadiness => "get_readiness",
+            Self::GetReadReadiness => "get_read_readiness",
             Self::GetOpenApi => "get_openapi",
             Self::GetMetrics => "get_metrics",
             Self::GetStatus => "get_status",

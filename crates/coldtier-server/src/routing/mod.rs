@@ -87,17 +87,22 @@ async fn handle_message(
     State(cluster): State<Cluster>,
     request: Request,
 ) -> Result<Bytes, ApiError> {
-    let reply = cluster.handle_message(&receive_peer_body(&cluster, request).await?).await;
+    let reply = cluster.handle_message(receive_peer_request(&cluster, request).await?).await?;
     reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "refused message"))
 }
 
-/// Authenticates a peer's message and returns its body.
-async fn receive_peer_body(cluster: &Cluster, request: Request) -> Result<Bytes, ApiError> {
+/// Authenticates a peer's message and reads its body.
+async fn receive_peer_request(
+    cluster: &Cluster,
+    request: Request,
+) -> Result<Request<Bytes>, ApiError> {
     if !cluster.is_peer_request(request.headers()) {
         return Err(create_peer_error());
     }
-    let body = to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
-    body.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
+    let (parts, body) = request.into_parts();
+    let request =
+        to_bytes(body, MESSAGE_BYTES_MAX).await.map(|body| Request::from_parts(parts, body));
+    request.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
 }
 
 fn create_peer_error() -> ApiError {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coldtier_cluster::{AdmissionError, Cluster, PermitError};
 use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 
 use crate::replication::Replicas;
@@ -39,6 +40,11 @@ impl Ownership for ClusterOwnership {
             Err(PermitError::NotOwner) => Err(OwnershipError::NotOwner),
             Err(error) => Err(OwnershipError::Unavailable(error.to_string())),
         }
+    }
+
+    fn get_write_version(&self) -> FormatVersion {
+        FormatVersion::from_number(self.cluster.get_map().get_format_version())
+            .expect("a node accepts no map beyond its `format_version_max`")
     }
 
     async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {

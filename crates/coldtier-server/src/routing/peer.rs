@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use coldtier_cluster::{Member, SECRET_HEADER};
+use coldtier_cluster::{
+    Member, create_peer_request, decode_message, encode_message, extract_reply,
+};
 use coldtier_engine::{ActiveNamespace, HeadVersion, NamespaceName};
 use coldtier_runtime::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Routing, receive_peer_body};
-use crate::api::{ApiError, ErrorKind};
+use super::{Routing, receive_peer_request};
+use crate::api::ApiError;
 use crate::replication::HeadCheck;
 
 /// The route of [`PeerMessage`].
@@ -41,10 +42,7 @@ pub(super) async fn handle_peer_message(
     State(routing): State<Arc<Routing>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let body = receive_peer_body(&routing.cluster, request).await?;
-    let message = postcard::from_bytes(&body).map_err(|error| {
-        ApiError::new(ErrorKind::InvalidRequest, format!("malformed message: {error}"))
-    })?;
+    let message = decode_message(&receive_peer_request(&routing.cluster, request).await?)?;
     let reply = match message {
         PeerMessage::ListNamespaces { slot_indexes } => {
             let namespaces = routing.engine.list_active_namespaces();
@@ -64,10 +62,6 @@ pub(super) async fn handle_peer_message(
     Ok(reply.into_response())
 }
 
-fn encode_message(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("serializing into a vector does not fail").into()
-}
-
 impl Routing {
     /// Returns the reply of `peer` to `message`, or `None` if there is none by `deadline`.
     pub(crate) async fn send_message<T: DeserializeOwned>(
@@ -76,17 +70,15 @@ impl Routing {
         message: &PeerMessage,
         deadline: Instant,
     ) -> Option<T> {
-        let request = http::Request::post(PEER_PATH)
-            .header(SECRET_HEADER, self.cluster.get_secret())
-            .body(encode_message(message));
+        let request = create_peer_request(PEER_PATH, self.cluster.get_secret(), message);
         let exchange = async {
             tokio::select! {
                 biased;
-                response = self.transport.send(&peer.address, request.ok()?) => response.ok(),
+                response = self.transport.send(&peer.address, request) => response.ok(),
                 () = self.wait_until_unavailable(peer) => None,
             }
         };
         let response = self.runtime.run_until(deadline, exchange).await.ok()??;
-        postcard::from_bytes(response.status().is_success().then(|| response.body())?).ok()
+        postcard::from_bytes(&extract_reply(&peer.address, response)?).ok()
     }
 }

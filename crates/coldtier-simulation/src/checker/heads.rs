@@ -53,6 +53,7 @@ impl Checker {
             ));
         };
 
+        self.record_displaced_receipts(&old_head, &head);
         for &(index, counts) in &order {
             let rows_affected = counts.upserted + counts.patched + counts.deleted;
             self.check_commit(
@@ -67,6 +68,25 @@ impl Checker {
             self.namespaces[namespace_index].snapshots.push(Snapshot { contents, was_absent });
         }
         Ok(())
+    }
+
+    /// Permits one more commit of each keyed write whose receipt a full log has displaced.
+    fn record_displaced_receipts(&mut self, old_head: &HeadSummary, head: &HeadSummary) {
+        let receipt_count = old_head.receipt_keys.len() + head.latest_writes.len();
+        if head.snapshot_version == old_head.snapshot_version
+            || receipt_count <= self.receipt_count_max
+        {
+            return;
+        }
+        for key in &old_head.receipt_keys {
+            // An earlier write of a group can displace the receipt of a later one.
+            let is_repeated = head.latest_writes.len() > 1
+                && head.latest_writes.iter().any(|write| write.0 == *key);
+            if is_repeated || !head.receipt_keys.contains(key) {
+                let record = &mut self.writes[self.write_indexes[&(*key as u64)]];
+                record.is_repeatable = record.has_key;
+            }
+        }
     }
 
     /// Returns an interleaving of the two `queues` that turns `contents` into `expected`.

@@ -32,6 +32,7 @@ pub(crate) struct Checker {
     /// Since when no request has reached the store.
     outage_start: Option<Time>,
     has_corrupt_reads: bool,
+    receipt_count_max: usize,
 }
 
 struct NamespaceHistory {
@@ -51,14 +52,18 @@ struct Snapshot {
 }
 
 impl Checker {
-    pub(crate) fn new(namespace_count: usize) -> Self {
+    pub(crate) fn new(namespace_count: usize, receipt_count_max: usize) -> Self {
         let create_history = |_| NamespaceHistory {
             head: HeadSummary::default(),
             snapshots: vec![Snapshot { contents: None, was_absent: true }],
             acknowledgements: Vec::new(),
             newest_write_sent_at: Time::ZERO,
         };
-        Self { namespaces: (0..namespace_count).map(create_history).collect(), ..Self::default() }
+        Self {
+            namespaces: (0..namespace_count).map(create_history).collect(),
+            receipt_count_max,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn get_head(&self, namespace_index: usize) -> &HeadSummary {

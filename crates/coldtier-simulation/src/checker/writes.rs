@@ -47,7 +47,9 @@ pub(super) struct WriteRecord {
     pub(super) write: Write,
     pub(super) has_key: bool,
     attempts: Vec<Attempt>,
-    commit: Option<Commit>,
+    commits: Vec<Commit>,
+    /// The receipt of its latest commit has been displaced.
+    pub(super) is_repeatable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,9 +109,14 @@ impl Checker {
             write_index = *self.write_indexes.entry(key_hash).or_insert(write_index);
         }
         if write_index == self.writes.len() {
-            let (write, has_key) = (write.clone(), idempotency_key.is_some());
-            let (attempts, commit) = (Vec::new(), None);
-            self.writes.push(WriteRecord { namespace_index, write, has_key, attempts, commit });
+            self.writes.push(WriteRecord {
+                namespace_index,
+                write: write.clone(),
+                has_key: idempotency_key.is_some(),
+                attempts: Vec::new(),
+                commits: Vec::new(),
+                is_repeatable: false,
+            });
         }
         let attempts = &mut self.writes[write_index].attempts;
         attempts.push(Attempt { sent_at, ..Attempt::default() });
@@ -170,7 +177,7 @@ impl Checker {
 
     fn check_acknowledgement(&mut self, id: AttemptId, body: &SuccessBody, now: Time) -> Check {
         let record = &self.writes[id.write_index];
-        let is_committed = record.commit.is_some_and(|commit| {
+        let is_committed = record.commits.iter().any(|commit| {
             commit.snapshot_version == body.snapshot_version
                 && body.rows_affected.is_none_or(|count| count == commit.rows_affected)
         });
@@ -203,10 +210,10 @@ impl Checker {
 
     /// Checks that the write at `write_index` may commit now.
     pub(super) fn check_commit(&mut self, write_index: usize, commit: Commit) -> Check {
-        if let Some(earlier) = self.writes[write_index].commit.replace(commit) {
-            let record = &self.writes[write_index];
-            return ViolationKind::DuplicateWrite
-                .fail(format!("write-{write_index} also has {earlier:?}: {record:?}"));
+        let record = &mut self.writes[write_index];
+        record.commits.push(commit);
+        if record.commits.len() > 1 && !std::mem::take(&mut record.is_repeatable) {
+            return ViolationKind::DuplicateWrite.fail(format!("write-{write_index}: {record:?}"));
         }
         self.check_not_refused(write_index)?;
         let record = &self.writes[write_index];
@@ -226,7 +233,7 @@ impl Checker {
     fn check_not_refused(&self, write_index: usize) -> Check {
         let record = &self.writes[write_index];
         let is_refused = record.attempts.iter().all(|a| a.state == AttemptState::Refused);
-        if is_refused && record.commit.is_some() {
+        if is_refused && !record.commits.is_empty() {
             return ViolationKind::RefusedWriteApplied
                 .fail(format!("write-{write_index}: {record:?}"));
         }

@@ -48,7 +48,7 @@ impl Incident<'_> {
     /// cannot read the map from then on.
     pub(super) async fn isolate_node(self) {
         let World { network, random, executor, .. } = &**self.world;
-        let links = self.list_links(|link| link.0 == self.node_index || link.1 == self.node_index);
+        let links = self.list_node_links();
         network.block_links(&links);
         let slow_map = self.create_rule(RequestScope::Map, StorageFault::DelayResponse, 0.3);
         self.apply_rule_during(slow_map, self.wait_for_new_owner()).await;

@@ -82,6 +82,10 @@ impl Incident<'_> {
         links.filter(|&link| link.0 != link.1 && is_included(link)).collect()
     }
 
+    pub(super) fn list_node_links(self) -> Vec<Link> {
+        self.list_links(|link| link.0 == self.node_index || link.1 == self.node_index)
+    }
+
     pub(super) fn sample_partition(self) -> Vec<Link> {
         let (random, other_index) = (&self.world.random, self.world.sample_node_index());
         let is_inside = |index| index == self.node_index;

@@ -2,13 +2,17 @@
 
 mod handover;
 mod incident;
+mod stability;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_cluster::JOIN_EPOCH_COUNT;
+use coldtier_storage::keys::MAP_KEY;
 use futures::future::{FutureExt, join_all};
 
 use self::incident::Incident;
+pub(crate) use self::stability::check_stability;
 use crate::environment::executor::PauseScope;
 use crate::environment::store::{FaultRule, RequestScope, StorageFault};
 use crate::world::World;
@@ -104,7 +108,8 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
     enabled.push(random.choose_item(&FAULTS));
 
     let mut repairs = Vec::new();
-    while executor.get_time() < scenario.fault_duration {
+    let end = executor.get_time() + scenario.fault_duration;
+    while executor.get_time() < end {
         let interval = random.sample_duration(200.0..=scenario.fault_interval_ms_max);
         executor.sleep_for(interval).await;
         let (task, repair) =
@@ -127,6 +132,9 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
     if random.sample_bool(0.5) {
         let activity = world.hosts[node_index].storage_activity.notified();
         executor.run_with_timeout(Duration::from_secs(1), activity).await;
+    }
+    if random.sample_bool(0.1) {
+        skip_epochs(&world);
     }
     tracing::info!(?fault, node_index, ?duration, "fault starts");
     world.count_event(fault.get_event_name());
@@ -151,6 +159,18 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
         Fault::DropCaches => incident.drop_caches(),
     }
     tracing::info!(?fault, node_index, "fault ends");
+}
+
+/// Advances the map to within a few edits of the expiry of a join: that of a new process, or that
+/// of a node which waits to rejoin. A run has too few edits to get there by itself.
+fn skip_epochs(world: &World) {
+    let Some(mut map) = world.read_map() else { return };
+    let created_epoch = world.random.choose_item(&[0, map.get_epoch()]);
+    let epoch = created_epoch + JOIN_EPOCH_COUNT - world.random.sample_range(0..4);
+    tracing::info!(epoch, "skipping epochs");
+    world.count_event("epoch skips");
+    map.skip_to_epoch(epoch);
+    world.store.put_object(MAP_KEY, map.encode());
 }
 
 /// Sweeps the namespaces' slots at random times, far more often than a node does by itself.

@@ -27,8 +27,12 @@ fn quick_seeds_keep_every_guarantee() {
         "pauses",
         "partitions",
         "drains",
+        "epoch skips",
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
+    }
+    for name in ["stability checks", "format upgrades"] {
+        assert!(event_counts[name] > 10, "{event_counts:?}");
     }
 }
 

@@ -53,7 +53,8 @@ pub(super) async fn handle_request(
     let json = match route {
         Route::GetMetrics => return node::get_metrics(&api),
         Route::GetHealth => node::get_health(),
-        Route::GetReadiness => node::get_readiness(&api),
+        Route::GetReadiness => node::encode_readiness(api.node.check_readiness()),
+        Route::GetReadReadiness => node::encode_readiness(api.node.check_read_readiness()),
         Route::GetOpenApi => encode_json(&super::build_openapi_document()),
         Route::GetStatus => node::get_status(&api),
         Route::DropCaches => node::drop_caches(&api).boxed().await,

@@ -1,6 +1,7 @@
 //! The routes that describe or act on this node.
 
 use axum::response::{IntoResponse, Response};
+use coldtier_cluster::ReadinessError;
 use http::header;
 use serde_json::json;
 
@@ -15,10 +16,10 @@ pub(super) fn get_health() -> Result<Vec<u8>> {
     encode_json(&json!({"status": "OK"}))
 }
 
-pub(super) fn get_readiness(api: &Api) -> Result<Vec<u8>> {
-    if !api.node.is_ready() {
-        return Err(ApiError::new(ErrorKind::Unavailable, "the node is not ready"));
-    }
+pub(super) fn encode_readiness(readiness: Result<(), ReadinessError>) -> Result<Vec<u8>> {
+    readiness.map_err(|reason| {
+        ApiError::new(ErrorKind::Unavailable, format!("the node is not ready: {reason}"))
+    })?;
     get_health()
 }
 

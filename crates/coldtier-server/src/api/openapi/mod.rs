@@ -97,6 +97,7 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
         Route::GetMetrics => return ("Read the node's metrics", None, None),
         Route::GetHealth => ("Check that the process runs", None, "Status"),
         Route::GetReadiness => ("Check that the node takes reads and writes", None, "Status"),
+        Route::GetReadReadiness => ("Check that the node should get reads", None, "Status"),
         Route::GetOpenApi => ("Read this document", None, "Report"),
         Route::GetStatus => ("Describe the node's members, leases and caches", None, "Report"),
         Route::DropCaches => ("Empty the node's caches", None, "Status"),

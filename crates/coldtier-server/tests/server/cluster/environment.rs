@@ -111,12 +111,22 @@ impl Platform for ProcessPlatform {
     }
 }
 
+/// The cost of membership and leases.
+#[derive(Default)]
+pub(crate) struct ControlTraffic {
+    /// The number of membership messages, by source and target address.
+    pub(crate) message_counts: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The downloaded bytes of the routing map.
+    pub(crate) map_bytes: usize,
+}
+
 /// What all nodes share.
 #[derive(Default)]
 pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
     /// The keys of the storage requests other than those for the routing map.
     pub(crate) requested_keys: Mutex<Vec<String>>,
+    pub(crate) control_traffic: Mutex<ControlTraffic>,
     pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
     /// The pairs of source and target addresses between which requests are lost.
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
@@ -166,6 +176,11 @@ impl PeerTransport for Endpoint {
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
         let link = (self.address.clone(), address.to_owned());
+        if request.uri().path() == CONTROL_PATH {
+            let ((source, target), mut traffic) =
+                (link.clone(), self.environment.control_traffic.lock());
+            *traffic.message_counts.entry(source).or_default().entry(target).or_default() += 1;
+        }
         if self.environment.broken_links.lock().contains(&link) {
             return pending().await;
         }
@@ -212,7 +227,11 @@ impl Backend for Endpoint {
             }
             _ => {}
         }
+        let is_map = request.key == MAP_KEY;
         let response = self.environment.store.apply_request(request);
+        if is_map && let Ok(backend::Response::Object { bytes, .. }) = &response {
+            self.environment.control_traffic.lock().map_bytes += bytes.len();
+        }
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         response
     }

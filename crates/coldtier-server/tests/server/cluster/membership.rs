@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coldtier_runtime::{Platform, VirtualPlatform};
+use coldtier_storage::keys::MAP_KEY;
 
 use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{TestCluster, format_address};
@@ -129,6 +130,36 @@ async fn storage_outage_or_pause_of_all_nodes_evicts_nobody() {
     (0..5).for_each(|index| cluster.set_state(index, ProcessState::Running));
     assert_convergence(&cluster, 1).await;
     assert_eq!(cluster.read_map().get_epoch(), epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_fault_of_most_nodes_evicts_nobody() {
+    for (node_count, affected_count) in [(4, 2), (5, 3), (30, 20)] {
+        let cluster = TestCluster::start(node_count).await;
+        cluster.set_storage_fault(0..affected_count, Some(StorageFault::Hang));
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        cluster.set_storage_fault(1..affected_count, None);
+        cluster.assert_stable(Duration::from_millis(500)).await;
+        cluster.set_storage_fault(0..1, None);
+        cluster.assert_stable(Duration::from_secs(5)).await;
+        assert_convergence(&cluster, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_fault_of_a_large_minority_evicts_it_only_if_it_lasts() {
+    let cluster = TestCluster::start(9).await;
+    cluster.set_storage_fault(0..3, Some(StorageFault::Hang));
+    cluster.assert_stable(Duration::from_secs(9)).await;
+    assert!(cluster.wait_for_members((3..9).collect()).await < Duration::from_secs(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn map_stays_editable_when_the_store_changes_its_etag() {
+    let mut cluster = TestCluster::start(2).await;
+    cluster.environment.store.put_object(MAP_KEY, cluster.read_map().encode());
+    cluster.start_nodes(2..3);
+    assert_convergence(&cluster, 3).await;
 }
 
 #[tokio::test(start_paused = true)]

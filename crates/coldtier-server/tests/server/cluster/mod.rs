@@ -12,4 +12,6 @@ mod replay;
 mod replicas;
 mod retries;
 mod routing;
+mod scale;
 mod scratch;
+mod upgrade;

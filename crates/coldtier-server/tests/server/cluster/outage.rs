@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldtier_cluster::LEASE_DURATION;
 use futures::future::join_all;
+use http::Request;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -130,6 +132,33 @@ async fn cached_eventual_queries_continue_for_their_staleness_bound() {
             assert_eq!(client.read_value_at_level("eventual").await, Err("unavailable".into()));
             assert!(sent_at.elapsed() < ERROR_LATENCY_MAX);
         }
+    }
+}
+
+/// Returns the error message if node `index` fails the probe at `path`.
+async fn probe_node(cluster: &TestCluster, index: usize, path: &str) -> Option<String> {
+    let request = Request::get(path).body(Bytes::new()).unwrap();
+    let (status, body) = cluster.create_client(index, "").send_request(request).await;
+    (!status.is_success()).then(|| body["error"].to_string())
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_readiness_fails_only_on_a_node_that_alone_lacks_storage() {
+    for fault in OUTAGES {
+        let cluster = TestCluster::start(NODE_COUNT).await;
+        for fault in [Some(fault), None] {
+            cluster.set_storage_fault(0..NODE_COUNT, fault);
+            for index in (0..NODE_COUNT).cycle().take(200) {
+                assert_eq!(probe_node(&cluster, index, "/readyz/reads").await, None);
+                sleep(Duration::from_millis(50)).await;
+            }
+            assert_eq!(probe_node(&cluster, 0, "/readyz").await.is_some(), fault.is_some());
+        }
+        cluster.set_storage_fault(0..1, Some(fault));
+        sleep(LEASE_DURATION * 2).await;
+        let message = probe_node(&cluster, 0, "/readyz/reads").await.unwrap();
+        assert!(message.contains("cannot read the routing map"), "{message}");
+        assert_eq!(probe_node(&cluster, 1, "/readyz/reads").await, None);
     }
 }
 

@@ -1,0 +1,143 @@
+//! Decides which reported members a coordinator evicts, and whether it clears a takeover request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+use super::takeover::advance_takeover;
+use crate::context::Context;
+use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::peer::Status;
+use crate::timing::{
+    HEARTBEAT_INTERVAL, LEASE_DURATION, POLL_INTERVAL, PROBE_TIMEOUT, SHARED_FAULT_TIMEOUT,
+    SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT,
+};
+
+/// The number of observers whose reports an eviction requires, if the cluster has that many.
+const REQUIRED_REPORT_COUNT: usize = 2;
+
+/// A storage fault is shared if it affects several voters, and more than one in this many.
+const SHARED_FAULT_DIVISOR: usize = 10;
+
+pub(super) struct EvictionPolicy {
+    context: Arc<Context>,
+    majority_confirmed_at: Option<Instant>,
+    majority_missed_at: Option<Instant>,
+    /// When a shared fault last left no majority of the voters with a lease.
+    outage_seen_at: Option<Instant>,
+}
+
+impl EvictionPolicy {
+    pub(super) fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            majority_confirmed_at: None,
+            majority_missed_at: None,
+            outage_seen_at: None,
+        }
+    }
+
+    /// Returns the evictions that the reports justify. Without a majority there are none, and this
+    /// node works toward a takeover instead.
+    pub(super) async fn decide_evictions(
+        &mut self,
+        map: &RoutingMap,
+        report_counts: &BTreeMap<Incarnation, usize>,
+    ) -> Vec<Change> {
+        let incarnation = self.context.get_incarnation();
+        let required_count = REQUIRED_REPORT_COUNT.min(map.members.len() - 1);
+        let suspects: Vec<&Member> = (report_counts.iter())
+            .filter(|&(&suspect, &count)| count >= required_count && suspect != incarnation)
+            .filter_map(|(&suspect, _)| map.find_member(suspect))
+            .collect();
+        // A broken link or a shared fault causes reports indefinitely, but must not cause as many
+        // probes.
+        let shared_fault_seen_at = self.context.state.read().shared_fault_seen_at;
+        if report_counts.is_empty()
+            || suspects.is_empty() && self.is_recent(self.majority_confirmed_at, SUSPICION_TIMEOUT)
+            || self.is_recent(shared_fault_seen_at, POLL_INTERVAL)
+        {
+            return Vec::new();
+        }
+        if !self.check_majority(map).await {
+            advance_takeover(&self.context).await;
+            return Vec::new();
+        }
+        // These probes follow the majority's replies, which show that this node's links work.
+        let statuses =
+            self.context.collect_statuses(map, suspects.clone(), usize::MAX, VETO_TIMEOUT).await;
+        let lease_age_max = match statuses.values().all(Status::is_healthy) {
+            true => LEASE_DURATION,
+            false => self.select_lease_age_max(map).await,
+        };
+        let has_failed = |suspect: &&Member| {
+            statuses.get(&suspect.incarnation).is_none_or(|reply| reply.lease_age >= lease_age_max)
+        };
+        (suspects.into_iter().filter(has_failed))
+            .inspect(|suspect| tracing::warn!(suspect.name, "evicting an unresponsive member"))
+            .map(|suspect| Change::Remove(suspect.incarnation))
+            .collect()
+    }
+
+    /// Returns the lease age at which a member that answers is evicted. If many lack a lease, the
+    /// likely cause is the store, and their load would overwhelm the others.
+    async fn select_lease_age_max(&mut self, map: &RoutingMap) -> Duration {
+        let (context, voters) = (&self.context, map.get_voters());
+        let statuses =
+            context.collect_statuses(map, voters.iter().collect(), usize::MAX, VETO_TIMEOUT).await;
+        let healthy_count = statuses.values().filter(|status| status.is_healthy()).count();
+        let expired_count = statuses.len() - healthy_count;
+        if expired_count > (voters.len() / SHARED_FAULT_DIVISOR).max(1) {
+            tracing::warn!(
+                expired_count,
+                healthy_count,
+                "many leases expired; deferring evictions"
+            );
+            context.state.write().shared_fault_seen_at = Some(context.runtime.now());
+            if healthy_count <= voters.len() / 2 {
+                self.outage_seen_at = Some(context.runtime.now());
+            }
+        }
+        // Members recover from an outage in turn, and the last ones have old leases.
+        let state = context.state.read();
+        if self.is_recent(self.outage_seen_at, LEASE_DURATION)
+            || context.runtime.now() < state.suspicion_resumes_at
+        {
+            return Duration::MAX;
+        }
+        match self.is_recent(state.shared_fault_seen_at, SHARED_FAULT_TIMEOUT) {
+            true => SHARED_FAULT_TIMEOUT,
+            false => LEASE_DURATION,
+        }
+    }
+
+    /// Clears a takeover request if this node hears from a majority. Members start in turn, so that
+    /// the first usually saves the others the probes, and repeat the check while the request stays.
+    pub(super) async fn check_takeover(
+        &mut self,
+        map: &RoutingMap,
+        member_index: usize,
+    ) -> Option<Change> {
+        let age = self.context.runtime.now() - self.context.state.read().takeover_seen_at;
+        let is_due = map.takeover.is_some()
+            && age >= TAKEOVER_CHECK_STAGGER * member_index as u32
+            && !self.is_recent(self.majority_missed_at, HEARTBEAT_INTERVAL);
+        (is_due && self.check_majority(map).await).then_some(Change::ClearTakeover)
+    }
+
+    async fn check_majority(&mut self, map: &RoutingMap) -> bool {
+        let (context, voters) = (&self.context, Vec::from_iter(map.get_voters()));
+        let majority_count = voters.len() / 2 + 1;
+        let statuses = context.collect_statuses(map, voters, majority_count, PROBE_TIMEOUT).await;
+        let (has_majority, now) = (statuses.len() >= majority_count, context.runtime.now());
+        self.majority_confirmed_at = has_majority.then_some(now);
+        self.majority_missed_at = (!has_majority).then_some(now);
+        has_majority
+    }
+
+    fn is_recent(&self, instant: Option<Instant>, age_max: Duration) -> bool {
+        instant.is_some_and(|instant| self.context.runtime.now() - instant < age_max)
+    }
+}
