@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ const DEPLOY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct LocalClusterConfig {
     /// The `coldtier` binary.
     pub executable: PathBuf,
+    /// The binary of each node's first process, if it differs. A restart then upgrades the node.
+    pub initial_executable: Option<PathBuf>,
     /// The number of nodes.
     pub node_count: usize,
     /// Holds the store, caches and logs, and is kept. If absent, a temporary directory is used.
@@ -46,6 +49,7 @@ impl LocalClusterConfig {
     pub fn new(executable: impl Into<PathBuf>, node_count: usize) -> Self {
         Self {
             executable: executable.into(),
+            initial_executable: None,
             node_count,
             data_directory: None,
             store_arguments: Vec::new(),
@@ -107,6 +111,7 @@ impl LocalCluster {
         };
         cluster.restart_store().await?;
         cluster.restart_all_nodes(Disk::Kept).await?;
+        cluster.config.initial_executable = None;
         Ok(cluster)
     }
 
@@ -158,7 +163,17 @@ impl LocalCluster {
 
     /// Drains and restarts all nodes, `batch_size` at a time.
     pub async fn deploy_nodes(&mut self, batch_size: NonZeroUsize, disk: Disk) -> Result<()> {
-        for batch in Vec::from_iter(0..self.nodes.len()).chunks(batch_size.get()) {
+        self.deploy_node_range(0..self.nodes.len(), batch_size, disk).await
+    }
+
+    /// Likewise for the nodes with `node_indexes`.
+    pub async fn deploy_node_range(
+        &mut self,
+        node_indexes: Range<usize>,
+        batch_size: NonZeroUsize,
+        disk: Disk,
+    ) -> Result<()> {
+        for batch in Vec::from_iter(node_indexes).chunks(batch_size.get()) {
             batch.iter().try_for_each(|&index| self.nodes[index].send_signal(Signal::TERM))?;
             for &index in batch {
                 let status = self.nodes[index].wait_for_exit().await?;
@@ -228,9 +243,10 @@ impl LocalCluster {
 
     /// The node's name and access key id are `node-<index>`; a store fault can select the latter.
     fn build_node_command(&self, node_index: usize) -> Command {
+        let executable = self.config.initial_executable.as_ref().unwrap_or(&self.config.executable);
         let mut command = match &self.cores {
-            Some(cores) => cores.create_node_command(node_index, &self.config.executable),
-            None => Command::new(&self.config.executable),
+            Some(cores) => cores.create_node_command(node_index, executable),
+            None => Command::new(executable),
         };
         let name = format!("node-{node_index}");
         let stores = self.config.stores.join(",");

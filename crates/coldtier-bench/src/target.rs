@@ -64,6 +64,9 @@ pub(crate) struct TargetArgs {
     /// Runs the local cluster from this `coldtier` binary instead of the current one.
     #[arg(long, conflicts_with = "url")]
     pub executable: Option<PathBuf>,
+    /// Starts the local nodes from this older `coldtier` binary, so that each restart upgrades one.
+    #[arg(long, conflicts_with = "url")]
+    pub upgrade_from: Option<PathBuf>,
 }
 
 impl TargetArgs {
@@ -101,6 +104,7 @@ impl Target {
         if node_urls.is_empty() {
             let executable = arguments.executable.clone().map_or_else(std::env::current_exe, Ok)?;
             let config = LocalClusterConfig {
+                initial_executable: arguments.upgrade_from.clone(),
                 data_directory: arguments.data_dir.clone(),
                 store_arguments: arguments.store_arg.clone(),
                 stores: arguments.buckets.iter().map(|name| format!("s3://{name}")).collect(),

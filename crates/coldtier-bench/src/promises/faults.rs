@@ -1,8 +1,9 @@
 //! Injects faults into a local cluster, and records them.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use coldtier_simstore::admin::{self, Fault};
 
 use super::record::{Entry, FaultEntry, FaultKind};
@@ -39,6 +40,16 @@ impl Injector<'_> {
             tokio::time::sleep(FAILOVER_STEP).await;
         }
         Ok(())
+    }
+
+    /// Deploys half of the nodes, kills a new one and pauses an old one, and deploys the rest.
+    pub async fn upgrade_with_single_faults(&mut self) -> Result<()> {
+        let node_count = self.cluster.get_node_urls().len();
+        ensure!(node_count >= 3, "--upgrade-from needs at least 3 nodes, got {node_count}");
+        let (middle, batch_size) = (node_count / 2, NonZeroUsize::MIN);
+        self.cluster.deploy_node_range(0..middle, batch_size, Disk::Kept).await?;
+        self.inject_single_faults().await?;
+        self.cluster.deploy_node_range(middle..node_count, batch_size, Disk::Kept).await
     }
 
     /// Injects random combinations of a store fault, a pause and a kill until `end`.

@@ -97,7 +97,10 @@ async fn run_traffic_with_faults(
         };
         tokio::time::sleep(*warmup).await;
         let mut injector = Injector { cluster, recorder, random: Random::new(seed, 1) };
-        injector.inject_single_faults().await?;
+        match arguments.common.target.upgrade_from {
+            Some(_) => injector.upgrade_with_single_faults().await?,
+            None => injector.inject_single_faults().await?,
+        }
         injector.inject_random_faults(end).await
     };
     let ((), (), outcome) = tokio::join!(
