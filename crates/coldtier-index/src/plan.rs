@@ -246,6 +246,13 @@ impl SegmentReader<'_> {
         }
     }
 
+    /// Returns the start of each range that the next round reads so far.
+    pub(crate) fn list_pending_starts(&self) -> BTreeSet<u64> {
+        let DataLocation::Object(name) = self.location else { return BTreeSet::new() };
+        let state = self.reader.state.lock();
+        state.next_round.get(name).into_iter().flatten().map(|range| range.start).collect()
+    }
+
     /// Reads one range in at most one round.
     pub async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         Ok(self.read_ranges(&[range]).await?.swap_remove(0))

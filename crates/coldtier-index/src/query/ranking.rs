@@ -1,8 +1,10 @@
 //! The rows of one subquery, in their final order.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::task::Poll;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::context::Context;
 use super::filter::Candidates;
@@ -17,8 +19,11 @@ use crate::model::{LimitPerKey, Ranking, Result, RowQuery};
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
 
-/// Reading this many rows for each result costs less than a further round.
-const TIED_ROWS_PER_RESULT_MAX: usize = 4;
+/// This many requests for each result cost less than a further round.
+const TIE_REQUESTS_PER_RESULT_MAX: usize = 6;
+
+/// This many consecutive rows share a request. Duplicates are in one cluster, so they are close.
+const ROWS_PER_REQUEST: u32 = 64;
 
 /// Reports whether `ranking` reads the rows of all its hits, to compute exact distances.
 pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
@@ -27,8 +32,8 @@ pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
 
 /// Returns the page of hits that `query` asks for.
 ///
-/// If ids come from rows, the rows of the first `prefetch_count` hits of the page are read in the
-/// same round as the ids that order ties, so that projecting them needs no further round.
+/// A round that reads rows for the ids that order ties also reads those of the first
+/// `prefetch_count` hits of the page, so that projecting them needs no further round.
 pub(super) async fn rank_rows(
     context: Context<'_>,
     query: &RowQuery,
@@ -110,8 +115,10 @@ async fn order_ties(
     id_source: IdSource,
     prefetch_range: Range<usize>,
 ) -> Result<Vec<Hit>> {
-    let skips_ranks = hits.len() <= TIED_ROWS_PER_RESULT_MAX * prefetch_range.len()
-        && hits::has_large_id_column(context);
+    let requests = hits.iter().map(|hit| (hit.segment_index, hit.ordinal / ROWS_PER_REQUEST));
+    let skips_ranks = hits::has_large_id_column(context)
+        && FxHashSet::from_iter(requests).len()
+            <= TIE_REQUESTS_PER_RESULT_MAX * prefetch_range.len();
     let hits = match skips_ranks {
         true => hits.to_vec(),
         false => hits::order_ties_by_id_rank(context, hits, count).await?,
@@ -119,11 +126,23 @@ async fn order_ties(
     let needs_ids = |group: &[Hit]| {
         group[1..].iter().any(|hit| skips_ranks || hit.segment_index != group[0].segment_index)
     };
-    let (ordered_hits, _) = futures::try_join!(
-        hits::order_ties_by_id(context, &hits, id_source, needs_ids),
-        hits::read_rows(context, slice_hits(&hits, prefetch_range)),
-    )?;
-    Ok(ordered_hits)
+    order_ties_with_prefetch(context, hits, id_source, needs_ids, prefetch_range).await
+}
+
+/// Like [`hits::order_ties_by_id`]. If that takes a round, it also reads the rows of the hits in
+/// `prefetch_range`.
+pub(super) async fn order_ties_with_prefetch(
+    context: Context<'_>,
+    hits: Vec<Hit>,
+    id_source: IdSource,
+    is_selected: impl Fn(&[Hit]) -> bool + Copy,
+    prefetch_range: Range<usize>,
+) -> Result<Vec<Hit>> {
+    let mut ordering = pin!(hits::order_ties_by_id(context, &hits, id_source, is_selected));
+    if let Poll::Ready(result) = futures::poll!(&mut ordering) {
+        return result;
+    }
+    Ok(futures::try_join!(ordering, hits::read_rows(context, slice_hits(&hits, prefetch_range)))?.0)
 }
 
 /// Returns the first `count` hits that satisfy `limit_per_key`, by ranking more candidates until

@@ -24,7 +24,7 @@ const SMALL_ID_FIELD_SIZE: u64 = 4 << 20;
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
     encoded_root: Bytes,
-    root: Root,
+    pub(super) root: Root,
     vector_indexes: Vec<(AttributeId, VectorIndex)>,
     location: DataLocation,
 }

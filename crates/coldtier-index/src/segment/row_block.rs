@@ -110,7 +110,7 @@ impl RowLayout {
         Ok(rows.map(|bytes| Row { bytes, symbols: &self.symbols }).collect())
     }
 
-    async fn locate_blocks(
+    pub(super) async fn locate_blocks(
         &self,
         data: SegmentReader<'_>,
         blocks: &[u32],

@@ -12,8 +12,8 @@ use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
 
 /// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
-/// save no round.
-const SMALL_SNAPSHOT_SIZE: u64 = 8 << 20;
+/// save no round, and on a busy network more bytes take longer than the round that they save.
+const SMALL_SNAPSHOT_SIZE: u64 = 4_000_000;
 
 /// The state of a namespace at one version. An id is live in at most one segment.
 #[derive(Clone, Debug, Default)]

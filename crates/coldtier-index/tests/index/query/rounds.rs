@@ -103,6 +103,32 @@ fn vector_and_hybrid_queries_take_two_rounds() {
 }
 
 #[test]
+fn fusion_skips_the_keyword_rows_that_it_must_discard() {
+    let mut generator = create_generator(6);
+    let count_row_reads = |request: &QueryRequest| {
+        let (_, rounds) = NAMESPACES[0].run_request(request);
+        assert_eq!(rounds.len(), 2, "{request:?}");
+        rounds[1].values().map(Vec::len).sum::<usize>()
+    };
+    // The pages are disjoint without a filter, and overlap more the fewer rows match.
+    let filters = ["w9000", "w3000", "w900"]
+        .map(|token| create_filter("text", Predicate::ContainsAnyToken(create_text_query(token))));
+    for filter in filters.into_iter().map(Some).chain([None]) {
+        for (keyword_weight, expected_count) in [(1.0, 5), (0.5, 0), (0.95, 3), (2.0, 10)] {
+            let nearest = Ranking::ApproximateNearest(generator.generate_vector_query());
+            let queries = [nearest, Ranking::Score(create_bm25("w1 w2 w3 w50"))]
+                .map(|ranking| add_attributes(create_query(ranking, filter.clone())));
+            let vector_count = count_row_reads(&create_request(queries[..1].to_vec()));
+            let weights = vec![1.0, keyword_weight];
+            let fusion = Some(RankFusion { rank_constant: 60.0, weights, limit: None, offset: 0 });
+            let count =
+                count_row_reads(&QueryRequest { fusion, ..create_request(queries.to_vec()) });
+            assert!(filter.is_some() || count <= vector_count + expected_count, "{count} rows");
+        }
+    }
+}
+
+#[test]
 fn vector_query_with_a_limit_per_key_takes_two_rounds_when_keys_are_diverse() {
     let nearest = Ranking::ApproximateNearest(create_generator(5).generate_vector_query());
     let limit_per_key = Some(LimitPerKey { attributes: vec!["path".into()], limit: 1 });
@@ -179,12 +205,12 @@ fn large_segments_equal_a_linear_scan() {
 }
 
 #[test]
-fn few_ties_take_no_round_for_the_ranks_of_a_large_id_column() {
+fn few_or_adjacent_ties_take_no_round_for_the_ranks_of_a_large_id_column() {
     let schema = create_schema(ScalarType::Uint);
     let text = (schema.attributes["text"].id, Value::String("tied".into()));
     let create_row = |id| Document {
         id: Id::Uint(id),
-        attributes: Vec::from_iter((id % 20_000 == 0).then(|| text.clone())),
+        attributes: Vec::from_iter((id % 20_000 == 0 || id > 449_000).then(|| text.clone())),
     };
     let mut namespace = Namespace::new(schema.clone());
     namespace.add_segment(&Vec::from_iter((0..450_000).rev().map(create_row)), &[], false);

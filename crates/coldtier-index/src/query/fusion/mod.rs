@@ -1,0 +1,79 @@
+//! Reciprocal rank fusion.
+
+mod prefetch;
+
+use std::future::poll_fn;
+use std::sync::OnceLock;
+
+use futures::FutureExt;
+use rustc_hash::FxHashMap;
+
+use self::prefetch::RowPrefetch;
+use super::context::Context;
+use super::hits::{Hit, IdSource, retain_best_hits};
+use super::projection::{Projector, read_result_rows, select_id_source};
+use super::ranking::{order_ties_with_prefetch, rank_rows};
+use crate::model::{RankFusion, Result, ResultRow, RowQuery};
+use crate::plan::try_join_all;
+
+/// Ranks `queries` and fuses their pages. A row has the attributes that any subquery selects.
+pub(super) async fn execute_fusion(
+    context: Context<'_>,
+    queries: &[&RowQuery],
+    fusion: &RankFusion,
+) -> Result<Vec<ResultRow>> {
+    let limit = fusion.limit.or_else(|| queries.iter().map(|query| query.limit).max());
+    let count = fusion.offset + limit.unwrap_or(1);
+    let schema = &context.snapshot.schema;
+    let needs_rows = queries.iter().any(|query| select_id_source(schema, query) == IdSource::Rows);
+    let id_source = if needs_rows { IdSource::Rows } else { IdSource::Index };
+
+    let prefetch = &RowPrefetch { context, queries, fusion, count };
+    let pages = vec![OnceLock::new(); queries.len()];
+    let rankings = queries.iter().zip(&pages).map(|(&query, page)| async move {
+        let (hits, projector) = futures::try_join!(
+            rank_rows(context, query, id_source, prefetch.count_eligible_hits(query)),
+            Projector::read(context, query),
+        )?;
+        page.get_or_init(|| hits);
+        Result::<_>::Ok(projector)
+    });
+    let mut rankings = try_join_all(rankings);
+    let poll_rankings = poll_fn(|task_context| {
+        let progress = rankings.poll_unpin(task_context);
+        if progress.is_pending() && needs_rows {
+            for (query_index, page) in pages.iter().enumerate() {
+                page.get().into_iter().for_each(|hits| prefetch.request_rows(query_index, hits));
+            }
+        }
+        progress
+    });
+    let projectors = poll_rankings.await?;
+
+    let mut hits = fuse_pages(pages.iter().filter_map(OnceLock::get), fusion);
+    retain_best_hits(&mut hits, count);
+    let prefetch_range = if needs_rows { fusion.offset..count } else { 0..0 };
+    let is_tied = |group: &[Hit]| group.len() > 1;
+    let mut hits =
+        order_ties_with_prefetch(context, hits, id_source, is_tied, prefetch_range).await?;
+    hits.truncate(count);
+    let page = hits.get(fusion.offset..).unwrap_or_default();
+    read_result_rows(context, page, id_source, true, &projectors).await
+}
+
+/// Returns what hit `hit_index` of a page with `weight` adds to the score of its row.
+fn compute_score(fusion: &RankFusion, weight: f64, hit_index: usize) -> f64 {
+    weight / (fusion.rank_constant + (hit_index + 1) as f64)
+}
+
+fn fuse_pages<'a>(pages: impl Iterator<Item = &'a Vec<Hit>>, fusion: &RankFusion) -> Vec<Hit> {
+    let mut scores = FxHashMap::default();
+    for (page, weight) in pages.zip(&fusion.weights) {
+        for (hit_index, hit) in page.iter().enumerate() {
+            *scores.entry((hit.segment_index, hit.ordinal)).or_insert(0.0) +=
+                compute_score(fusion, *weight, hit_index);
+        }
+    }
+    let create_hit = |((segment_index, ordinal), score)| Hit { segment_index, ordinal, score };
+    scores.into_iter().map(create_hit).collect()
+}
