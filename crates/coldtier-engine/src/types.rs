@@ -194,6 +194,8 @@ pub struct SegmentMetadata {
     pub row_count: u64,
     /// Deleted rows.
     pub deleted_row_count: u64,
+    /// The version of the format in which it is stored.
+    pub format_version: u8,
     /// The size of the root, which is in the head.
     pub root_bytes: u64,
     /// The size of the data.

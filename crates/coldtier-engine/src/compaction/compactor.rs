@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, Instant};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const MIB: u64 = 1 << 20;
@@ -26,6 +27,8 @@ pub(crate) struct Compactor {
     medium_permits: Semaphore,
     medium_budget_mib: u64,
     large_permits: Semaphore,
+    /// The earliest start of the next format upgrade.
+    pub(super) next_upgrade_at: Mutex<Option<Instant>>,
     pub(super) backlog: AtomicU64,
     pub(super) compacted_bytes: AtomicU64,
 }
@@ -38,6 +41,7 @@ impl Compactor {
             medium_permits: Semaphore::new(concurrency * MEDIUM_BUDGET_MIB),
             medium_budget_mib: (concurrency.max(1) * MEDIUM_BUDGET_MIB) as u64,
             large_permits: Semaphore::new(concurrency.div_ceil(2)),
+            next_upgrade_at: Mutex::default(),
             backlog: AtomicU64::new(0),
             compacted_bytes: AtomicU64::new(0),
         }

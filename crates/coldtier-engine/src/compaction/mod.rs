@@ -5,6 +5,7 @@ pub(crate) mod activity;
 mod compactor;
 mod merge;
 pub(crate) mod policy;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

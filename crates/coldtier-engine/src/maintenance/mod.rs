@@ -80,9 +80,12 @@ impl Engine {
                 &self.config,
             );
             if inputs.is_empty() {
-                return;
+                break;
             }
             self.start_compaction(namespace, &contents.schema, inputs);
+        }
+        if !namespace.write_activity.lock().is_idle() {
+            self.start_upgrade(namespace, contents);
         }
     }
 

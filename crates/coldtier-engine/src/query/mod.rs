@@ -52,6 +52,7 @@ impl Engine {
             let error = match result {
                 Ok(response) => {
                     self.prefetch_after_miss(&namespace, &contents.segments, &executor);
+                    self.upgrade_after_query(&namespace, &contents.segments);
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: loaded.stored.head.log.snapshot_version,

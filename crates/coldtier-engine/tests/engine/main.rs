@@ -12,4 +12,5 @@ mod oracle;
 mod refusals;
 mod replication;
 mod snapshot_pins;
+mod upgrade;
 mod writes;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use coldtier_engine::*;
 use coldtier_index::model::{Query, QueryRequest, QueryResult, ResultRow, RowQuery, WriteRequest};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, Storage, StorageConfig};
 
@@ -85,6 +86,10 @@ impl TestNode {
 
     pub(crate) fn revoke_lease(&self) {
         *self.ownership.activated_at.lock() = None;
+    }
+
+    pub(crate) fn set_write_version(&self, version: FormatVersion) {
+        *self.ownership.write_version.lock() = Some(version);
     }
 
     pub(crate) fn select_namespace(&self, name: &str) -> Self {

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_engine::{CommitPermit, Ownership, OwnershipError, WriteGuard};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
 pub(crate) struct TestOwnership {
     pub(crate) activated_at: Arc<Mutex<Option<Instant>>>,
+    /// `None` is the latest.
+    pub(crate) write_version: Arc<Mutex<Option<FormatVersion>>>,
 }
 
 impl WriteGuard for TestOwnership {
@@ -34,6 +37,10 @@ impl Ownership for TestOwnership {
 
     fn get_confirmed_period(&self, _: u16) -> Option<Range<Instant>> {
         self.activated_at.lock().map(|time| time..time)
+    }
+
+    fn get_write_version(&self) -> FormatVersion {
+        self.write_version.lock().unwrap_or(FormatVersion::LATEST)
     }
 
     async fn acquire_commit_permit(

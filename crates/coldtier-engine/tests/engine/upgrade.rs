@@ -1,0 +1,59 @@
+//! The upgrade of stored segments to the current format version.
+
+use coldtier_engine::Consistency;
+use coldtier_index::model::Value;
+use coldtier_index::segment::FormatVersion;
+
+use crate::harness::*;
+
+async fn list_object_versions(node: &TestNode) -> Vec<u8> {
+    let segments = node.get_metadata().await.segments.into_iter();
+    segments.filter(|segment| segment.name.is_some()).map(|object| object.format_version).collect()
+}
+
+/// Returns namespaces of one node that each have 300 rows of about `row_bytes` in version 1.
+async fn create_namespaces<const N: usize>(row_bytes: usize) -> [TestNode; N] {
+    let owner = TestNode::start_owner().await;
+    owner.set_write_version(FormatVersion::V1);
+    let nodes = std::array::from_fn(|index| owner.select_namespace(&format!("namespace-{index}")));
+    for node in &nodes {
+        let mut request = create_upsert(0..300);
+        for row in &mut request.upserts {
+            row.attributes.push(("payload".into(), Value::Bytes(vec![7; row_bytes])));
+        }
+        node.write_rows(request).await.unwrap();
+        node.assert_ids(0..300).await;
+    }
+    sleep_seconds(20).await;
+    owner.set_write_version(FormatVersion::V2);
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_queried_or_written_namespace_is_upgraded() {
+    let [queried, written, idle] = create_namespaces(10).await;
+    queried.assert_ids(0..300).await;
+    sleep_seconds(1).await;
+    written.write_rows(create_delete(0..1)).await.unwrap();
+    written.write_rows(create_delete(1..2)).await.unwrap();
+    sleep_seconds(2 * create_config().sweep_interval.as_secs()).await;
+    for (node, expected_version) in [(&queried, 2), (&written, 2), (&idle, 1)] {
+        assert_eq!(list_object_versions(node).await, [expected_version], "{}", node.name);
+    }
+    queried.assert_ids(0..300).await;
+    written.assert_ids(2..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrades_keep_to_their_byte_rate() {
+    // 12 MB use the budget of 3 s.
+    let [first, second] = create_namespaces(40_000).await;
+    for expected_version in [1, 1, 2] {
+        for node in [&first, &second] {
+            node.query_ids(Consistency::default()).await.unwrap();
+        }
+        sleep_seconds(2).await;
+        assert_eq!(list_object_versions(&first).await, [2]);
+        assert_eq!(list_object_versions(&second).await, [expected_version]);
+    }
+}
