@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Measures every filter operator, ordering, score expression and aggregate, warm and cold.
 
-It loads one synthetic namespace for each row count into the node at URL. It prints a Markdown
-table of the node's CPU time per cached query, and of the storage round trips and latency of a
-query after the node's caches were dropped. The node must be otherwise idle.
+It loads one synthetic namespace for each row count into the node at each URL, and checks every
+answer against a scan. It prints a Markdown table of the node's CPU time per cached query, and of
+the storage reads and latency after the node's caches were dropped. The nodes take turns, and must
+be otherwise idle.
 """
 
 import argparse
@@ -16,7 +17,9 @@ import time
 from typing import Any
 from urllib.parse import urlsplit
 
-BATCH_ROW_COUNT = 50_000
+from query_scan import Json, check_responses
+
+BATCH_ROW_COUNT = 25_000
 DIMENSION_COUNT = 32
 MEASUREMENT_SECONDS = 0.4
 FIRST_TIMESTAMP = 1_700_000_000
@@ -29,8 +32,6 @@ SCHEMA = {
     "weight": "float",
     "text": {"type": "string", "full_text_search": {"tokenizer": "code"}},
 }
-
-Json = dict[str, Any]
 
 
 def create_row(generator: random.Random, row_id: int) -> Json:
@@ -162,13 +163,16 @@ class Node:
             raise RuntimeError(f"{method} {path} returned {response.status}: {content!r}")
         return content
 
-    def load_namespace(self, name: str, row_count: int) -> None:
-        generator = random.Random(0)
-        for start in range(0, row_count, BATCH_ROW_COUNT):
-            row_ids = range(start, min(start + BATCH_ROW_COUNT, row_count))
-            rows = [create_row(generator, row_id) for row_id in row_ids]
-            body = {"upsert_rows": rows, "schema": SCHEMA, "distance_metric": "euclidean_squared"}
-            self.send_request("POST", f"/v2/namespaces/{name}", body)
+    def load_namespace(self, name: str, schema: Json, rows: list[Json]) -> None:
+        for start in range(0, len(rows), BATCH_ROW_COUNT):
+            batch = rows[start : start + BATCH_ROW_COUNT]
+            body = {"upsert_rows": batch, "schema": schema, "distance_metric": "euclidean_squared"}
+            self.send_request(
+                "POST", f"/v2/namespaces/{name}", body | {"disable_backpressure": True}
+            )
+
+    def send_query(self, name: str, query: Json) -> Json:
+        return json.loads(self.send_request("POST", f"/v2/namespaces/{name}/query", query))
 
     def wait_until_settled(self, name: str) -> None:
         while b"up-to-date" not in self.send_request("GET", f"/v2/namespaces/{name}/metadata"):
@@ -200,39 +204,57 @@ class Node:
     def measure_cold_query(self, name: str, query: Json) -> Json:
         """Returns the `performance` of a query after all caches were dropped."""
         self.send_request("POST", "/admin/drop-caches")
-        response = self.send_request("POST", f"/v2/namespaces/{name}/query", query)
-        return json.loads(response)["performance"]
+        return self.send_query(name, query)["performance"]
+
+
+def measure_namespace(
+    arguments: argparse.Namespace, name: str, schema: Json, rows: list[Json], queries: Json
+) -> dict[str, list[str]]:
+    """Returns the columns of the table. A cell has the value of each node."""
+    queries = {k: query for k, query in queries.items() if re.search(arguments.match, k)}
+    for node in map(Node, arguments.urls):
+        if not arguments.skip_load:
+            node.load_namespace(name, schema, rows)
+        node.wait_until_settled(name)
+        node.warm_cache(name)
+    for query in queries.values():
+        check_responses(rows, query, [Node(url).send_query(name, query) for url in arguments.urls])
+    nodes = list(map(Node, arguments.urls))
+    warm = [[1000 * node.measure_query(name, q) for node in nodes] for q in queries.values()]
+    cold = [[node.measure_cold_query(name, q) for node in nodes] for q in queries.values()]
+    values = {
+        "CPU ms": [[f"{milliseconds:,.1f}" for milliseconds in row] for row in warm],
+        "round trips": [[str(result["storage_round_trips"]) for result in row] for row in cold],
+        "GETs": [[str(result["storage_requests"]) for result in row] for row in cold],
+        "MB": [[f"{result['storage_bytes'] / 1e6:.1f}" for result in row] for row in cold],
+        "cold ms": [[f"{result['server_total_ms']:,}" for result in row] for row in cold],
+    }
+    return {name: list(queries)} | {k: list(map(" → ".join, rows)) for k, rows in values.items()}
+
+
+def print_table(columns: dict[str, list[str]]) -> None:
+    alignments = ["---"] + ["--:"] * (len(columns) - 1)
+    for row in [list(columns), alignments, *map(list, zip(*columns.values(), strict=True))]:
+        print("|", " | ".join(cell.replace("|", r"\|") for cell in row), "|")
+    print()
+
+
+def build_argument_parser(description: str, row_counts: list[int]) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("urls", nargs="+", help="base URLs of one-node clusters without API keys")
+    parser.add_argument("--rows", type=int, nargs="+", default=row_counts)
+    parser.add_argument("--skip-load", action="store_true", help="reuse the namespaces")
+    parser.add_argument("--match", default="", help="regular expression that selects queries")
+    return parser
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", help="base URL of a one-node cluster without API keys")
-    parser.add_argument("--rows", type=int, nargs="+", default=[100, 1_000_000])
-    parser.add_argument("--skip-load", action="store_true", help="reuse the namespaces")
-    parser.add_argument("--match", default="", help="regular expression that selects queries")
-    arguments = parser.parse_args()
-
-    node = Node(arguments.url)
-    namespaces = {f"bench-operators-{row_count}": row_count for row_count in arguments.rows}
-    for name, row_count in namespaces.items():
-        if not arguments.skip_load:
-            node.load_namespace(name, row_count)
-        node.wait_until_settled(name)
-    queries = {k: query for k, query in list_queries().items() if re.search(arguments.match, k)}
-    columns = {"Query": list(queries)}
-    for name, row_count in namespaces.items():
-        node.warm_cache(name)
-        cpu_seconds = [node.measure_query(name, query) for query in queries.values()]
-        cold_results = [node.measure_cold_query(name, query) for query in queries.values()]
-        for title, cells in {
-            "CPU ms": [f"{seconds * 1000:,.2f}" for seconds in cpu_seconds],
-            "round trips": [str(result["storage_round_trips"]) for result in cold_results],
-            "cold ms": [f"{result['server_total_ms']:,}" for result in cold_results],
-        }.items():
-            columns[f"{title}, {row_count:,} rows"] = cells
-    alignments = ["---"] + ["--:"] * (len(columns) - 1)
-    for row in [list(columns), alignments, *map(list, zip(*columns.values(), strict=True))]:
-        print("|", " | ".join(row), "|")
+    arguments = build_argument_parser(__doc__, [50_000, 1_000_000]).parse_args()
+    for row_count in arguments.rows:
+        generator = random.Random(0)
+        rows = [create_row(generator, row_id) for row_id in range(row_count)]
+        name = f"bench-operators-{row_count}"
+        print_table(measure_namespace(arguments, name, SCHEMA, rows, list_queries()))
 
 
 if __name__ == "__main__":

@@ -34,9 +34,9 @@ pub const COMPUTED_ATTRIBUTE_COUNT_MAX: usize = 32;
 /// Characters in a full-text operand.
 pub const TEXT_QUERY_LENGTH_MAX: usize = 8192;
 /// Bytes in a glob pattern or a regular expression.
-pub const PATTERN_BYTES_MAX: usize = 4 << 10;
+pub const PATTERN_BYTES_MAX: usize = 32 << 10;
 /// Bytes of the compiled glob patterns and regular expressions of a subquery or a write filter.
-pub const COMPILED_PATTERN_BYTES_MAX: usize = 2 << 20;
+pub const COMPILED_PATTERN_BYTES_MAX: usize = 10 << 20;
 /// Fragments of one highlight of a row.
 pub const FRAGMENT_COUNT_MAX: usize = 1024;
 /// Full-text operands of one highlight.

@@ -66,6 +66,14 @@ pub enum Value {
 }
 
 impl Value {
+    /// Returns the elements of an array, or any other value as one element.
+    pub(crate) fn get_elements(&self) -> &[Self] {
+        match self {
+            Self::Array(elements) => elements,
+            other => std::slice::from_ref(other),
+        }
+    }
+
     /// Returns the size in bytes without encoding overhead.
     pub fn get_logical_size(&self) -> usize {
         match self {

@@ -94,8 +94,8 @@ impl<'a> AttributeRef<'a> {
         self.definition.ok_or_else(|| self.create_type_error("an attribute other than the id"))
     }
 
-    pub(super) fn has_id(self, id: AttributeId) -> bool {
-        self.definition.is_some_and(|attribute| attribute.id == id)
+    pub(super) fn get_id(self) -> Option<AttributeId> {
+        self.definition.map(|attribute| attribute.id)
     }
 
     /// Returns the type of the value, or of an array's elements.

@@ -7,9 +7,9 @@
 //! | 1 | term blocks, columns and vector codes; the ids, if the query returns nothing else |
 //! | 2 | the rows of the results and of the vector candidates |
 //!
-//! A token sequence filter adds one round, in which it verifies its candidate rows, or two if
-//! the best of very many candidates yield too few matches. A vector
-//! ranking with `limit.per` adds up to two each time that it needs more candidates.
+//! A token sequence, or a pattern on long strings, verifies candidate rows in round 2, and adds
+//! rounds if the first of them have too few matches. A vector ranking with `limit.per` adds up to
+//! two each time that it needs more candidates.
 
 mod aggregate;
 mod context;

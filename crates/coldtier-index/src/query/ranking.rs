@@ -99,7 +99,8 @@ async fn find_first_hits(
                 Scorer::read(context, score),
                 Candidates::read(context, filter)
             )?;
-            let hits = candidates.find_best_hits(&scorer, count).await?;
+            let rank_rows = |rows: &[_], count| scorer.find_best_hits(rows, count);
+            let hits = candidates.find_first_hits(count, rank_rows).await?;
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }
     };

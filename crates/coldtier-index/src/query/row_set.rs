@@ -83,6 +83,11 @@ impl RowSet {
         self
     }
 
+    pub(super) fn into_difference(mut self, other: &Self) -> Self {
+        self.0.difference_with(&other.0);
+        self
+    }
+
     pub(super) fn insert_postings(&mut self, postings: &Postings) -> Result<()> {
         postings.for_each_block(|ordinals| self.insert_rows(ordinals))
     }

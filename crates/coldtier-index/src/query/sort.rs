@@ -3,7 +3,7 @@
 use std::iter;
 
 use super::context::{AttributeRef, Context};
-use super::filter::read_matches;
+use super::filter::Candidates;
 use super::hits::Hit;
 use super::row_set::{RowSet, WORD_ROW_COUNT};
 use super::values::{compare_tuples, read_key_tuples, request_small_fields};
@@ -27,15 +27,20 @@ pub(super) async fn sort_rows(
     if needs_merge {
         request_small_fields(context, &attributes)?;
     }
-    let (matches, columns) =
-        futures::try_join!(read_matches(context, filter), read_rank_columns(context, &attributes))?;
-
-    let mut hits = Vec::new();
-    for (segment_index, (matches, columns)) in matches.iter().zip(&columns).enumerate() {
-        for ordinal in select_first_rows(matches, columns, keys, count) {
-            hits.push(Hit { segment_index, ordinal, score: hits.len() as f64 });
+    let (candidates, columns) = futures::try_join!(
+        Candidates::read(context, filter),
+        read_rank_columns(context, &attributes)
+    )?;
+    let rank_rows = |rows: &[RowSet], count| {
+        let mut hits = Vec::new();
+        for (segment_index, (rows, columns)) in rows.iter().zip(&columns).enumerate() {
+            for ordinal in select_first_rows(rows, columns, keys, count) {
+                hits.push(Hit { segment_index, ordinal, score: hits.len() as f64 });
+            }
         }
-    }
+        Ok(hits)
+    };
+    let hits = candidates.find_first_hits(count, rank_rows).await?;
     if needs_merge { merge_segments(context, &attributes, keys, hits).await } else { Ok(hits) }
 }
 

@@ -17,7 +17,7 @@ struct Symbol {
 
 /// The symbols of a segment, by code. It is empty if no string is compressed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct SymbolTable(Vec<Symbol>);
+pub(crate) struct SymbolTable(Vec<Symbol>);
 
 impl SymbolTable {
     pub(super) fn from_compressor(compressor: &Compressor) -> Self {
@@ -28,6 +28,12 @@ impl SymbolTable {
                 .map(|(symbol, &length)| Symbol { bytes: symbol.to_u64().to_le_bytes(), length })
                 .collect(),
         )
+    }
+
+    /// Returns the bytes for which `code` stands, or `None` if it is the escape code or invalid.
+    pub(crate) fn get_symbol(&self, code: u8) -> Option<&[u8]> {
+        let symbol = self.0.get(usize::from(code))?;
+        symbol.bytes.get(..usize::from(symbol.length))
     }
 
     /// Decompresses `codes` into exactly `length` bytes. The library's decoder is not used because

@@ -39,7 +39,7 @@ impl Segment {
     ) -> Vec<Option<Range<u64>>> {
         let (data, rows) = (self.open_data(reader), &self.root.rows);
         let blocks = Vec::from_iter(ordinals.iter().map(|ordinal| ordinal / rows.rows_per_block));
-        let Some(Ok(ranges)) = rows.locate_blocks(data, &blocks).now_or_never() else {
+        let Some(Ok(ranges)) = rows.locate_blocks(data, 0, &blocks).now_or_never() else {
             return vec![None; ordinals.len()];
         };
         let (cached, pending_starts) =

@@ -9,10 +9,11 @@ use super::FormatVersion;
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout};
 use super::key::{convert_to_id, decode_key, encode_id_key};
+use super::patterns::PatternLayout;
 use super::prefetch::request_uncached_range;
 use super::root::{AttributeLayout, Root};
 use super::row::Row;
-use super::row_block::BlockOffsets;
+use super::row_block::{BlockOffsets, RowSection};
 use super::term_block::Term;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
@@ -92,10 +93,13 @@ impl Segment {
         &self.location
     }
 
-    /// Returns the range of the indexes, then that of the rows. Together they are all the data.
+    /// Returns the range of the indexes, then that of the rows and the pattern indexes. Together
+    /// they are all the data.
     pub fn get_prefetch_ranges(&self) -> Vec<Range<u64>> {
-        let rows_size = self.root.rows.size;
-        vec![rows_size..self.get_data_length(), 0..rows_size]
+        let patterns = self.root.attributes.keys().filter_map(|&id| self.find_pattern_index(id));
+        let ends = patterns.map(|patterns| patterns.trigrams.column.get_byte_range().end);
+        let rows_end = ends.fold(self.root.rows.size, u64::max);
+        vec![rows_end..self.get_data_length(), 0..rows_end]
     }
 
     /// Reports whether the segment has every index of `schema` and none of its dropped attributes.
@@ -199,7 +203,26 @@ impl Segment {
     /// Returns the row of each ordinal in at most one round, or two in a segment that has a row
     /// index; see [`Self::request_row_index`].
     pub async fn read_rows(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'_>>> {
-        self.root.rows.read_rows(self.open_data(reader), ordinals).await
+        self.open_rows().read_rows(reader, ordinals).await
+    }
+
+    pub(crate) fn open_rows(&self) -> RowSection<'_> {
+        RowSection { location: &self.location, start: 0, layout: &self.root.rows }
+    }
+
+    /// Returns rows that have only `attribute_id`, if that attribute has a pattern index.
+    pub(crate) fn open_strings(&self, attribute_id: AttributeId) -> Option<RowSection<'_>> {
+        let PatternLayout { rows_start, rows, .. } = self.find_pattern_index(attribute_id)?;
+        Some(RowSection { location: &self.location, start: *rows_start, layout: rows })
+    }
+
+    /// Returns the field of the trigrams of `attribute_id`, if that attribute has a pattern index.
+    pub(crate) fn open_trigram_field<'a>(
+        &'a self,
+        reader: &'a Reader,
+        attribute_id: AttributeId,
+    ) -> Option<Field<'a>> {
+        Some(self.open_field(reader, &self.find_pattern_index(attribute_id)?.trigrams))
     }
 
     /// Splits ascending `ordinals` into batches that [`Self::read_rows`] reads in bounded memory.
@@ -222,6 +245,10 @@ impl Segment {
 
     fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {
         Field { data: self.open_data(reader), layout, row_count: self.get_row_count() }
+    }
+
+    fn find_pattern_index(&self, attribute_id: AttributeId) -> Option<&PatternLayout> {
+        self.root.attributes.get(&attribute_id)?.extensions.patterns.as_deref()
     }
 
     fn find_field<'a>(

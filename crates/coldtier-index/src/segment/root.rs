@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
+use super::patterns::PatternLayout;
 use super::row_block::RowLayout;
 use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
 
@@ -38,7 +39,9 @@ pub(super) struct AttributeLayout {
 
 /// The optional indexes that version 2 adds to an attribute. Version 1 implies the defaults.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct AttributeExtensions {}
+pub(super) struct AttributeExtensions {
+    pub(super) patterns: Option<Box<PatternLayout>>,
+}
 
 /// The index of a vector column.
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,7 +51,7 @@ pub(super) struct VectorSection {
     pub(super) start: u64,
 }
 
-/// Reports whether `attribute` has a dictionary of its values.
+/// Reports whether `attribute` has a dictionary of its values, unless a pattern index replaces it.
 pub(super) fn needs_value_field(attribute: &Attribute) -> bool {
     use crate::model::ValueType::{Array, Scalar};
     matches!(attribute.value_type, Scalar(_) | Array(_))
@@ -63,7 +66,8 @@ impl AttributeLayout {
     }
 
     pub(super) fn is_built_for(&self, attribute: &Attribute) -> bool {
-        (self.values.is_some() || !needs_value_field(attribute))
+        let replaces_values = self.extensions.patterns.is_some() && !attribute.filterable;
+        (self.values.is_some() || replaces_values || !needs_value_field(attribute))
             && attribute.full_text.iter().all(|options| self.get_text_field(options).is_some())
     }
 }
@@ -122,6 +126,9 @@ impl Root {
         for attribute in self.attributes.values() {
             attribute.values.iter().try_for_each(validate_field)?;
             attribute.text.iter().try_for_each(|(_, field)| validate_field(field))?;
+            if let Some(patterns) = &attribute.extensions.patterns {
+                patterns.validate(self.rows.row_count, self.data_length)?;
+            }
             if let Some(VectorSection { start, .. }) = attribute.vector
                 && start > self.data_length
             {

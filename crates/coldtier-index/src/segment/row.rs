@@ -3,6 +3,8 @@
 //! An attribute is its id and a length-prefixed value, so a reader skips what it does not need.
 //! A value is a [`tag`] and a payload that extends to the value's end.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use fsst::Compressor;
 use half::f16;
@@ -14,6 +16,8 @@ use super::encoding::{
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
 use crate::vector::prefetch_bytes;
+
+const PREFETCHED_BYTES_MAX: usize = 384;
 
 mod tag {
     pub(super) const NULL: u8 = 0;
@@ -132,6 +136,26 @@ fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -
     bytes.as_chunks().0.iter().map(|&element| decode(element)).collect()
 }
 
+/// A string of a row, without decompression.
+pub(crate) struct StoredString<'a> {
+    pub(crate) bytes: &'a [u8],
+    /// `None` if `bytes` is the string itself, and not its FSST codes.
+    pub(crate) decompressed_length: Option<u32>,
+}
+
+impl StoredString<'_> {
+    pub(crate) fn prefetch_start(&self) {
+        prefetch_bytes(&self.bytes[..self.bytes.len().min(PREFETCHED_BYTES_MAX)]);
+    }
+
+    pub(crate) fn decompress(&self, symbols: &SymbolTable) -> Result<Cow<'_, [u8]>> {
+        match self.decompressed_length {
+            Some(length) => symbols.decompress(self.bytes, length as usize).map(Cow::Owned),
+            None => Ok(Cow::Borrowed(self.bytes)),
+        }
+    }
+}
+
 /// A stored row. Attributes are decoded on demand.
 #[derive(Clone)]
 pub struct Row<'a> {
@@ -142,7 +166,6 @@ pub struct Row<'a> {
 impl Row<'_> {
     /// Starts loading the id and the end of the row, where the attributes other than vectors are.
     pub(crate) fn prefetch_attributes(&self) {
-        const PREFETCHED_BYTES_MAX: usize = 384;
         prefetch_bytes(self.bytes.get(..1).unwrap_or_default());
         prefetch_bytes(&self.bytes[self.bytes.len().saturating_sub(PREFETCHED_BYTES_MAX)..]);
     }
@@ -173,6 +196,29 @@ impl Row<'_> {
     /// Decodes the value of `attribute_id`, if the row has one.
     pub(crate) fn get_value(&self, attribute_id: AttributeId) -> Result<Option<Value>> {
         self.find_value(attribute_id)?.map(|bytes| self.decode_value(bytes)).transpose()
+    }
+
+    /// Returns the table with which the row's strings are compressed.
+    pub(crate) fn get_symbols(&self) -> &SymbolTable {
+        self.symbols
+    }
+
+    /// Appends the string of `attribute_id`, or each string of its array, to `strings`.
+    pub(crate) fn collect_strings<'a>(
+        &'a self,
+        attribute_id: AttributeId,
+        strings: &mut Vec<StoredString<'a>>,
+    ) -> Result<()> {
+        match self.find_value(attribute_id)? {
+            Some([tag::ARRAY, payload @ ..]) => {
+                let mut decoder = Decoder::new(payload);
+                while !decoder.remaining.is_empty() {
+                    strings.extend(parse_string(decoder.read_slice()?)?);
+                }
+            }
+            value => strings.extend(parse_string(value.unwrap_or_default())?),
+        }
+        Ok(())
     }
 
     /// Decodes the id and the attributes for which `is_selected` is true.
@@ -238,6 +284,20 @@ impl Row<'_> {
             _ => return Err(create_corruption_error(format!("unexpected value tag {tag}"))),
         })
     }
+}
+
+/// Returns `None` if `value` is not a string.
+#[inline]
+fn parse_string(value: &[u8]) -> Result<Option<StoredString<'_>>> {
+    Ok(match value {
+        [tag::STRING, bytes @ ..] => Some(StoredString { bytes, decompressed_length: None }),
+        [tag::COMPRESSED_STRING, payload @ ..] => {
+            let mut decoder = Decoder::new(payload);
+            let decompressed_length = Some(decoder.read_varint_u32()?);
+            Some(StoredString { bytes: decoder.remaining, decompressed_length })
+        }
+        _ => None,
+    })
 }
 
 fn read_attribute<'a>(decoder: &mut Decoder<'a>) -> Result<Option<(AttributeId, &'a [u8])>> {

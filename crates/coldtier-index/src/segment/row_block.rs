@@ -1,7 +1,7 @@
 //! Row blocks and their index.
 //!
 //! A block is the end offset of each of its rows, followed by the rows. All blocks but the last
-//! have the same number of rows, and the first starts at offset 0 of the data.
+//! have the same number of rows, and the first starts at offset 0 of the section.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use super::encoding::{PackedArray, create_corruption_error, read_offset};
 use super::interpolated_array::InterpolatedArray;
 use super::row::Row;
 use crate::model::Result;
-use crate::plan::SegmentReader;
+use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::vector::prefetch_bytes;
 
 /// The most row bytes that a scan reads from a segment in one round.
@@ -38,6 +38,29 @@ pub(super) struct RowLayout {
     pub(super) size: u64,
     pub(super) offsets: BlockOffsets,
     pub(super) symbols: SymbolTable,
+}
+
+/// The rows of a segment, or a copy of them with fewer attributes.
+#[derive(Clone, Copy)]
+pub(crate) struct RowSection<'a> {
+    pub(super) location: &'a DataLocation,
+    /// The offset in the data to which the offsets of `layout` are relative.
+    pub(super) start: u64,
+    pub(super) layout: &'a RowLayout,
+}
+
+impl<'a> RowSection<'a> {
+    pub(crate) fn get_size(self) -> u64 {
+        self.layout.size
+    }
+
+    pub(crate) fn split_scan(self, ordinals: &[u32]) -> impl Iterator<Item = &[u32]> {
+        self.layout.split_scan(ordinals)
+    }
+
+    pub(crate) async fn read_rows(self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'a>>> {
+        self.layout.read_rows(reader.open(self.location), self.start, ordinals).await
+    }
 }
 
 impl RowLayout {
@@ -88,6 +111,7 @@ impl RowLayout {
     pub(super) async fn read_rows(
         &self,
         data: SegmentReader<'_>,
+        section_start: u64,
         ordinals: &[u32],
     ) -> Result<Vec<Row<'_>>> {
         self.check_ordinals(ordinals)?;
@@ -95,7 +119,8 @@ impl RowLayout {
         let get_block = |ordinal: u32| ordinal / self.rows_per_block;
         let runs: Vec<_> = ordinals.chunk_by(|&a, &b| get_block(a) == get_block(b)).collect();
         let blocks: Vec<_> = runs.iter().map(|run| get_block(run[0])).collect();
-        let contents = data.read_ranges(&self.locate_blocks(data, &blocks).await?).await?;
+        let contents =
+            data.read_ranges(&self.locate_blocks(data, section_start, &blocks).await?).await?;
         // Slicing updates a reference count atomically, which would serialize the cache misses on
         // the blocks' offsets if both were in one loop.
         let mut locations = Vec::with_capacity(ordinals.len());
@@ -113,18 +138,23 @@ impl RowLayout {
     pub(super) async fn locate_blocks(
         &self,
         data: SegmentReader<'_>,
+        section_start: u64,
         blocks: &[u32],
     ) -> Result<Vec<Range<u64>>> {
         let indexes: Vec<_> = blocks.iter().flat_map(|&block| [block, block + 1]).collect();
         let offsets = match &self.offsets {
             BlockOffsets::Root(offsets) => indexes.iter().map(|&i| offsets.get(i)).collect(),
-            BlockOffsets::Data(offsets) => offsets.read_elements(data, &indexes).await?,
+            BlockOffsets::Data(offsets) => {
+                let offsets = StoredArray { start: section_start + offsets.start, ..*offsets };
+                offsets.read_elements(data, &indexes).await?
+            }
             BlockOffsets::Interpolated(offsets) => {
                 indexes.iter().map(|&i| offsets.get(i)).collect()
             }
         };
         let check_range = |&[start, end]: &[u64; 2]| {
-            (start < end && end <= self.size).then_some(start..end).ok_or_else(|| {
+            let locate_range = || section_start + start..section_start + end;
+            (start < end && end <= self.size).then(locate_range).ok_or_else(|| {
                 create_corruption_error(format!(
                     "row block {start}..{end} is not in 0..{}",
                     self.size

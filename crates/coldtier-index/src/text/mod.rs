@@ -84,11 +84,7 @@ impl Tokenizer {
 
     /// Calls `emit` with each token of a string, or of each element of an array of strings.
     pub fn for_each_value_token(&self, value: &Value, mut emit: impl FnMut(&str)) {
-        let elements = match value {
-            Value::Array(elements) => elements,
-            scalar => std::slice::from_ref(scalar),
-        };
-        for element in elements {
+        for element in value.get_elements() {
             if let Value::String(text) = element {
                 self.for_each_token(text, &mut emit);
             }

@@ -1,41 +1,54 @@
-//! The rows that may match a filter, and the verification of those that the index cannot decide.
+//! The rows that may match a filter, and the verification of those that the indexes cannot decide.
+//!
+//! A ranking verifies its first candidates only. See `journal/pattern-search.md`.
 
-use super::{Approximation, CompiledFilter};
+use super::CompiledFilter;
+use super::bounds::{Bounds, Check, IndexResult, RowBatch};
 use crate::model::{Filter, Result};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::Context;
-use crate::query::hits::{Hit, retain_best_hits};
+use crate::query::hits::Hit;
 use crate::query::row_set::RowSet;
-use crate::query::score::Scorer;
-use crate::segment::{LiveSegment, Row, Segment};
+use crate::segment::{LiveSegment, RowSection, Segment};
 
-/// The number of rows by which prefetching precedes their verification.
-const PREFETCH_DISTANCE: usize = 4;
+/// The cost of reading one row by itself, in bytes of a scan.
+const ROW_READ_COST: u64 = 100_000;
 
-/// A ranking first verifies this many of its best candidates per result, which suffices if about
-/// 2% of them match.
-const VERIFIED_HITS_PER_RESULT: usize = 64;
+/// Up to this many rows are always read whole, which saves the results a round of their own.
+const WHOLE_ROW_COUNT_MIN: u64 = 48;
 
-/// That attempt may waste a round, so it needs this many times more undecided rows.
-const UNDECIDED_ROWS_PER_HIT_MIN: usize = 8;
+/// A scan of more bytes takes so many rounds that one more attempt to avoid it is cheap.
+const LONG_SCAN_SIZE: u64 = 128 << 20;
+
+/// The range of the factor by which an attempt ranks more candidates than the previous one.
+const DEPTH_GROWTH_MIN: usize = 3;
+const DEPTH_GROWTH_MAX: usize = 16;
 
 /// The live rows of each segment that a filter's indexes do not exclude.
 pub(in crate::query) struct Candidates<'a> {
-    context: Context<'a>,
+    reader: &'a Reader,
     rows: Vec<RowSet>,
-    /// A filter with a token sequence, and those of `rows` that it may still reject.
-    undecided: Option<(CompiledFilter<'a>, Vec<RowSet>)>,
+    /// For each segment, unless its indexes are exact for the filter.
+    undecided: Vec<Option<UndecidedRows<'a>>>,
+}
+
+/// The candidates of a segment that `check` may still reject.
+struct UndecidedRows<'a> {
+    segment: &'a Segment,
+    rows: RowSet,
+    check: Check,
 }
 
 impl<'a> Candidates<'a> {
     /// Evaluates `filter` on the indexes, in at most one round.
     pub(in crate::query) async fn read(
         context: Context<'a>,
-        filter: Option<&'a Filter>,
+        filter: Option<&Filter>,
     ) -> Result<Self> {
+        let reader = context.reader;
         let Some(filter) = filter else {
             let rows = context.snapshot.segments.iter().map(RowSet::from_live_rows).collect();
-            return Ok(Self { context, rows, undecided: None });
+            return Ok(Self { reader, rows, undecided: Vec::new() });
         };
         Self::read_compiled(context, CompiledFilter::compile(&context.snapshot.schema, filter)?)
             .await
@@ -43,12 +56,12 @@ impl<'a> Candidates<'a> {
 
     pub(in crate::query) async fn read_compiled(
         context: Context<'a>,
-        filter: CompiledFilter<'a>,
+        filter: CompiledFilter<'_>,
     ) -> Result<Self> {
-        let segments = context.join_segments(|live| read_segment(&filter, context.reader, live));
-        let (rows, undecided): (_, Vec<_>) = segments.await?.into_iter().unzip();
-        let undecided = Option::from_iter(undecided).map(|rows| (filter, rows));
-        Ok(Self { context, rows, undecided })
+        let reader = context.reader;
+        let segments = context.join_segments(|live| read_segment(&filter, reader, live));
+        let (rows, undecided) = segments.await?.into_iter().unzip();
+        Ok(Self { reader, rows, undecided })
     }
 
     /// Returns the matching rows of each segment.
@@ -57,33 +70,62 @@ impl<'a> Candidates<'a> {
         Ok(self.rows)
     }
 
-    /// Returns [`Scorer::find_best_hits`] of the matching rows.
-    pub(in crate::query) async fn find_best_hits(
+    /// Returns the result of `rank_rows` for the matching rows and `count`. That function returns
+    /// at least the first `count` of the given rows, in an order that does not depend on the others.
+    pub(in crate::query) async fn find_first_hits(
         mut self,
-        scorer: &Scorer,
         count: usize,
+        rank_rows: impl Fn(&[RowSet], usize) -> Result<Vec<Hit>>,
     ) -> Result<Vec<Hit>> {
-        let (reader, hit_count) =
-            (self.context.reader, count.saturating_mul(VERIFIED_HITS_PER_RESULT));
-        let undecided = self.undecided.iter().flat_map(|(_, rows)| rows);
-        if undecided.map(RowSet::count_rows).sum::<usize>() / UNDECIDED_ROWS_PER_HIT_MIN > hit_count
-        {
-            let mut hits = scorer.find_best_hits(&self.rows, hit_count)?;
-            let is_exhaustive = hits.len() < hit_count;
-            self.verify_rows(|segment_index, undecided| {
+        let is_precise = self.iter_undecided().all(|rows| rows.check.is_likely_to_pass());
+        let mut depth = if is_precise { count + count / 2 + 2 } else { 4 * count + 8 };
+        let mut is_first = true;
+        while self.is_attempt_worthwhile(depth, is_first) {
+            let mut hits = rank_rows(&self.rows, depth)?;
+            hits.retain(|hit| self.is_undecided(hit));
+            self.verify_rows(|segment_index, _| {
                 let own_hits = hits.iter().filter(|hit| hit.segment_index == segment_index);
-                own_hits.map(|hit| hit.ordinal).filter(|&row| undecided.contains(row)).collect()
+                own_hits.map(|hit| hit.ordinal).collect()
             })
             .await?;
-            hits.retain(|hit| self.rows[hit.segment_index].contains(hit.ordinal));
-            if is_exhaustive || hits.len() >= count {
-                retain_best_hits(&mut hits, count);
-                return Ok(hits);
+            let first_hits = rank_rows(&self.rows, count)?;
+            if !first_hits.iter().any(|hit| self.is_undecided(hit)) {
+                return Ok(first_hits);
             }
+            hits.retain(|hit| self.rows[hit.segment_index].contains(hit.ordinal));
+            let growth = DEPTH_GROWTH_MIN * count / hits.len().max(1);
+            depth *= if hits.is_empty() {
+                DEPTH_GROWTH_MAX
+            } else {
+                growth.clamp(DEPTH_GROWTH_MIN, DEPTH_GROWTH_MAX)
+            };
+            is_first = false;
         }
+        let reader = self.reader;
         let matches = self.into_matches().await?;
         reader.defer_computation().await;
-        scorer.find_best_hits(&matches, count)
+        rank_rows(&matches, count)
+    }
+
+    /// Reports whether verifying `depth` rows costs much less than verifying all undecided ones.
+    fn is_attempt_worthwhile(&self, depth: usize, is_first: bool) -> bool {
+        let row_count: usize = self.iter_undecided().map(|rows| rows.rows.count_rows()).sum();
+        let scan_size: u64 = self.iter_undecided().map(|rows| rows.open_scan().get_size()).sum();
+        match is_first {
+            true => row_count > 2 * depth,
+            false => {
+                row_count > 4 * depth
+                    && scan_size > LONG_SCAN_SIZE.min(2 * depth as u64 * ROW_READ_COST)
+            }
+        }
+    }
+
+    fn iter_undecided(&self) -> impl Iterator<Item = &UndecidedRows<'a>> {
+        self.undecided.iter().flatten()
+    }
+
+    fn is_undecided(&self, hit: &Hit) -> bool {
+        self.undecided[hit.segment_index].as_ref().is_some_and(|u| u.rows.contains(hit.ordinal))
     }
 
     /// Decides the rows that `select_rows` returns for a segment's index and undecided rows.
@@ -91,55 +133,64 @@ impl<'a> Candidates<'a> {
         &mut self,
         select_rows: impl Fn(usize, &RowSet) -> Vec<u32>,
     ) -> Result<()> {
-        let Some((filter, undecided)) = &mut self.undecided else { return Ok(()) };
-        let mut scans = Vec::new();
-        for (index, (rows, undecided)) in self.rows.iter_mut().zip(undecided).enumerate() {
-            let mut ordinals = select_rows(index, undecided);
-            ordinals.sort_unstable();
-            ordinals.iter().for_each(|&ordinal| undecided.remove(ordinal));
-            let segment = self.context.get_segment(index);
-            scans.push(remove_mismatches(filter, self.context.reader, segment, ordinals, rows));
+        let segments = self.rows.iter_mut().zip(&mut self.undecided).enumerate();
+        let scans = segments.filter_map(|(index, (candidates, undecided))| {
+            let undecided = undecided.as_mut()?;
+            let ordinals = select_rows(index, &undecided.rows);
+            Some(undecided.remove_mismatches(self.reader, ordinals, candidates))
+        });
+        try_join_all(Vec::from_iter(scans)).await.map(drop)
+    }
+}
+
+async fn read_segment<'a>(
+    filter: &CompiledFilter<'_>,
+    reader: &Reader,
+    live: &'a LiveSegment,
+) -> Result<(RowSet, Option<UndecidedRows<'a>>)> {
+    let segment = &*live.segment;
+    Ok(match filter.read_index(reader, segment).await? {
+        IndexResult::Exact(rows) => (rows.without_deleted_rows(live), None),
+        IndexResult::Bounded(Bounds { subset, superset, check }) => {
+            let candidates = superset.without_deleted_rows(live);
+            let rows = candidates.clone().into_difference(&subset);
+            (candidates, Some(UndecidedRows { segment, rows, check }))
         }
-        try_join_all(scans).await.map(drop)
-    }
+    })
 }
 
-/// Returns the candidates of a segment and, with a token sequence, the undecided ones among them.
-async fn read_segment(
-    filter: &CompiledFilter<'_>,
-    reader: &Reader,
-    live: &LiveSegment,
-) -> Result<(RowSet, Option<RowSet>)> {
-    let superset = filter.read_index(reader, &live.segment, Approximation::Superset);
-    if !filter.has_token_sequence() {
-        return Ok((superset.await?.without_deleted_rows(live), None));
+impl<'a> UndecidedRows<'a> {
+    /// Returns the smallest section that has the attributes of the check.
+    fn open_scan(&self) -> RowSection<'a> {
+        let copy = self.check.get_only_attribute().and_then(|id| self.segment.open_strings(id));
+        copy.unwrap_or(self.segment.open_rows())
     }
-    live.segment.request_row_index(reader);
-    let subset = filter.read_index(reader, &live.segment, Approximation::Subset);
-    let (superset, subset) = futures::try_join!(superset, subset)?;
-    let rows = superset.without_deleted_rows(live);
-    let undecided = subset.into_complement().into_intersection(&rows);
-    Ok((rows, Some(undecided)))
-}
 
-/// Removes from `rows` those of the ascending `ordinals` whose stored row does not match `filter`.
-async fn remove_mismatches(
-    filter: &CompiledFilter<'_>,
-    reader: &Reader,
-    segment: &Segment,
-    ordinals: Vec<u32>,
-    rows: &mut RowSet,
-) -> Result<()> {
-    for batch in segment.split_scan(&ordinals) {
-        let stored_rows = segment.read_rows(reader, batch).await?;
-        let mut upcoming_rows = stored_rows.iter().skip(PREFETCH_DISTANCE);
-        for (&ordinal, row) in batch.iter().zip(&stored_rows) {
-            upcoming_rows.next().into_iter().for_each(Row::prefetch_attributes);
-            if !filter.matches_document(&row.decode_document(|id| filter.uses_attribute(id))?, None)
-            {
-                rows.remove(ordinal);
+    /// Decides `ordinals`, and removes from `candidates` those that fail the check.
+    async fn remove_mismatches(
+        &mut self,
+        reader: &Reader,
+        mut ordinals: Vec<u32>,
+        candidates: &mut RowSet,
+    ) -> Result<()> {
+        ordinals.sort_unstable();
+        let mut section = self.open_scan();
+        if ordinals.len() as u64 <= WHOLE_ROW_COUNT_MIN.max(section.get_size() / ROW_READ_COST / 2)
+        {
+            section = self.segment.open_rows();
+        }
+        for ordinals in section.split_scan(&ordinals) {
+            let rows = &section.read_rows(reader, ordinals).await?;
+            let mut batch_rows = RowSet::create_empty(candidates.get_capacity());
+            batch_rows.insert_rows(ordinals);
+            let matches = self.check.find_matches(RowBatch { ordinals, rows }, batch_rows)?;
+            for &ordinal in ordinals {
+                self.rows.remove(ordinal);
+                if !matches.contains(ordinal) {
+                    candidates.remove(ordinal);
+                }
             }
         }
+        Ok(())
     }
-    Ok(())
 }

@@ -1,6 +1,6 @@
 //! The key ranges of a filter, from which a vector search selects its codes.
 
-use super::CompiledFilter;
+use super::{CompiledFilter, Pattern};
 use crate::model::AttributeId;
 use crate::vector::KeyFilter;
 
@@ -12,8 +12,9 @@ impl CompiledFilter<'_> {
             Self::And(filters) => KeyFilter::And(filters.iter().map(convert).collect()),
             Self::Or(filters) => KeyFilter::Or(filters.iter().map(convert).collect()),
             Self::Not(filter) => KeyFilter::Not(Box::new(convert(filter))),
-            Self::Value(attribute, condition) => (attribute_ids.iter())
-                .find(|&&id| attribute.has_id(id))
+            Self::Value(attribute, condition)
+            | Self::Pattern(attribute, Pattern { condition, .. }) => (attribute_ids.iter())
+                .find(|&&id| attribute.get_id() == Some(id))
                 .map_or(KeyFilter::Unknown, |&id| KeyFilter::Keys(id, condition.list_key_ranges())),
             _ => KeyFilter::Unknown,
         }

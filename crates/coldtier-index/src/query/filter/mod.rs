@@ -1,15 +1,19 @@
 //! Filters, evaluated on one document or on the indexes of a segment.
 
+mod bounds;
 mod candidates;
 mod key_filter;
 mod pattern;
 mod tokens;
 mod values;
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 
+use self::bounds::{Check, IndexResult};
 pub(super) use self::candidates::Candidates;
 use self::pattern::Pattern;
 pub(super) use self::tokens::read_prefix_rows;
@@ -17,14 +21,12 @@ use self::tokens::{TokenCondition, TokenMode};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::row_set::RowSet;
-use crate::model::{
-    AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
-};
+use crate::model::{Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value};
 use crate::plan::Reader;
 use crate::segment::Segment;
 
-/// Returns, for each segment, the live rows that match `filter`. It takes at most one round, or
-/// two with a token sequence.
+/// Returns, for each segment, the live rows that match `filter`. It takes one round, and
+/// further ones to verify a token sequence or a pattern on long strings.
 pub(super) async fn read_matches(
     context: Context<'_>,
     filter: Option<&Filter>,
@@ -38,16 +40,10 @@ pub(super) enum CompiledFilter<'a> {
     Or(Vec<Self>),
     Not(Box<Self>),
     Value(AttributeRef<'a>, ValueCondition),
-    Tokens(AttributeRef<'a>, TokenCondition),
+    Pattern(AttributeRef<'a>, Pattern),
+    Tokens(AttributeRef<'a>, Arc<TokenCondition>),
     /// Compares with an attribute of the incoming document, in a write condition.
     CompareWithNew(AttributeRef<'a>, Comparison, AttributeRef<'a>),
-}
-
-/// The index has no token positions, so it only bounds the rows that match a token sequence.
-#[derive(Clone, Copy, PartialEq)]
-enum Approximation {
-    Subset,
-    Superset,
 }
 
 impl<'a> CompiledFilter<'a> {
@@ -70,7 +66,7 @@ impl<'a> CompiledFilter<'a> {
     ) -> Result<Self> {
         let compile_tokens = |query, mode| {
             let condition = TokenCondition::new(attribute.get_text_options()?, query, mode);
-            Ok(Self::Tokens(attribute, condition))
+            Ok(Self::Tokens(attribute, Arc::new(condition)))
         };
         let condition = match predicate {
             Predicate::Compare(comparison, operand) => {
@@ -85,9 +81,12 @@ impl<'a> CompiledFilter<'a> {
             }
             Predicate::In(operands) => ValueCondition::from_list(operands),
             Predicate::Glob { pattern, case_insensitive } => {
-                Pattern::from_glob(attribute.name, pattern, *case_insensitive)?.into()
+                let pattern = Pattern::from_glob(attribute.name, pattern, *case_insensitive)?;
+                return Ok(Self::Pattern(attribute, pattern));
             }
-            Predicate::Regex(pattern) => Pattern::from_regex(attribute.name, pattern)?.into(),
+            Predicate::Regex(pattern) => {
+                return Ok(Self::Pattern(attribute, Pattern::from_regex(attribute.name, pattern)?));
+            }
             Predicate::ContainsAllTokens(query) => return compile_tokens(query, TokenMode::All),
             Predicate::ContainsAnyToken(query) => return compile_tokens(query, TokenMode::Any),
             Predicate::ContainsTokenSequence(query) => {
@@ -114,7 +113,8 @@ impl<'a> CompiledFilter<'a> {
                     .map_or_else(|| compare(&Value::Null), |new| source.visit_value(new, compare));
                 attribute.visit_value(document, |value| condition.matches_value(value))
             }
-            Self::Value(attribute, condition) => {
+            Self::Value(attribute, condition)
+            | Self::Pattern(attribute, Pattern { condition, .. }) => {
                 attribute.visit_value(document, |value| condition.matches_value(value))
             }
             Self::Tokens(attribute, condition) => {
@@ -123,70 +123,52 @@ impl<'a> CompiledFilter<'a> {
         }
     }
 
-    fn uses_attribute(&self, id: AttributeId) -> bool {
-        match self {
-            Self::And(filters) | Self::Or(filters) => filters.iter().any(|f| f.uses_attribute(id)),
-            Self::Not(filter) => filter.uses_attribute(id),
-            Self::Value(attribute, _)
-            | Self::Tokens(attribute, _)
-            | Self::CompareWithNew(attribute, ..) => attribute.has_id(id),
-        }
-    }
-
-    fn has_token_sequence(&self) -> bool {
-        match self {
-            Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::has_token_sequence),
-            Self::Not(filter) => filter.has_token_sequence(),
-            Self::Value(..) | Self::CompareWithNew(..) => false,
-            Self::Tokens(_, condition) => condition.needs_positions(),
-        }
-    }
-
     /// Evaluates the filter in one round. The result includes deleted rows.
     fn read_index<'b>(
         &'b self,
         reader: &'b Reader,
         segment: &'b Segment,
-        approximation: Approximation,
-    ) -> BoxFuture<'b, Result<RowSet>> {
+    ) -> BoxFuture<'b, Result<IndexResult>> {
         let row_count = segment.get_row_count();
-        // Folding operands as they complete keeps one set in memory instead of one per operand.
-        let fold = move |filters: &'b [Self], initial, combine: fn(RowSet, &RowSet) -> RowSet| {
-            let operands = filters.iter().map(|f| f.read_index(reader, segment, approximation));
-            let operands: FuturesUnordered<_> = operands.collect();
-            operands.try_fold(initial, move |rows, other| async move { Ok(combine(rows, &other)) })
+        // Folding exact operands as they complete keeps one set in memory instead of one for each.
+        let fold = move |filters: &'b [Self], mut exact, combine: fn(_, &_) -> _, create_check| async move {
+            let mut operands =
+                FuturesUnordered::from_iter(filters.iter().map(|f| f.read_index(reader, segment)));
+            let mut bounded = Vec::new();
+            while let Some(operand) = operands.try_next().await? {
+                match operand {
+                    IndexResult::Exact(rows) => exact = combine(exact, &rows),
+                    IndexResult::Bounded(bounds) => bounded.push(bounds),
+                }
+            }
+            Ok(IndexResult::from_operands(exact, bounded, combine, create_check))
         };
         async move {
             match self {
                 Self::And(filters) => {
-                    fold(filters, RowSet::create_full(row_count), RowSet::into_intersection).await
+                    let initial = RowSet::create_full(row_count);
+                    fold(filters, initial, RowSet::into_intersection, Check::And).await
                 }
                 Self::Or(filters) => {
-                    fold(filters, RowSet::create_empty(row_count), RowSet::into_union).await
+                    let initial = RowSet::create_empty(row_count);
+                    fold(filters, initial, RowSet::into_union, Check::Or).await
                 }
                 Self::Not(filter) => {
-                    let opposite = match approximation {
-                        Approximation::Subset => Approximation::Superset,
-                        Approximation::Superset => Approximation::Subset,
-                    };
-                    Ok(filter.read_index(reader, segment, opposite).await?.into_complement())
+                    Ok(filter.read_index(reader, segment).await?.into_complement())
                 }
                 Self::Value(attribute, condition) => {
                     let field = attribute.open_value_field(segment, reader)?;
-                    condition.read_rows(field, attribute.value_type, row_count).await
+                    let rows = condition.read_rows(field, attribute.value_type, row_count);
+                    rows.await.map(IndexResult::Exact)
+                }
+                Self::Pattern(attribute, pattern) => {
+                    pattern.read_index(*attribute, reader, segment).await
                 }
                 Self::CompareWithNew(..) => Err(IndexError::InvalidRequest(
                     "$ref_new is valid only in a write condition".into(),
                 )),
-                Self::Tokens(_, condition)
-                    if condition.needs_positions() && approximation == Approximation::Subset =>
-                {
-                    Ok(RowSet::create_empty(row_count))
-                }
                 Self::Tokens(attribute, condition) => {
-                    condition
-                        .read_rows(attribute.open_text_field(segment, reader)?, row_count)
-                        .await
+                    condition.read_index(*attribute, reader, segment).await
                 }
             }
         }

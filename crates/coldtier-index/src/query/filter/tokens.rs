@@ -1,10 +1,15 @@
 //! Conditions on the tokens of a full-text attribute.
 
+use std::sync::Arc;
+
+use super::bounds::{Check, IndexResult};
 use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
+use crate::plan::Reader;
+use crate::query::context::AttributeRef;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange};
+use crate::segment::{Field, KeyRange, Segment};
 use crate::text::{Tokenizer, find_token_candidate};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,7 +36,7 @@ impl TokenCondition {
         Self { query: QueryTokens::new(&tokenizer, query), tokenizer, mode, is_pre_tokenized }
     }
 
-    pub(super) fn needs_positions(&self) -> bool {
+    fn needs_positions(&self) -> bool {
         self.mode == TokenMode::Sequence && self.query.count_tokens() > 1
     }
 
@@ -82,8 +87,25 @@ impl TokenCondition {
         }
     }
 
+    /// Takes at most one round. The index has no positions, so it only bounds a sequence.
+    pub(super) async fn read_index(
+        self: &Arc<Self>,
+        attribute: AttributeRef<'_>,
+        reader: &Reader,
+        segment: &Segment,
+    ) -> Result<IndexResult> {
+        let rows =
+            self.read_rows(attribute.open_text_field(segment, reader)?, segment.get_row_count());
+        if !self.needs_positions() {
+            return rows.await.map(IndexResult::Exact);
+        }
+        segment.request_row_index(reader);
+        let check = Check::Sequence(attribute.get_definition()?.id, self.clone());
+        Ok(IndexResult::from_candidates(rows.await?, check))
+    }
+
     /// Returns the matching rows in at most one round. It ignores the order of a sequence.
-    pub(super) async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
+    async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
         let QueryTokens { exact, prefix } = &self.query;
         let exact_rows = async {
             match self.mode {

@@ -2,7 +2,7 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use super::pattern::{Matcher, Pattern};
+use super::pattern::Matcher;
 use crate::model::{Comparison, Result, Value, ValueType};
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyRange, encode_key};
@@ -24,13 +24,12 @@ enum KeySet {
     Range(KeyRange, Option<Matcher>),
 }
 
-impl From<Pattern> for ValueCondition {
-    fn from(Pattern { range, matcher }: Pattern) -> Self {
+impl ValueCondition {
+    /// Matches the keys in `range` that `matcher`, if there is one, accepts.
+    pub(super) fn from_range(range: KeyRange, matcher: Option<Matcher>) -> Self {
         Self { keys: KeySet::Range(range, matcher), matches_missing: false }
     }
-}
 
-impl ValueCondition {
     /// A missing value equals null, and null is less than every other value.
     pub(super) fn from_comparison(comparison: Comparison, operand: &Value) -> Self {
         use Comparison::{Eq, Gt, Gte, Lt, Lte};

@@ -11,6 +11,7 @@ use super::term_table::TermTable;
 use crate::model::{AttributeId, Document, FullTextOptions, Result, Value};
 use crate::segment::encoding::{Decoder, write_offset, write_slice};
 use crate::segment::key::{encode_id_key, encode_key};
+use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::{Posting, read_varint_posting, write_varint_postings};
 use crate::text::Tokenizer;
 
@@ -24,6 +25,7 @@ pub(super) enum FieldSource<'a> {
     Scalar(AttributeId),
     Array(AttributeId),
     Text(AttributeId, &'a FullTextOptions),
+    Trigrams(AttributeId),
 }
 
 /// The state of a term in an [`Inverter`].
@@ -58,35 +60,41 @@ impl<'a> Inverter<'a> {
         let mut token_count = 0;
         self.row_start = self.postings.len() as u32;
         match self.source {
-            FieldSource::Id => self.add_key(ordinal, &encode_id_key(&document.id)),
+            FieldSource::Id => self.add_key(ordinal, &encode_id_key(&document.id), 1),
             FieldSource::Scalar(attribute_id) | FieldSource::Array(attribute_id) => {
-                let elements = match document.get_value(attribute_id) {
-                    None => return,
-                    Some(Value::Array(elements)) => elements,
-                    Some(scalar) => std::slice::from_ref(scalar),
-                };
-                elements.iter().filter_map(encode_key).for_each(|key| self.add_key(ordinal, &key));
+                let Some(value) = document.get_value(attribute_id) else { return };
+                let keys = value.get_elements().iter().filter_map(encode_key);
+                keys.for_each(|key| self.add_key(ordinal, &key, 1));
+            }
+            FieldSource::Trigrams(attribute_id) => {
+                let Some(value) = document.get_value(attribute_id) else { return };
+                for element in value.get_elements() {
+                    if let Value::String(text) = element {
+                        for_each_trigram(text, |key| self.add_key(ordinal, key, 0));
+                    }
+                }
             }
             FieldSource::Text(attribute_id, options) => {
                 let Some(value) = document.get_value(attribute_id) else { return };
                 Tokenizer::new(options).for_each_value_token(value, |token| {
                     token_count += 1;
-                    self.add_key(ordinal, token.as_bytes());
+                    self.add_key(ordinal, token.as_bytes(), 1);
                 });
             }
         }
         self.lengths.push(Posting { ordinal, frequency: token_count });
     }
 
+    /// Each repetition of `key` in a row raises its frequency by `increment`.
     #[inline]
-    fn add_key(&mut self, ordinal: u32, key: &[u8]) {
+    fn add_key(&mut self, ordinal: u32, key: &[u8], increment: u32) {
         let term_number = self.table.insert_key(key);
         if term_number as usize == self.terms.len() {
             self.terms.push(TermState::default());
         }
         let term = &mut self.terms[term_number as usize];
         if term.postings_end > self.row_start {
-            self.postings[term.postings_end as usize - 1].1.frequency += 1;
+            self.postings[term.postings_end as usize - 1].1.frequency += increment;
         } else {
             self.postings.push((term_number, Posting { ordinal, frequency: 1 }));
             term.posting_count += 1;

@@ -10,6 +10,7 @@ mod dictionary;
 mod fields;
 mod invert;
 mod output;
+mod patterns;
 mod rows;
 mod scratch_file;
 mod spill;
@@ -38,7 +39,6 @@ use super::FormatVersion;
 use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
-use super::reader::collect_attribute_ids;
 use super::root::{Root, VectorSection, needs_value_field};
 use super::row::{Row, RowEncoder};
 use crate::model::{
@@ -66,13 +66,20 @@ pub struct SegmentBuilder {
     schema: Arc<Schema>,
     version: FormatVersion,
     scratch_directory: Option<PathBuf>,
-    /// For each attribute of the schema, whether some document has it.
-    has_values: BTreeMap<AttributeId, bool>,
+    /// For each attribute of the schema.
+    value_totals: BTreeMap<AttributeId, ValueTotals>,
     id_type: Option<ScalarType>,
     rows: StagedRows,
     encoder: RowEncoder<'static>,
     /// In ascending order of attribute id. The first that is not empty orders the rows.
     vector_columns: Vec<VectorColumn>,
+}
+
+/// The documents that have an attribute, and the logical size of their values.
+#[derive(Clone, Copy, Default)]
+struct ValueTotals {
+    row_count: u64,
+    byte_count: u64,
 }
 
 impl SegmentBuilder {
@@ -90,7 +97,7 @@ impl SegmentBuilder {
             schema.attributes.values().filter_map(create_column).collect();
         vector_columns.sort_unstable_by_key(|column| column.attribute_id);
         Self {
-            has_values: collect_attribute_ids(&schema).into_iter().map(|id| (id, false)).collect(),
+            value_totals: schema.attributes.values().map(|a| (a.id, Default::default())).collect(),
             id_type: schema.id_type,
             rows: StagedRows::new(scratch_directory.clone()),
             encoder: RowEncoder::default(),
@@ -124,7 +131,7 @@ impl SegmentBuilder {
         self.check_ids(id_type, 1)?;
         self.vector_columns.iter().try_for_each(|column| column.check_type(document))?;
         let attributes =
-            document.attributes.iter().filter(|(id, _)| self.has_values.contains_key(id));
+            document.attributes.iter().filter(|(id, _)| self.value_totals.contains_key(id));
         let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
         self.encoder.write_row(&mut row, &document.id, attributes);
         let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append(&row)?);
@@ -132,8 +139,11 @@ impl SegmentBuilder {
         for column in &mut self.vector_columns {
             column.add(&row, row_index, row_offset)?;
         }
-        for (id, _) in &document.attributes {
-            self.has_values.entry(*id).and_modify(|has_values| *has_values = true);
+        for (id, value) in &document.attributes {
+            if let Some(totals) = self.value_totals.get_mut(id) {
+                totals.row_count += 1;
+                totals.byte_count += value.get_logical_size() as u64;
+            }
         }
         Ok(())
     }
@@ -148,8 +158,9 @@ impl SegmentBuilder {
         for (column, other) in self.vector_columns.iter_mut().zip(&batch.vector_columns) {
             column.append_column(other, row_index, row_offset);
         }
-        for (has_values, other) in self.has_values.values_mut().zip(batch.has_values.values()) {
-            *has_values |= other;
+        for (totals, other) in self.value_totals.values_mut().zip(batch.value_totals.values()) {
+            totals.row_count += other.row_count;
+            totals.byte_count += other.byte_count;
         }
         Ok(())
     }
@@ -234,15 +245,21 @@ impl SegmentBuilder {
         Ok(())
     }
 
+    /// Returns the attributes that some document has.
+    fn iter_stored_attributes(&self) -> impl Iterator<Item = &Attribute> + Clone {
+        self.schema.attributes.values().filter(|a| self.value_totals[&a.id].row_count > 0)
+    }
+
     /// Returns the fields in stored order. The value fields are last, so that a filter shares a
     /// request with the vector codes that follow them.
     fn list_fields(&self) -> Vec<FieldSource<'_>> {
-        let attributes = self.schema.attributes.values().filter(|a| self.has_values[&a.id]);
-        let values =
-            attributes.clone().filter(|a| needs_value_field(a)).map(|a| match a.value_type {
-                ValueType::Array(_) => FieldSource::Array(a.id),
-                _ => FieldSource::Scalar(a.id),
-            });
+        let attributes = self.iter_stored_attributes();
+        let has_dictionary =
+            |a: &&Attribute| needs_value_field(a) && (a.filterable || !self.needs_pattern_index(a));
+        let values = attributes.clone().filter(has_dictionary).map(|a| match a.value_type {
+            ValueType::Array(_) => FieldSource::Array(a.id),
+            _ => FieldSource::Scalar(a.id),
+        });
         let texts = attributes.filter_map(|a| Some(FieldSource::Text(a.id, a.full_text.as_ref()?)));
         texts.chain([FieldSource::Id]).chain(values).collect()
     }
@@ -252,15 +269,21 @@ impl SegmentBuilder {
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let (rows, runs_by_field) =
             RowWriter::new(self.version, &self.rows, order, &fields)?.write(output, &mut spill)?;
-        let stored_ids = self.has_values.iter().filter(|(_, has_values)| **has_values);
         let mut root = Root {
             version: self.version,
             data_length: 0,
             rows,
             id_type: self.id_type.unwrap_or(ScalarType::Uint),
             ids: EMPTY_FIELD.clone(),
-            attributes: stored_ids.map(|(&id, _)| (id, Box::default())).collect(),
+            attributes: BTreeMap::new(),
         };
+        for attribute in self.iter_stored_attributes() {
+            let layout = root.attributes.entry(attribute.id).or_default();
+            if self.needs_pattern_index(attribute) {
+                let patterns = self.write_pattern_index(output, attribute.id, order)?;
+                layout.extensions.patterns = Some(Box::new(patterns));
+            }
+        }
         let write_blocks = |output: &mut DataWriter, index: usize| {
             let (runs, row_count) = (&runs_by_field[index], self.rows.get_row_count());
             write_terms(output, self.version, fields[index], &spill, runs, row_count)
@@ -281,6 +304,7 @@ impl SegmentBuilder {
                 FieldSource::Text(id, options) => {
                     root.attributes.entry(id).or_default().text = Some((options.clone(), field));
                 }
+                FieldSource::Trigrams(_) => unreachable!("a pattern index has its own pass"),
             }
         }
         spill.verify_checksum()?;

@@ -10,7 +10,7 @@ use super::output::DataWriter;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
-use crate::model::Result;
+use crate::model::{AttributeId, Id, Result};
 use crate::segment::FormatVersion;
 use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, write_offset};
@@ -45,6 +45,12 @@ const BATCH_ROW_COUNT: u32 = 32 << 10;
 /// The size of the batches in memory at once.
 const PARALLEL_SIZE: u64 = 56 << 20;
 
+/// A copy of one attribute is mostly scanned, so its blocks are larger.
+const COPY_BLOCK_SIZE: u64 = 16 << 10;
+
+/// Trigrams need about three times the memory of tokens.
+const COPY_PARALLEL_SIZE: u64 = PARALLEL_SIZE / 3;
+
 /// A build with fewer batches stays on the calling thread.
 const PARALLEL_BATCH_COUNT_MIN: usize = 3;
 
@@ -65,6 +71,8 @@ pub(super) struct RowWriter<'a> {
     fields: &'a [FieldSource<'a>],
     compressor: Option<Compressor>,
     rows_per_block: u32,
+    /// The only attribute of a copy.
+    selected_attribute: Option<AttributeId>,
 }
 
 impl<'a> RowWriter<'a> {
@@ -85,7 +93,22 @@ impl<'a> RowWriter<'a> {
             .div_ceil(total_size)
             .clamp(rows_per_block_min, ROWS_PER_BLOCK_MAX) as u32;
         let compressor = staged.train_compressor()?;
-        Ok(Self { version, staged, order, fields, compressor, rows_per_block })
+        Ok(Self {
+            version,
+            staged,
+            order,
+            fields,
+            compressor,
+            rows_per_block,
+            selected_attribute: None,
+        })
+    }
+
+    /// Makes the output a copy of one attribute, whose values have `byte_count` bytes.
+    pub(super) fn select_attribute(self, attribute_id: AttributeId, byte_count: u64) -> Self {
+        let rows_per_block = (COPY_BLOCK_SIZE * self.order.len() as u64).div_ceil(byte_count);
+        let rows_per_block = rows_per_block.min(ROWS_PER_BLOCK_MAX) as u32;
+        Self { rows_per_block, selected_attribute: Some(attribute_id), ..self }
     }
 
     /// Writes the blocks to `output` and the runs to `spill`. Returns the layout, and for each
@@ -100,10 +123,11 @@ impl<'a> RowWriter<'a> {
         let batch_size = (self.staged.get_total_size() * BATCH_SIZE_FACTOR).isqrt();
         let batch_size = batch_size.clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
         let batches = self.split_into_batches(batch_size);
+        let parallel_size = self.selected_attribute.map_or(PARALLEL_SIZE, |_| COPY_PARALLEL_SIZE);
         let thread_count = match batches.len() {
             ..PARALLEL_BATCH_COUNT_MIN => 1,
             count => {
-                count.min(rayon::current_num_threads()).min((PARALLEL_SIZE / batch_size) as usize)
+                count.min(rayon::current_num_threads()).min((parallel_size / batch_size) as usize)
             }
         };
         let write_batch = |batch: EncodedBatch| {
@@ -162,7 +186,11 @@ impl<'a> RowWriter<'a> {
             let header = blocks.len()..blocks.len() + size_of_val(block);
             blocks.resize(header.end, 0);
             for (&index, ordinal) in block.iter().zip(&mut ordinals) {
-                let document = self.staged.read_document(index)?;
+                let mut document = self.staged.read_document(index)?;
+                if let Some(selected) = self.selected_attribute {
+                    document.id = Id::Uint(0);
+                    document.attributes.retain(|(id, _)| *id == selected);
+                }
                 inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
                 encoder.write_row(&mut blocks, &document.id, document.attributes.iter());
                 write_offset(&mut row_ends, blocks.len() - header.end)?;

@@ -4,6 +4,7 @@ mod fixture;
 mod generator;
 mod ordered_copy;
 mod paging;
+mod patterns;
 mod properties;
 mod reference;
 mod rounds;

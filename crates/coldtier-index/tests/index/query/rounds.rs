@@ -137,8 +137,8 @@ fn vector_query_with_a_limit_per_key_takes_two_rounds_when_keys_are_diverse() {
 }
 
 #[test]
-fn token_sequence_adds_one_round() {
-    let predicate = Predicate::ContainsTokenSequence(create_text_query("w100 w1"));
+fn token_sequence_with_few_candidates_adds_one_round() {
+    let predicate = Predicate::ContainsTokenSequence(create_text_query("w2500 w1"));
     let query =
         create_query(Ranking::Score(create_bm25("w5")), Some(create_filter("text", predicate)));
     assert_round_count(&create_request(vec![query.clone()]), 2);
@@ -157,12 +157,14 @@ fn ranking_verifies_only_the_best_candidates_of_a_common_sequence() {
         let request = create_request(vec![query]);
         let (actual, rounds) = edited.run_request(&request);
         assert_results_match(actual.unwrap(), reference.execute_request(&request), sequence);
+        assert!(rounds.len() <= 3, "{} rounds for {sequence:?}", rounds.len());
         rounds[1..].iter().flat_map(Round::values).map(Vec::len).sum::<usize>()
     };
     // Almost no candidate has this sequence, so all of them are verified.
     let exhaustive_count = count_read_ranges("w5 w9", "w1 w2 w1 w2 w1", 1);
     assert!(count_read_ranges("w5 w9", "w1 w2", 1) < exhaustive_count / 2);
     assert!(count_read_ranges("w9000", "w1 w2", 10) < exhaustive_count / 2);
+    assert!(count_read_ranges("w5", "w100 w1", 10) < exhaustive_count / 2);
 }
 
 #[test]

@@ -19,7 +19,7 @@ async fn query_limits_are_exact() {
         (32, &|depth| build_filtered_query(nest_filter(depth))),
         (10_000, &|count| build_filtered_query(json!(["Or", vec![leaf(); count - 1]]))),
         (100_000, &|count| build_filtered_query(json!(["id", "In", vec![1; count]]))),
-        (4096, &|length| build_filtered_query(json!(["path", "Regex", "a".repeat(length)]))),
+        (32_768, &|length| build_filtered_query(json!(["path", "Regex", "a".repeat(length)]))),
     ];
     for (limit, build_query) in cases {
         node.query(build_query(limit)).await;

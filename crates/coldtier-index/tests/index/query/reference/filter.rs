@@ -52,8 +52,11 @@ impl Reference<'_> {
                 match_elements(&|e| matches!(e, Value::String(text) if matcher.is_match(text)))
             }
             Predicate::Regex(pattern) => {
-                let regex = regex::Regex::new(pattern).unwrap();
-                match_elements(&|e| matches!(e, Value::String(text) if regex.is_match(text)))
+                let regex =
+                    regex::bytes::RegexBuilder::new(pattern).size_limit(1 << 30).build().unwrap();
+                match_elements(
+                    &|e| matches!(e, Value::String(text) if regex.is_match(text.as_bytes())),
+                )
             }
             Predicate::ContainsAllTokens(query)
             | Predicate::ContainsAnyToken(query)

@@ -1,18 +1,28 @@
 //! Glob patterns and regular expressions.
 
+mod automaton;
+mod expression;
+mod trigrams;
+
 use std::fmt::Display;
+use std::sync::Arc;
 
 use globset::GlobBuilder;
-use regex::bytes::{Regex, RegexBuilder};
+use regex_syntax::ParserBuilder;
+use regex_syntax::hir::{Dot, Hir, Look, Repetition};
 
+pub(super) use self::expression::Expression;
+use super::bounds::{Check, IndexResult};
+use super::values::ValueCondition;
 use crate::model::{IndexError, Result};
-use crate::segment::KeyRange;
+use crate::plan::Reader;
+use crate::query::context::AttributeRef;
+use crate::segment::{KeyRange, Segment};
 
-/// The strings in `range` that `matcher` accepts.
-pub(super) struct Pattern {
-    pub(super) range: KeyRange,
-    /// `None` if every string in `range` matches.
-    pub(super) matcher: Option<Matcher>,
+/// A set of strings, in a form for dictionaries and in one for pattern indexes.
+pub(in crate::query) struct Pattern {
+    pub(super) condition: ValueCondition,
+    expression: Arc<Expression>,
 }
 
 pub(super) enum Matcher {
@@ -21,7 +31,7 @@ pub(super) enum Matcher {
         prefix_length: usize,
         suffix: String,
     },
-    Regex(Regex),
+    Regex(Arc<Expression>),
 }
 
 impl Matcher {
@@ -30,7 +40,7 @@ impl Matcher {
             Self::Suffix { prefix_length, suffix } => {
                 key.len() >= prefix_length + suffix.len() && key.ends_with(suffix.as_bytes())
             }
-            Self::Regex(regex) => regex.is_match(key),
+            Self::Regex(expression) => expression.matches_text(key),
         }
     }
 }
@@ -46,7 +56,10 @@ impl Pattern {
             && !suffix.contains(is_special)
         {
             let matcher = Matcher::Suffix { prefix_length: prefix.len(), suffix: suffix.into() };
-            return Ok(Self { range, matcher: (!suffix.is_empty()).then_some(matcher) });
+            let condition =
+                ValueCondition::from_range(range, (!suffix.is_empty()).then_some(matcher));
+            let expression = Arc::new(Expression::new(build_wildcard_syntax(prefix, suffix)));
+            return Ok(Self { condition, expression });
         }
         let parsed = GlobBuilder::new(glob)
             .case_insensitive(case_insensitive)
@@ -57,18 +70,58 @@ impl Pattern {
         let needs_unicode = !glob.is_ascii() || glob.contains(['?', '[']);
         let source = parsed.regex();
         let source = if needs_unicode { &convert_to_unicode(source) } else { source };
-        let regex = RegexBuilder::new(source)
-            .dot_matches_new_line(true)
-            .build()
-            .map_err(|error| create_pattern_error(attribute, glob, error))?;
-        Ok(Self { range, matcher: Some(Matcher::Regex(regex)) })
+        let syntax =
+            ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
+        Ok(Self::from_syntax(range, syntax.map_err(|e| create_pattern_error(attribute, glob, e))?))
     }
 
     pub(super) fn from_regex(attribute: &str, pattern: &str) -> Result<Self> {
-        let regex =
-            Regex::new(pattern).map_err(|error| create_pattern_error(attribute, pattern, error))?;
-        Ok(Self { range: KeyRange::default(), matcher: Some(Matcher::Regex(regex)) })
+        let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
+        let syntax = syntax.map_err(|error| create_pattern_error(attribute, pattern, error))?;
+        Ok(Self::from_syntax(KeyRange::default(), syntax))
     }
+
+    /// Every match of `syntax` must be in `range`.
+    fn from_syntax(range: KeyRange, syntax: Hir) -> Self {
+        let expression = Arc::new(Expression::new(syntax));
+        let matcher = Matcher::Regex(expression.clone());
+        Self { condition: ValueCondition::from_range(range, Some(matcher)), expression }
+    }
+
+    /// Reads the trigrams, or the dictionary of a segment without them, in at most one round.
+    pub(super) async fn read_index(
+        &self,
+        attribute: AttributeRef<'_>,
+        reader: &Reader,
+        segment: &Segment,
+    ) -> Result<IndexResult> {
+        let row_count = segment.get_row_count();
+        if let Some(attribute_id) = attribute.get_id()
+            && let Some(trigrams) = segment.open_trigram_field(reader, attribute_id)
+        {
+            segment.request_row_index(reader);
+            let rows = self.expression.read_candidates(trigrams, row_count).await?;
+            let check = Check::Pattern(attribute_id, self.expression.clone());
+            return Ok(IndexResult::from_candidates(rows, check));
+        }
+        let field = attribute.open_value_field(segment, reader)?;
+        self.condition
+            .read_rows(field, attribute.value_type, row_count)
+            .await
+            .map(IndexResult::Exact)
+    }
+}
+
+/// Returns the expression for `prefix`, any bytes and `suffix`, faster than parsing it.
+fn build_wildcard_syntax(prefix: &str, suffix: &str) -> Hir {
+    let sub = Box::new(Hir::dot(Dot::AnyByte));
+    Hir::concat(vec![
+        Hir::look(Look::Start),
+        Hir::literal(prefix.as_bytes()),
+        Hir::repetition(Repetition { min: 0, max: None, greedy: true, sub }),
+        Hir::literal(suffix.as_bytes()),
+        Hir::look(Look::End),
+    ])
 }
 
 /// Converts a regular expression of `globset`, which matches bytes and has `\xNN` for each byte of a

@@ -1,0 +1,203 @@
+//! Globs and regular expressions on long strings, which version 2 gives a pattern index.
+
+use std::sync::LazyLock;
+
+use coldtier_index::model::*;
+use coldtier_index::plan::Round;
+use coldtier_index::segment::FormatVersion;
+use rand::prelude::*;
+
+use super::fixture::*;
+use super::reference::{Reference, assert_results_match};
+
+/// Few pieces, so that random patterns match. `ſ` and the Kelvin sign fold to ASCII letters.
+const COMMON_PIECES: [&str; 16] = [
+    "task", "Task", "TASK", "spawn", "_block", "ing", "self.", "(", ");\n", " ", "    ", " = ",
+    "a", "k", "42", "/",
+];
+const RARE_PIECES: [&str; 8] =
+    ["taſk", "tas\u{212a}", "é", "Énorme", "привет", "ПРИ", "漢字", "\0"];
+const REGEX_ATOMS: [&str; 16] = [
+    r"\w",
+    r"\s",
+    r"\d",
+    ".",
+    "(?s:.)",
+    "[ak]",
+    "[tTé]",
+    "[^a]",
+    "[éÉ]",
+    r"\b",
+    r"\B",
+    "^",
+    "$",
+    "(?m:^)",
+    r"(?-u:\b)",
+    r"(?-u:\xC5)",
+];
+
+fn generate_text(random: &mut StdRng, piece_count: usize, rare_share: f64) -> String {
+    let choose_piece = |_| {
+        let is_rare = random.random_bool(rare_share);
+        *if is_rare { &RARE_PIECES[..] } else { &COMMON_PIECES }.choose(random).unwrap()
+    };
+    (0..piece_count).map(choose_piece).collect()
+}
+
+fn generate_regex(random: &mut StdRng, depth: u32) -> String {
+    let part_count = random.random_range(1..=3);
+    let generate_part = |_| match random.random_range(0..if depth == 0 { 5 } else { 8 }) {
+        0..3 => regex::escape(&generate_text(random, 1, 0.1)),
+        3..5 => REGEX_ATOMS.choose(random).unwrap().to_string(),
+        5 => format!("({}|{})", generate_regex(random, depth - 1), generate_regex(random, 0)),
+        6 => format!("(?i:{})", generate_regex(random, depth - 1)),
+        _ => {
+            let quantifier = ["?", "*", "+", "{2}", "{1,2}", "{4}"].choose(random).unwrap();
+            format!("({}){quantifier}", generate_regex(random, depth - 1))
+        }
+    };
+    (0..part_count).map(generate_part).collect()
+}
+
+fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
+    let generate_operands =
+        |random: &mut StdRng| Vec::from_iter((0..3).map(|_| generate_filter(random, depth - 1)));
+    let predicate = match random.random_range(0..if depth == 0 { 8 } else { 12 }) {
+        0..5 => Predicate::Regex(generate_regex(random, 2)),
+        5 => {
+            let literal = generate_text(random, 2, 0.0);
+            let template = ["*#*", "#*", "*#", "*{#,k4}*a*"].choose(random).unwrap();
+            let pattern = template.replace('#', &literal);
+            Predicate::Glob { pattern, case_insensitive: random.random() }
+        }
+        6 => Predicate::ContainsTokenSequence(create_text_query("task spawn")),
+        7 => return create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(20))),
+        8 => return Filter::And(generate_operands(random)),
+        9 => return Filter::Or(generate_operands(random)),
+        _ => return Filter::Not(Box::new(generate_filter(random, depth - 1))),
+    };
+    create_filter(["text", "text", "titles"].choose(random).unwrap(), predicate)
+}
+
+fn generate_document(random: &mut StdRng, schema: &Schema, id: u64) -> Document {
+    let mut generate_string = || {
+        let piece_count = *[0, 1, 30, 150, 250].choose(random).unwrap();
+        let rare_share = *[0.0, 0.0, 0.0, 0.02, 0.3].choose(random).unwrap();
+        generate_text(random, piece_count, rare_share)
+    };
+    let titles = (0..id % 3).map(|_| Value::String(generate_string()));
+    let mut values = vec![("titles", Value::Array(titles.collect()))];
+    if !id.is_multiple_of(11) {
+        values.push(("text", Value::String(format!("{}marker{}x", generate_string(), id % 100))));
+    }
+    values.push(("size", Value::Int(random.random_range(0..50))));
+    create_document(schema, Id::Uint(id), values)
+}
+
+/// The same rows in version 1, and in version 2 with deletions and a segment too small for an index.
+static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
+    let mut schema = create_schema(ScalarType::Uint);
+    for name in ["text", "titles"] {
+        let attribute = schema.attributes.get_mut(name).unwrap();
+        (attribute.glob, attribute.regex) = (true, true);
+    }
+    let random = &mut StdRng::seed_from_u64(0);
+    let documents = Vec::from_iter((0..1500).map(|id| generate_document(random, &schema, id)));
+    FormatVersion::ALL.map(|version| {
+        let mut namespace = Namespace::new(schema.clone());
+        namespace.version = version;
+        namespace.add_segment(&documents[100..], &documents[..100], false);
+        namespace.add_segment(&documents[..100], &[], true);
+        assert!(namespace.snapshot.segments[0].segment.is_built_for(&schema));
+        namespace
+    })
+});
+
+fn create_count(filter: Filter) -> Query {
+    Query::Aggregate(AggregateQuery {
+        aggregates: vec![
+            ("count".into(), Aggregate::Count),
+            ("sum".into(), Aggregate::Sum("size".into())),
+        ],
+        filter: Some(filter),
+        group_by: Vec::new(),
+        limit: 1,
+    })
+}
+
+#[track_caller]
+fn assert_equal_to_scan(namespaces: &[Namespace], filter: Filter) {
+    let rankings = [create_ordering("size"), Ranking::Score(create_bm25("task a"))];
+    let mut request =
+        create_request(rankings.map(|r| create_query(r, Some(filter.clone()))).into());
+    request.queries.push(create_count(filter.clone()));
+    let Namespace { snapshot, documents, .. } = &namespaces[0];
+    let expected = Reference { schema: &snapshot.schema, documents }.execute_request(&request);
+    for namespace in namespaces {
+        let actual = namespace.run_request(&request).0.unwrap();
+        assert_results_match(actual, expected.clone(), &format!("{filter:?}"));
+    }
+}
+
+#[test]
+fn random_patterns_equal_a_linear_scan_in_both_versions() {
+    for seed in 0..300 {
+        let filter = generate_filter(&mut StdRng::seed_from_u64(seed), seed as u32 % 3);
+        assert_equal_to_scan(&NAMESPACES[usize::from(seed % 8 != 0)..], filter);
+    }
+}
+
+#[test]
+fn unusual_patterns_equal_a_linear_scan() {
+    let alternatives = Vec::from_iter((50..1500).map(|number| format!("marker{number}x")));
+    let exponential_dfa = "(?s-u)a.{24}k.{12}42task";
+    for pattern in [
+        "",
+        "^$",
+        "(?i)task42",
+        "taſk4",
+        "[a&&b]",
+        r"\w{1,255}\(",
+        exponential_dfa,
+        &alternatives.join("|"),
+    ] {
+        assert_equal_to_scan(
+            &NAMESPACES[1..],
+            create_filter("text", Predicate::Regex(pattern.into())),
+        );
+    }
+}
+
+#[test]
+fn patterns_read_few_rows_of_a_large_segment() {
+    let schema = Schema::clone(&NAMESPACES[1].snapshot.schema);
+    let random = &mut StdRng::seed_from_u64(1);
+    let documents = Vec::from_iter((0..15_000).map(|id| generate_document(random, &schema, id)));
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&documents, &[], false);
+    let data_length = namespace.snapshot.segments[0].segment.get_data_length();
+    let assert_reads = |query: Query, share_max: f64| {
+        let request = QueryRequest { queries: vec![query], fusion: None };
+        let (results, rounds) = namespace.run_request(&request);
+        let reference = Reference { schema: &namespace.snapshot.schema, documents: &documents };
+        assert_results_match(results.unwrap(), reference.execute_request(&request), "");
+        let ranges = rounds.iter().flat_map(Round::values).flatten();
+        let share =
+            ranges.map(|range| range.end - range.start).sum::<u64>() as f64 / data_length as f64;
+        assert!(
+            rounds.len() <= 2 && share < share_max,
+            "{} rounds read {share}: {request:?}",
+            rounds.len()
+        );
+    };
+    let create_regex = |pattern: &str| create_filter("text", Predicate::Regex(pattern.into()));
+    let create_page = |filter| {
+        let projection = Projection::Include(vec!["text".into()]);
+        Query::Rows(RowQuery { projection, ..create_query(create_ordering("id"), Some(filter)) })
+    };
+    assert_reads(create_page(create_regex("(?i)MARKER17x")), 0.03);
+    assert_reads(create_page(create_regex(r"\w+\s*=\s*\w+")), 0.03);
+    let few_rows = create_filter("id", Predicate::Compare(Comparison::Lt, Value::Uint(20)));
+    assert_reads(create_count(Filter::And(vec![create_regex(r"\d{6}"), few_rows])), 0.03);
+    assert_reads(create_count(create_regex(r"\d{6}")), 0.2);
+}
