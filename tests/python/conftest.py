@@ -1,11 +1,13 @@
 """Fixtures that run `coldtier dev`. COLDTIER_BINARY names the executable."""
 
 import os
+import re
 import subprocess
 import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 from turbopuffer import Turbopuffer
@@ -26,6 +28,12 @@ class Cluster:
     def create_client(self, node_index: int = 0, compression: bool = False) -> Turbopuffer:
         url = self.node_urls[node_index]
         return Turbopuffer(base_url=url, api_key="local", compression=compression)
+
+    def list_object_names(self, namespace_name: str) -> list[str]:
+        with urlopen(f"{self.store_url}/coldtier?list-type=2") as response:
+            listing = response.read().decode()
+        assert "<IsTruncated>false" in listing
+        return re.findall(f"/{re.escape(namespace_name)}/([^<]+)</Key>", listing)
 
     def run_command(self, *arguments: str | Path) -> None:
         subprocess.run([BINARY, *arguments, "--url", self.node_urls[0]], check=True, timeout=120)

@@ -175,8 +175,9 @@ impl Mutation for PreparedWrite {
             .write_documents(namespace, self.schema.clone(), patched_documents, context)
             .await?
             .map(|patched| patched.segment);
-        check_generation(head, &patched)?;
-        engine.check_capacity(namespace, head, patched.as_slice())?;
+        check_generation(head, &patched)
+            .and_then(|()| engine.check_capacity(namespace, head, patched.as_slice()))
+            .inspect_err(|_| engine.discard_segments(&namespace.name, patched.as_slice()))?;
 
         let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));
         contents.schema = self.schema.clone();

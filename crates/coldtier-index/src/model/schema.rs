@@ -75,7 +75,7 @@ pub enum ValueType {
     Array(ScalarType),
     /// Opaque bytes, never indexed.
     Bytes,
-    /// A dense vector, which every document has.
+    /// A dense vector.
     Vector(VectorType),
 }
 

@@ -75,9 +75,6 @@ fn apply_change(
         if *change != (AttributeChange { drop: true, ..AttributeChange::default() }) {
             reject!("drop cannot be combined with other settings");
         }
-        if current.is_some_and(|attribute| matches!(attribute.value_type, ValueType::Vector(_))) {
-            reject!("a vector column cannot be dropped");
-        }
         return Ok(());
     }
     let mut attribute = match (current, declared_type) {
@@ -111,10 +108,6 @@ fn create_attribute(
 ) -> Result<Attribute> {
     let value_type = match declared_type {
         DeclaredType::Vector(dimension_count, element_type) => {
-            // Existing documents, which imply an id type, would have no vector.
-            if schema.id_type.is_some() {
-                reject!("vector columns are fixed when the namespace is created");
-            }
             if !(1..=DIMENSION_COUNT_MAX).contains(&(dimension_count as usize)) {
                 reject!(
                     "vector has {dimension_count} dimensions, expected 1 to {DIMENSION_COUNT_MAX}"

@@ -62,7 +62,10 @@ impl WriteBinder<'_> {
             self.bind_row("upsert", row, |id, mut attributes| {
                 attributes.retain(|(_, value)| *value != Value::Null);
                 let document = Document { id, attributes };
-                match vector_columns.iter().find(|(_, id, _)| document.get_value(*id).is_none()) {
+                // One is enough, so that writers of either model work while a column is replaced.
+                let has_vector =
+                    vector_columns.iter().any(|(_, id, _)| document.get_value(*id).is_some());
+                match vector_columns.first().filter(|_| !has_vector) {
                     Some((name, ..)) => reject!("vector attribute {name:?} is missing"),
                     None => Ok(document),
                 }
@@ -134,8 +137,8 @@ impl WriteBinder<'_> {
 
     fn check_patch(&self, patch: Patch) -> Result<Patch> {
         for (name, column_id, _) in self.schema.iter_vector_columns() {
-            if patch.iter().any(|(id, _)| *id == column_id) {
-                reject!("vector attribute {name:?} cannot be patched");
+            if patch.iter().any(|(id, value)| *id == column_id && *value == Value::Null) {
+                reject!("vector attribute {name:?} cannot be patched to null");
             }
         }
         Ok(patch)
