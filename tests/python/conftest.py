@@ -24,6 +24,7 @@ os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_PROXY="127.0.0.1", no_pro
 class Cluster:
     store_url: str
     node_urls: list[str]
+    data_directory: Path
 
     def create_client(self, node_index: int = 0, compression: bool = False) -> Turbopuffer:
         url = self.node_urls[node_index]
@@ -54,7 +55,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
                     case ["The", "cluster", "is", "ready.", *_]:
                         break
             assert len(urls) == 4, f"coldtier dev printed the URLs {urls}, expected 4"
-            yield Cluster(store_url=urls[0], node_urls=urls[1:])
+            yield Cluster(store_url=urls[0], node_urls=urls[1:], data_directory=data_directory)
         finally:
             process.terminate()
 

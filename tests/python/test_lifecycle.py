@@ -1,6 +1,8 @@
 """Branches, copies, a change of the embedding model and erasure, through the official SDK."""
 
+import contextlib
 import random
+import struct
 from typing import Any
 
 import pytest
@@ -86,3 +88,39 @@ def test_vector_column_is_replaced_while_the_old_one_serves(source: Namespace) -
     assert (rows[0].id, rows[0]["text"], rows[0].vector) == (9, "chunk 9", None)
     with pytest.raises(turbopuffer.BadRequestError, match="is missing"):
         source.write(upsert_rows=[{"id": 1, "text": "no vector"}])
+
+
+def list_directories_with(cluster: Cluster, content: bytes) -> set[str]:
+    """Returns the directories of the store and the nodes in which a file has `content`."""
+    names = set()
+    for path in cluster.data_directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if content in path.read_bytes():
+                names.add(path.relative_to(cluster.data_directory).parts[0])
+    return names
+
+
+@pytest.mark.parametrize("deletes_namespace", [False, True])
+def test_purge_erases_the_store_and_the_disk_caches(
+    cluster: Cluster, namespace: Namespace, deletes_namespace: bool
+) -> None:
+    # Vectors are stored without compression, so their bytes can be found.
+    secret = [random.random() for _ in range(128)]
+    secret_bytes = struct.pack("<4f", *secret[:4])
+    rows: list[Any] = [{"id": i, "vector": generate_vector(i, 128)} for i in range(ROW_COUNT)]
+    rows[0]["vector"] = rows[1]["vector"] = secret
+    namespace.write(upsert_rows=rows, distance_metric="cosine_distance")
+    namespace.write(deletes=[0, 1])
+    assert list_directories_with(cluster, secret_bytes) > {"store"}
+    if deletes_namespace:
+        namespace.delete_all()
+
+    path = f"/v2/namespaces/{namespace.id}/purge"
+    response = cluster.create_client(2).post(path, cast_to=object)
+    assert response == {"retained_object_count": 0, "retaining_branches": []}
+    assert list_directories_with(cluster, secret_bytes) == set()
+
+    logs = "".join(path.read_text() for path in cluster.data_directory.glob("node-*.log"))
+    entries = [line for line in logs.splitlines() if namespace.id in line and "succeeded" in line]
+    assert sum("purge_namespace" in entry for entry in entries) == 1
+    assert sum("delete_namespace" in entry for entry in entries) == deletes_namespace

@@ -36,6 +36,27 @@ pub struct EngineConfig {
     pub swap_id_count_max: usize,
     /// The writes whose repeats a head recognizes. The default takes about 160 KiB of it.
     pub receipt_count_max: usize,
+    /// The time within which deleted data leaves the store and the disk cache.
+    pub erasure_deadline: Duration,
+}
+
+impl EngineConfig {
+    /// Shortens the periods that delay erasure, so that their sum fits `erasure_deadline`.
+    pub(crate) fn fit_erasure_deadline(mut self) -> Self {
+        self.sweep_interval = self.sweep_interval.min(self.erasure_deadline / 16);
+        self.garbage_grace_period = self.garbage_grace_period.min(self.erasure_deadline / 32);
+        self
+    }
+
+    /// Returns the age of a deletion at which the sweep rewrites its segment.
+    pub(crate) fn get_rewrite_delay(&self) -> Duration {
+        self.erasure_deadline / 2
+    }
+
+    /// Returns the longest time for which a block stays in the disk cache.
+    pub(crate) fn get_disk_retention(&self) -> Duration {
+        self.erasure_deadline / 4
+    }
 }
 
 impl Default for EngineConfig {
@@ -50,9 +71,11 @@ impl Default for EngineConfig {
             compaction_concurrency: 2,
             settle_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),
-            sweep_interval: Duration::from_secs(24 * 60 * 60),
             swap_id_count_max: 128,
             receipt_count_max: 4096,
+            // Not 24 h, or a cluster that stops every night would always miss the same slots.
+            sweep_interval: Duration::from_hours(23),
+            erasure_deadline: Duration::from_hours(30 * 24),
         }
     }
 }

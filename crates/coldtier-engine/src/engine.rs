@@ -5,7 +5,7 @@ use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compaction::Compactor;
-use crate::maintenance::{MaintenanceTimers, sweep};
+use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
 use crate::query::memory::QueryMemory;
 use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
@@ -35,6 +35,8 @@ impl Engine {
         block_cache: BlockCache,
         ownership: Arc<dyn Ownership>,
     ) -> Arc<Self> {
+        let config = config.fit_erasure_deadline();
+        block_cache.limit_disk_retention(config.get_disk_retention());
         let engine = Arc::new(Self {
             registry: Registry::new(config.head_cache_bytes),
             query_memory: Arc::new(QueryMemory::new(block_cache.get_memory_capacity())),
@@ -48,7 +50,7 @@ impl Engine {
             block_cache,
             ownership,
         });
-        sweep::start_sweep(&engine);
+        sweep_schedule::start_sweep(&engine);
         engine
     }
 

@@ -1,5 +1,6 @@
 //! The parameters and results of [`crate::Engine`] operations.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
-use crate::WriteGuard;
+use crate::{NamespaceName, WriteGuard};
 
 /// The longest time by which an eventual query lags.
 pub const STALENESS_MAX: Duration = Duration::from_secs(60);
@@ -108,6 +109,15 @@ pub struct WriteOutcome {
     pub affected_ids: AffectedIds,
     /// The schema after the write.
     pub schema: Arc<Schema>,
+}
+
+/// What a purge could not delete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PurgeOutcome {
+    /// The objects that the namespace has replaced, and that branches still use.
+    pub retained_object_count: usize,
+    /// Those branches.
+    pub retaining_branches: BTreeSet<NamespaceName>,
 }
 
 /// What a read cost.

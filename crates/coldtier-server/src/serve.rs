@@ -69,14 +69,18 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DURATION")]
     pub garbage_grace_period: Option<humantime::Duration>,
     /// Time in which the cluster visits every namespace to delete what failed nodes left behind
-    /// [default: 24h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
-    #[arg(long, value_name = "DURATION", value_parser = parse_sweep_interval)]
+    /// [default: 23h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<1>)]
     pub sweep_interval: Option<Duration>,
     /// Newest stored format that the cluster may write while this node is a member. 1 keeps a
     /// rollback to release 0.1 possible.
     #[arg(long, value_name = "N", default_value_t = FormatVersion::LATEST.get_number())]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=FormatVersion::LATEST as i64))]
     pub max_format_version: u8,
+    /// Time within which deleted data leaves the store and the disk cache [default: 30d]. A
+    /// shorter time costs more rewrites, sweeps and cold queries.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<60>)]
+    pub erasure_deadline: Option<Duration>,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -188,6 +192,8 @@ impl ServeArgs {
             config.engine.garbage_grace_period = period.into();
         }
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
+        config.engine.erasure_deadline =
+            self.erasure_deadline.unwrap_or(config.engine.erasure_deadline);
         config.fairness = FairnessConfig::new(self.get_thread_count());
         config.cluster.format_version_max = self.max_format_version;
         config.handover_timeout = self.handover_timeout;
@@ -204,9 +210,11 @@ impl ServeArgs {
     }
 }
 
-fn parse_sweep_interval(text: &str) -> Result<Duration, String> {
+fn parse_duration_above<const SECONDS_MIN: u64>(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text) {
-        Ok(interval) if interval < Duration::from_secs(1) => Err("expected at least 1s".into()),
+        Ok(duration) if duration.as_secs() < SECONDS_MIN => {
+            Err(format!("expected at least {SECONDS_MIN}s"))
+        }
         result => result.map_err(|error| error.to_string()),
     }
 }

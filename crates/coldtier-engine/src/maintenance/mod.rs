@@ -2,9 +2,11 @@
 //! are done, the namespace has no task, timer or storage request.
 
 pub(crate) mod branch_references;
+mod erasure;
 mod garbage;
 mod marker_sweep;
 pub(crate) mod sweep;
+pub(crate) mod sweep_schedule;
 pub(crate) mod trim;
 
 use std::collections::BTreeMap;

@@ -1,5 +1,5 @@
 //! The slow sweep, which finds what a failed node left behind: orphaned uploads, pending garbage
-//! and unfinished compaction.
+//! and unfinished compaction. It also erases the rows that were deleted long ago.
 //!
 //! An orphan is deleted only after a swap has raised the head's upload generation above the
 //! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
@@ -24,9 +24,6 @@ use crate::{Engine, NamespaceName, Result, WriteOutcome};
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A pass sleeps this many times, and sweeps an equal share of the slots in between.
-const STEPS_PER_PASS: usize = 64;
-
 /// The slots that are being swept.
 #[derive(Default)]
 pub(crate) struct RunningSweeps(Mutex<BTreeSet<u16>>);
@@ -45,32 +42,6 @@ impl Drop for SweepGuard<'_> {
     fn drop(&mut self) {
         self.0.0.lock().remove(&self.1);
     }
-}
-
-/// Starts the task that sweeps every owned slot once per `sweep_interval`.
-pub(crate) fn start_sweep(engine: &Arc<Engine>) {
-    let step_delay = engine.config.sweep_interval / STEPS_PER_PASS as u32;
-    let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
-    // A random start covers all slots even if nodes restart more often than a pass takes.
-    let first_step = runtime.generate_u64() as usize % STEPS_PER_PASS;
-    engine.runtime.spawn(async move {
-        let mut due_at = runtime.now();
-        for step in (0..STEPS_PER_PASS).cycle().skip(first_step) {
-            due_at = runtime.now().max(due_at + step_delay);
-            runtime.sleep_until(due_at).await;
-            let Some(engine) = weak_engine.upgrade() else { return };
-            for slot in (step..keys::SLOT_COUNT).step_by(STEPS_PER_PASS).map(|slot| slot as u16) {
-                if let Err(error) = engine.sweep_slot(slot).await {
-                    tracing::warn!(slot, %error, "cannot list the slot for the sweep");
-                }
-                if slot < keys::MARKER_SHARD_COUNT
-                    && let Err(error) = engine.sweep_marker_shard(slot).await
-                {
-                    tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
-                }
-            }
-        }
-    });
 }
 
 impl Engine {
@@ -120,7 +91,7 @@ impl Engine {
         }
         self.delete_orphaned_segments(name, head, entries, self.config.garbage_grace_period)
             .await?;
-        Ok(())
+        self.erase_overdue_rows(name, head).await
     }
 
     /// Deletes the segments and branch references among `entries` that no namespace uses.
@@ -188,7 +159,7 @@ fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, &[ObjectEn
     groups.filter_map(|group| Some((parse_name(&group[0])?, group))).collect()
 }
 
-pub(super) fn parse_segment_names(entries: &[ObjectEntry]) -> Vec<SegmentName> {
+fn parse_segment_names(entries: &[ObjectEntry]) -> Vec<SegmentName> {
     entries.iter().filter_map(|e| SegmentName::parse(keys::parse_object_key(&e.key)?.1)).collect()
 }
 

@@ -37,6 +37,10 @@ impl SnapshotPins {
         self.0.lock().retain(|pin| !pin.has_snapshot(name, version));
     }
 
+    pub(crate) fn remove_pins(&self, name: &NamespaceName) {
+        self.0.lock().retain(|pin| pin.name != *name);
+    }
+
     fn find_head(
         &self,
         name: &NamespaceName,

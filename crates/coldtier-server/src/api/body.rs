@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::Route;
 use super::budget::{Budget, Reservation};
 use super::error::{ApiError, ErrorKind, Result};
+use super::wire::{ParsedWrite, parse_write};
 
 /// The largest body of a write, before and after decompression.
 pub const BODY_BYTES_MAX: usize = 256 << 20;
@@ -231,8 +232,7 @@ impl BodyReader {
         if !bytes.starts_with(&GZIP_MAGIC) {
             return Err(ApiError::reject_value("invalid gzip body: it has no gzip header"));
         }
-        // The last four bytes of a gzip stream declare its decompressed size.
-        let size = bytes.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize);
+        let size = get_declared_size(&bytes);
         let reservation = self.reserve_bytes(BodyStage::Decompressed, size, route).await?;
         let work_bytes = size.max(bytes.len());
         let decompress = move || {
@@ -308,6 +308,19 @@ fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {
         Err(error) => error.to_string(),
     };
     Err(ApiError::reject_value(format_args!("invalid gzip body: {reason}")))
+}
+
+/// The last four bytes of a gzip stream declare its decompressed size.
+fn get_declared_size(compressed: &[u8]) -> usize {
+    compressed.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize)
+}
+
+/// Reports whether the `body` of a write, which may be compressed, asks for a copy or a branch.
+pub(crate) fn is_clone_request(body: &[u8]) -> bool {
+    const BYTES_MAX: usize = 4096;
+    let decompressed = decompress_gzip(body, get_declared_size(body).min(BYTES_MAX));
+    let json = decompressed.as_deref().unwrap_or(body);
+    json.len() <= BYTES_MAX && matches!(parse_write(json), Ok(ParsedWrite::CloneFrom(..)))
 }
 
 pub(super) fn compress_gzip(bytes: &[u8]) -> std::io::Result<Vec<u8>> {

@@ -28,6 +28,7 @@ use http::{HeaderName, header};
 
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
+pub(crate) use body::is_clone_request;
 pub(crate) use error::{ApiError, ErrorKind};
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;

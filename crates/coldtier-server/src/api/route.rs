@@ -35,6 +35,7 @@ pub(crate) enum Route {
 pub(crate) enum NamespaceOperation {
     Write,
     Delete,
+    Purge,
     Query,
     ExplainQuery,
     PinSnapshot,
@@ -61,10 +62,11 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 8] = [
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 14] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 15] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
+    ("POST", "v2", &["purge"], NamespaceOperation::Purge),
     ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
     ("POST", "v2", &["pin_snapshot"], NamespaceOperation::PinSnapshot),
     ("POST", "v2", &["query_snapshot"], NamespaceOperation::QuerySnapshot),
@@ -130,7 +132,7 @@ impl Route {
             Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
                 Some(Permission::Admin)
             }
-            Self::Namespace(_, Write | Delete | UpdateMetadata | UpdateSchema) => {
+            Self::Namespace(_, Write | Delete | Purge | UpdateMetadata | UpdateSchema) => {
                 Some(Permission::Write)
             }
             Self::ListNamespaces
@@ -156,6 +158,7 @@ impl Route {
             Self::ListNamespaces => "list_namespaces",
             Self::Namespace(_, Write) => "write",
             Self::Namespace(_, Delete) => "delete_namespace",
+            Self::Namespace(_, Purge) => "purge_namespace",
             Self::Namespace(_, Query) => "query",
             Self::Namespace(_, ExplainQuery) => "explain_query",
             Self::Namespace(_, PinSnapshot) => "pin_snapshot",

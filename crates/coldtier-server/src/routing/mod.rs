@@ -7,6 +7,7 @@ mod forward;
 mod guard;
 mod ownership;
 mod peer;
+mod purge;
 mod read;
 mod write;
 

@@ -36,6 +36,9 @@ pub(crate) enum PeerMessage {
     Replicate { name: NamespaceName },
     /// Asks for the current head. The reply is a `HeadCheckReply`.
     CheckHead(HeadCheck),
+    /// Asks the receiver to erase the namespace's cached objects, except for `stored_keys`. The
+    /// reply is `true` if it has.
+    EraseCache { name: NamespaceName, stored_keys: Vec<String> },
 }
 
 pub(super) async fn handle_peer_message(
@@ -58,6 +61,9 @@ pub(super) async fn handle_peer_message(
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),
         PeerMessage::CheckHead(check) => encode_message(&routing.answer_head_check(check).await?),
+        PeerMessage::EraseCache { name, stored_keys } => {
+            encode_message(&routing.engine.erase_cached_objects(&name, &stored_keys).await.is_ok())
+        }
     };
     Ok(reply.into_response())
 }

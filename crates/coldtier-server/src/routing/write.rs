@@ -12,7 +12,7 @@ use coldtier_engine::{EngineError, OwnershipError, WriteOptions};
 use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, ErrorKind, WriteAttempt};
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
 
 /// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
@@ -46,6 +46,10 @@ impl Routing {
             self.check_write(&options).map_err(convert_error)?;
             let map = self.cluster.get_map();
             if let Some(response) = self.attempt_write(&request, &options, &map).await? {
+                if request.is_operation(NamespaceOperation::Purge) && response.status().is_success()
+                {
+                    self.erase_member_caches(&request.name).await?;
+                }
                 return Ok(response);
             }
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
@@ -96,7 +100,7 @@ impl Routing {
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }
-            () = self.runtime.sleep_until(options.deadline + RESPONSE_GRACE_PERIOD) => {
+            () = self.wait_for_response_timeout(request, options) => {
                 ForwardOutcome::Unknown("the owner did not answer before the deadline".into())
             }
         };
@@ -110,6 +114,17 @@ impl Routing {
                 self.metrics.unknown_outcome_count.fetch_add(1, Ordering::Relaxed);
                 Err(EngineError::UnknownOutcome(cause).into())
             }
+        }
+    }
+
+    /// Never completes for a copy or a purge, whose deadline the owner extends by the size of a
+    /// namespace.
+    async fn wait_for_response_timeout(&self, request: &NamespaceRequest, options: &WriteOptions) {
+        self.runtime.sleep_until(options.deadline + RESPONSE_GRACE_PERIOD).await;
+        if request.is_operation(NamespaceOperation::Purge)
+            || (request.is_operation(NamespaceOperation::Write) && is_clone_request(&request.body))
+        {
+            std::future::pending().await
         }
     }
 
@@ -170,6 +185,12 @@ impl Routing {
         let options = WriteOptions { commit_id, idempotency: None, deadline, guard };
         self.check_write(&options)?;
         Ok(options)
+    }
+}
+
+impl NamespaceRequest {
+    fn is_operation(&self, expected: NamespaceOperation) -> bool {
+        matches!(self.parts.extensions.get(), Some(&Route::Namespace(_, actual)) if actual == expected)
     }
 }
 

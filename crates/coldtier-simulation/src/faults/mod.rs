@@ -173,12 +173,24 @@ fn skip_epochs(world: &World) {
     world.store.put_object(MAP_KEY, map.encode());
 }
 
-/// Sweeps the namespaces' slots at random times, far more often than a node does by itself.
+/// Sweeps and purges the namespaces at random times, far more often than a node does by itself.
 pub(crate) async fn run_sweeps(world: Arc<World>) {
     while world.is_fault_phase() {
         let interval = world.random.sample_duration(200.0..=world.scenario.sweep_interval_ms_max);
         world.executor.sleep_for(interval).await;
         drop(start_sweep(&world, world.sample_namespace_index()));
+        if world.random.sample_bool(0.3) {
+            start_purge(&world, world.sample_namespace_index());
+        }
+    }
+}
+
+/// Starts a purge of the namespace on each node. Only its owner does any work.
+fn start_purge(world: &World, namespace_index: usize) {
+    for node in world.hosts.iter().filter_map(|host| host.get_node()) {
+        let engine = node.node.get_engine().clone();
+        let name = world.scenario.namespaces[namespace_index].clone();
+        drop(node.run_task(async move { drop(engine.purge_namespace(&name).await) }));
     }
 }
 

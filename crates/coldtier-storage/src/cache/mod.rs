@@ -16,9 +16,12 @@ mod prefetch;
 mod shared_read;
 mod upload;
 
+use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
@@ -26,7 +29,7 @@ use coldtier_runtime::BlockingClass;
 use self::disk::DiskCache;
 use self::fill_budget::FillBudget;
 use self::memory::MemoryCache;
-use self::object::{Object, ObjectRegistry, compute_object_id};
+use self::object::{Object, ObjectRegistry, compute_object_id, get_directory_hash};
 pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};
 use self::prefetch::Prefetcher;
 use crate::{Storage, StorageError};
@@ -147,7 +150,32 @@ impl BlockCache {
 
     /// Drops the cached bytes of `key` and stops its prefetch. The stored object stays.
     pub fn remove(&self, key: &str) {
-        let id = compute_object_id(key);
+        self.remove_object(compute_object_id(key));
+    }
+
+    /// Drops the objects in `directory`, which ends with a slash, except for `retained_keys`.
+    /// Afterwards no file has their bytes.
+    pub async fn erase_directory(
+        &self,
+        directory: &str,
+        retained_keys: &[String],
+    ) -> io::Result<()> {
+        let directory_hash = get_directory_hash(compute_object_id(directory));
+        let retained = BTreeSet::from_iter(retained_keys.iter().map(|key| compute_object_id(key)));
+        let is_erased =
+            move |id| get_directory_hash(id) == directory_hash && !retained.contains(&id);
+        let open_ids = self.tiers.objects.list().into_iter().map(|object| object.id);
+        open_ids.filter(|&id| is_erased(id)).for_each(|id| self.remove_object(id));
+        let Some(disk) = self.tiers.disk.clone() else { return Ok(()) };
+        disk.erase_objects(is_erased).await
+    }
+
+    /// Makes each block leave the disk within about `retention`, also across restarts.
+    pub fn limit_disk_retention(&self, retention: Duration) {
+        self.tiers.disk.iter().for_each(|disk| disk.start_expiry(retention));
+    }
+
+    fn remove_object(&self, id: u128) {
         if let Some(object) = self.tiers.objects.find(id) {
             object.invalidate();
             self.tiers.memory.remove_object(&object);

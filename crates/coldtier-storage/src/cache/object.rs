@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::demand::Demand;
 use super::extent_map::ExtentMap;
@@ -61,8 +61,17 @@ impl Object {
     }
 }
 
+/// The high bits of an object's id depend only on its key's directory, which is its namespace.
+const DIRECTORY_HASH_BITS: u32 = 40;
+
 pub(super) fn compute_object_id(key: &str) -> u128 {
-    xxh3_128(key.as_bytes())
+    let directory = key.rsplit_once('/').unwrap_or_default().0;
+    (u128::from(xxh3_64(directory.as_bytes())) << (u128::BITS - DIRECTORY_HASH_BITS))
+        | (xxh3_128(key.as_bytes()) >> DIRECTORY_HASH_BITS)
+}
+
+pub(super) fn get_directory_hash(object_id: u128) -> u64 {
+    (object_id >> (u128::BITS - DIRECTORY_HASH_BITS)) as u64
 }
 
 /// Finds the objects that have a handle or bytes in memory.

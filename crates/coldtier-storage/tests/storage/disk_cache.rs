@@ -1,9 +1,10 @@
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use coldtier_storage::BlockCache;
 
-use crate::support::{Fixture, MIB, run_background_tasks};
+use crate::support::{Fixture, KEY, MIB, run_background_tasks};
 
 const LENGTH: u64 = 8 * MIB;
 
@@ -108,4 +109,44 @@ async fn failing_writes_cost_only_requests() {
 async fn unusable_directory_disables_the_disk_cache() {
     let (fixture, file) = (Fixture::new(LENGTH).await, tempfile::NamedTempFile::new().unwrap());
     assert_eq!(read_after_restart(&fixture, file.path(), 64 * MIB, 0).await, 1);
+}
+
+/// Reports whether the data file has some bytes of the mebibyte at `index`.
+fn contains_bytes(fixture: &Fixture, directory: &Path, index: u64) -> bool {
+    let expected = fixture.slice_contents(&(index * MIB..index * MIB + 32));
+    let file = fs::read(directory.join("blocks.data")).unwrap();
+    file.windows(expected.len()).any(|window| window == expected)
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_the_bytes_of_one_directory_from_the_files() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    read_after_restart(&fixture, directory, 64 * MIB, 1).await;
+    let cache = start_cache(&fixture, directory, 64 * MIB);
+    cache.erase_directory("0000/other/", &[]).await.unwrap();
+    cache.erase_directory("0000/namespace/", &[KEY.into()]).await.unwrap();
+    assert!(contains_bytes(&fixture, directory, 1));
+    assert_eq!(read_after_restart(&fixture, directory, 64 * MIB, 1).await, 0);
+
+    cache.erase_directory("0000/namespace/", &[]).await.unwrap();
+    assert!(!contains_bytes(&fixture, directory, 1));
+    assert_eq!(cache.get_metrics().disk_error_count, 0);
+    assert_eq!(start_cache(&fixture, directory, 64 * MIB).get_metrics().disk_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_expire_once_per_retention_period_across_restarts() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    let (directory, mut expiry_count) = (directory.path(), 0);
+    for day in 0..=21 {
+        let cache = start_cache(&fixture, directory, 64 * MIB);
+        cache.limit_disk_retention(Duration::from_hours(7 * 24));
+        run_background_tasks().await;
+        drop(cache);
+        expiry_count += u32::from(day > 0 && !contains_bytes(&fixture, directory, 1));
+        read_after_restart(&fixture, directory, 64 * MIB, 1).await;
+        tokio::time::sleep(Duration::from_hours(24)).await;
+    }
+    assert_eq!(expiry_count, 3);
 }

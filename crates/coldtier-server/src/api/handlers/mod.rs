@@ -80,6 +80,7 @@ fn dispatch_operation<'a>(
         MeasureRecall => query::measure_recall(scope, name).boxed(),
         Write => write::write_namespace(scope, name).boxed(),
         Delete => write::delete_namespace(scope, name).boxed(),
+        Purge => write::purge_namespace(scope, name).boxed(),
         UpdateSchema => write::update_schema(scope, name).boxed(),
         UpdateMetadata => write::update_metadata(scope, name).boxed(),
         GetSchema => namespace::get_schema(scope.api, name).boxed(),

@@ -1,11 +1,10 @@
 //! The routes that commit.
 
-use coldtier_engine::{Idempotency, NamespaceName, Preparation, WriteOptions};
+use coldtier_engine::{EngineError, Idempotency, NamespaceName, Preparation, WriteOptions};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
-use crate::api::IDEMPOTENCY_KEY_HEADER;
 use crate::api::auth::Permission;
 use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
@@ -14,6 +13,7 @@ use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
     parse_schema_update, parse_write,
 };
+use crate::api::{IDEMPOTENCY_KEY_HEADER, REQUEST_ID_HEADER};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
@@ -59,8 +59,46 @@ pub(super) async fn delete_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let options = build_write_options(scope).await?;
-    let outcome = scope.api.engine.delete_namespace(name, options).await?;
+    let outcome =
+        run_audited(scope, name, scope.api.engine.delete_namespace(name, options)).await?;
     encode_json(&json!({"status": "OK", "snapshot_version": outcome.snapshot_version}))
+}
+
+pub(super) async fn purge_namespace(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let mut outcome = run_audited(scope, name, scope.api.engine.purge_namespace(name)).await?;
+    let grant = scope.get_grant()?;
+    (outcome.retaining_branches)
+        .retain(|branch| grant.check_permission(Permission::Write, Some(branch)).is_ok());
+    encode_json(&outcome)
+}
+
+/// Runs `operation` and logs its outcome, also if the client leaves before that is known.
+async fn run_audited<T>(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+    operation: impl Future<Output = Result<T, EngineError>>,
+) -> Result<T, EngineError> {
+    let mut outcome = scopeguard::guard("unknown", |outcome| {
+        tracing::info!(
+            target: "audit",
+            request_id = scope.parts.headers.get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok()),
+            namespace = %name,
+            key_name = scope.get_grant().ok().map(|grant| grant.key_name.as_str()),
+            outcome,
+            "{}",
+            scope.route.get_label(),
+        );
+    });
+    let result = operation.await;
+    match &result {
+        Ok(_) => *outcome = "succeeded",
+        Err(EngineError::UnknownOutcome(_)) => {}
+        Err(_) => *outcome = "failed",
+    }
+    result
 }
 
 pub(super) async fn update_schema(

@@ -107,6 +107,7 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             Delete => ("Delete the namespace", None, "Status"),
             Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),
             ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
+            Purge => ("Erase deleted data now", None, "PurgeResponse"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),
             QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),
             MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),

@@ -9,6 +9,10 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let error = json!({"status": {"enum": ["error"]}, "code": string, "error": string});
     let status_details = json!({"message": string, "snapshot_version": describe_integer()});
     let names = describe_array(describe_object(json!({"id": string}), json!({})));
+    let purge = json!({
+        "retained_object_count": describe_integer(),
+        "retaining_branches": describe_array(string.clone()),
+    });
     vec![
         ("Error", describe_object(error, json!({}))),
         ("Status", describe_object(json!({"status": string}), status_details)),
@@ -20,6 +24,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ("QueryPlan", describe_object(json!({"plan_text": string}), json!({}))),
         ("Metadata", describe_metadata()),
         ("WriteResponse", describe_write()),
+        ("PurgeResponse", describe_object(purge, json!({}))),
         ("QueryResponse", describe_query()),
         ("RecallResponse", describe_recall()),
     ]

@@ -42,7 +42,7 @@ impl Geometry {
         slot
     }
 
-    fn decode_slot(self, slot: &[u8; SLOT_SIZE]) -> Option<(u64, Record)> {
+    pub(super) fn decode_slot(self, slot: &[u8; SLOT_SIZE]) -> Option<(u64, Record)> {
         let mut fields = &slot[..];
         let sequence = fields.get_u64_le();
         let record = Record {
@@ -151,6 +151,13 @@ impl DiskIndex {
     pub(super) fn remove_object(&mut self, object_id: u128) {
         let extents = self.objects.remove(&object_id).unwrap_or_default();
         extents.into_extents().for_each(|extent| self.remove_record(extent.value));
+    }
+
+    /// Removes the objects that `is_retained` rejects, and returns the other records by position.
+    pub(super) fn retain_objects(&mut self, is_retained: impl Fn(u128) -> bool) -> Vec<Record> {
+        let removed = Vec::from_iter(self.objects.keys().copied().filter(|&id| !is_retained(id)));
+        removed.into_iter().for_each(|id| self.remove_object(id));
+        self.records.values().cloned().collect()
     }
 
     pub(super) fn clear(&mut self) {

@@ -3,6 +3,7 @@
 //! The index is only a hint. Each page's checksum covers its object and offset, so a crash, a torn
 //! write, a concurrent overwrite or a corrupt disk causes a miss. Nothing is synced or locked.
 
+mod erasure;
 mod index;
 mod retention;
 
@@ -40,6 +41,8 @@ pub(super) struct DiskCache {
     geometry: Geometry,
     data_file: File,
     index_file: File,
+    /// Holds the wall-clock time of the last expiry.
+    expiry_file: File,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
     /// Held during a write. The kernel serializes the writes to a file, so concurrent ones would
@@ -80,6 +83,7 @@ impl DiskCache {
             geometry,
             data_file,
             index_file,
+            expiry_file: open_file(&config.directory.join("blocks.expiry"), u64::MAX)?,
             index: Mutex::new(DiskIndex::recover(geometry, &slots)),
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
             writer: Arc::new(Semaphore::new(1)),

@@ -1,0 +1,143 @@
+//! Removes deleted data from the store, by a deadline or on request. See `journal/erasure.md`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::{ObjectEntry, RequestClass, keys};
+
+use super::garbage::CollectionLimits;
+use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
+use crate::commit::{CommitError, CommitResult, HeadRewrite};
+use crate::engine::create_context;
+use crate::head::{Head, HeadSegment};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, PurgeOutcome, Result};
+
+impl Engine {
+    /// Removes from the store what was deleted from namespace `name` before this call, except for
+    /// the objects that branches use. Its timeout grows with the size of the namespace.
+    pub async fn purge_namespace(self: &Arc<Self>, name: &NamespaceName) -> Result<PurgeOutcome> {
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+        let namespace = self.registry.open_namespace(name);
+        self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
+        let context = create_context(name, RequestClass::Foreground, deadline);
+        let stored = self.read_head(&namespace, &context).await?;
+        if stored.etag.is_none() {
+            return Err(EngineError::NamespaceNotFound(name.clone()));
+        }
+        let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
+        self.run_purge(&namespace, deadline).await.map_err(|error| match error {
+            CommitError::Failed(error) => error,
+            _ => EngineError::CompactionBehind(name.clone()),
+        })
+    }
+
+    async fn run_purge(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        deadline: Instant,
+    ) -> CommitResult<PurgeOutcome> {
+        // A merge that began before the deletion passes the row to its output, hence a second pass.
+        for _ in 0..2 {
+            let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);
+            self.rewrite_segments(namespace, &ids, deadline).await?;
+        }
+        let (name, grace_period) = (&namespace.name, Duration::ZERO);
+        self.snapshot_pins.remove_pins(name);
+        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
+        let stored = namespace.get_cached_head().stored;
+        self.collect_garbage(namespace, &stored.head.log, limits).await?;
+
+        let entries = self.list_objects(name).await?;
+        let stored = namespace.get_cached_head().stored;
+        let retained =
+            self.delete_orphaned_segments(name, &stored.head, &entries, grace_period).await?;
+        Ok(PurgeOutcome {
+            retained_object_count: retained.len(),
+            retaining_branches: retained.into_values().flatten().collect(),
+        })
+    }
+
+    /// Rewrites the segments of `head` whose first deletion is older than the rewrite delay.
+    pub(super) async fn erase_overdue_rows(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+    ) -> CommitResult<()> {
+        let delay = self.config.get_rewrite_delay();
+        let times = head.contents.iter().flat_map(|contents| &contents.deletion_times_ms);
+        let overdue = times.filter(|&(_, &ms)| self.get_remaining_time(ms, delay).is_zero());
+        let ids: BTreeSet<_> = overdue.map(|(&id, _)| id).collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let namespace = self.registry.open_namespace(name);
+        self.read_head(&namespace, &self.create_sweep_context()).await?;
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT + head.compute_rewrite_timeout();
+        self.rewrite_segments(&namespace, &ids, deadline).await
+    }
+
+    /// Returns once compaction has replaced the segments with `ids`.
+    async fn rewrite_segments(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        ids: &BTreeSet<u128>,
+        deadline: Instant,
+    ) -> CommitResult<()> {
+        while self.runtime.now() < deadline {
+            self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
+            let commit_guard = namespace.commit_lock.lock().await;
+            let head_changed = namespace.head_changed.notified();
+            let stored = namespace.get_cached_head().stored;
+            let Some(contents) = &stored.head.contents else { return Ok(()) };
+            let mut inputs =
+                Vec::from_iter(contents.segments.iter().filter(|s| ids.contains(&s.id)));
+            if inputs.is_empty() {
+                return Ok(());
+            }
+            inputs.retain(|segment| !namespace.compacting_ids.lock().contains(&segment.id));
+            let has_empty_input = inputs.iter().any(|segment| segment.count_live_rows() == 0);
+            if !inputs.is_empty() && !has_empty_input {
+                self.start_compaction(namespace, &contents.schema, inputs);
+            }
+            drop(commit_guard);
+            if has_empty_input {
+                self.commit(namespace, Arc::new(HeadRewrite), None).await?;
+            }
+            let _ = self.runtime.run_until(self.runtime.now() + RETRY_DELAY, head_changed).await;
+        }
+        Err(CommitError::Backpressure)
+    }
+
+    async fn list_objects(&self, name: &NamespaceName) -> Result<Vec<ObjectEntry>> {
+        let prefix = keys::get_object_key(name.as_str(), "");
+        Ok(self.storage.list(&prefix, None, usize::MAX, &self.create_sweep_context()).await?)
+    }
+
+    /// Returns the keys that the store has under namespace `name`.
+    pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
+        Ok(self.list_objects(name).await?.into_iter().map(|entry| entry.key).collect())
+    }
+
+    /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`.
+    pub async fn erase_cached_objects(
+        &self,
+        name: &NamespaceName,
+        stored_keys: &[String],
+    ) -> std::io::Result<()> {
+        self.block_cache
+            .erase_directory(&keys::get_object_key(name.as_str(), ""), stored_keys)
+            .await
+    }
+}
+
+/// Returns the ids of the segments that may have a deleted row or a dropped attribute.
+fn list_segments_to_purge(head: &Head) -> BTreeSet<u128> {
+    let Some(contents) = &head.contents else { return BTreeSet::new() };
+    let has_deleted_data = |HeadSegment { live, .. }: &&HeadSegment| {
+        !live.deleted.is_empty() || !live.segment.is_built_for(&contents.schema)
+    };
+    contents.segments.iter().filter(has_deleted_data).map(|segment| segment.id).collect()
+}

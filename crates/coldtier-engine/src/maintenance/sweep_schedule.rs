@@ -1,0 +1,75 @@
+//! Sweeps every slot once per `sweep_interval`.
+//!
+//! The wall clock divides a pass into steps and selects the slots of each. So all nodes agree on
+//! the schedule, and neither a restart nor a new owner makes a slot miss its turn.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_storage::keys;
+use futures::stream::{self, StreamExt};
+
+use crate::Engine;
+
+const STEPS_PER_PASS: i64 = 64;
+
+/// A node looks this often in each step for slots that it has received.
+const CHECKS_PER_STEP: u32 = 4;
+
+/// Twice the time in which a single node lists the slots of a step in sequence. A shorter step
+/// sweeps several slots at once.
+const SEQUENTIAL_STEP_DURATION: Duration = Duration::from_secs(45);
+const CONCURRENCY_MAX: usize = 64;
+
+/// Starts the task that sweeps the owned slots. It ends after `engine` is dropped.
+pub(crate) fn start_sweep(engine: &Arc<Engine>) {
+    let step_duration = engine.config.sweep_interval / STEPS_PER_PASS as u32;
+    let concurrency = SEQUENTIAL_STEP_DURATION.div_duration_f64(step_duration).ceil() as usize;
+    let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
+    engine.runtime.spawn(async move {
+        let (mut last_step, mut swept) = (i64::MAX, BTreeSet::new());
+        loop {
+            runtime.sleep(step_duration / CHECKS_PER_STEP).await;
+            let Some(engine) = weak_engine.upgrade() else { return };
+            let current = runtime.get_unix_time_ms() / step_duration.as_millis().max(1) as i64;
+            // The previous step may have ended while its slots had no owner.
+            let first = last_step.clamp(current + 1 - STEPS_PER_PASS, current - 1);
+            swept.retain(|&(step, _)| step >= first);
+            let turns = (first..=current).flat_map(|step| list_slots(step).map(move |s| (step, s)));
+            let due: Vec<_> = turns.filter(|turn| !swept.contains(turn)).collect();
+            let engine = &engine;
+            let sweep = |(step, slot)| async move {
+                engine.sweep_owned_slot(slot).await.then_some((step, slot))
+            };
+            let sweeps = stream::iter(due).map(sweep);
+            let results = sweeps.buffer_unordered(concurrency.clamp(1, CONCURRENCY_MAX));
+            swept.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
+            last_step = current;
+        }
+    });
+}
+
+fn list_slots(step: i64) -> impl Iterator<Item = u16> {
+    let first_slot = step.rem_euclid(STEPS_PER_PASS) as u16;
+    (first_slot..keys::SLOT_COUNT as u16).step_by(STEPS_PER_PASS as usize)
+}
+
+impl Engine {
+    /// Sweeps `slot` and the marker shard with its number. Returns false if that is still due.
+    async fn sweep_owned_slot(self: &Arc<Self>, slot: u16) -> bool {
+        if self.ownership.get_activation_time(slot).is_none() {
+            return false;
+        }
+        if let Err(error) = self.sweep_slot(slot).await {
+            tracing::warn!(slot, %error, "cannot list the slot for the sweep");
+            return false;
+        }
+        if slot < keys::MARKER_SHARD_COUNT
+            && let Err(error) = self.sweep_marker_shard(slot).await
+        {
+            tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
+        }
+        true
+    }
+}

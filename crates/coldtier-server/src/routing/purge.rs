@@ -1,0 +1,36 @@
+//! The second half of a purge: the owner has deleted objects, and every member erases their blocks.
+
+use std::time::Duration;
+
+use coldtier_engine::NamespaceName;
+use futures::future::join_all;
+
+use super::{PeerMessage, Routing};
+use crate::api::{ApiError, ErrorKind};
+
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Routing {
+    /// Erases from all members' caches the objects of namespace `name` that the store lacks.
+    pub(super) async fn erase_member_caches(&self, name: &NamespaceName) -> Result<(), ApiError> {
+        let stored_keys = &self.engine.list_stored_keys(name).await?;
+        let message =
+            &PeerMessage::EraseCache { name: name.clone(), stored_keys: stored_keys.clone() };
+        let (map, deadline) = (self.cluster.get_map(), self.runtime.now() + ERASURE_TIMEOUT);
+        let erasures = map.get_members().iter().map(|member| async move {
+            let is_erased = if member.incarnation == self.cluster.get_incarnation() {
+                self.engine.erase_cached_objects(name, stored_keys).await.is_ok()
+            } else {
+                self.send_message(member, message, deadline).await == Some(true)
+            };
+            usize::from(!is_erased)
+        });
+        match join_all(erasures).await.into_iter().sum() {
+            0_usize => Ok(()),
+            failure_count => Err(ApiError::new(
+                ErrorKind::Unavailable,
+                format!("{failure_count} nodes did not erase their disk caches; repeat the purge"),
+            )),
+        }
+    }
+}
