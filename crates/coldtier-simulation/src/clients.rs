@@ -36,6 +36,9 @@ impl Target {
 pub(crate) fn start_clients(world: &Arc<World>) {
     (0..world.scenario.writer_count).for_each(|_| world.spawn_task(run_writer(world.clone())));
     (0..world.scenario.reader_count).for_each(|_| world.spawn_task(run_reader(world.clone())));
+    if world.scenario.has_branch_client {
+        world.spawn_task(run_branch_client(world.clone()));
+    }
 }
 
 /// Waits between two operations. Returns whether the client goes on.
@@ -51,6 +54,30 @@ async fn run_writer(world: Arc<World>) {
         // A stuck write does not stop the traffic, but slows it.
         world.spawn_task(write.clone());
         world.executor.run_with_timeout(Duration::from_secs(2), write).await;
+    }
+}
+
+/// Replaces one namespace after another by a branch of the previous one, which makes chains and
+/// cycles of shared segments.
+async fn run_branch_client(world: Arc<World>) {
+    let (mut source_index, namespace_count) = (0, world.scenario.namespaces.len());
+    let send = async |namespace_index, write| {
+        let target = Target::new(namespace_index, world.sample_node_index());
+        let timeout = world.random.sample_duration(200.0..=8000.0);
+        let reply = send_write(&world, Target { timeout, ..target }, &write, None).await;
+        world.executor.sleep_for(world.random.sample_duration(10.0..=500.0)).await;
+        matches!(reply, Some(Reply::Success(_)))
+    };
+    while namespace_count > 1 && world.is_fault_phase() {
+        let (id, value) = (source_index as u64, world.executor.get_time().as_micros() as u64);
+        send(source_index, Write::Rows(RowWrite::generate_upsert(&world.random, id, value))).await;
+        let index =
+            (source_index + world.random.sample_range(1..namespace_count)) % namespace_count;
+        send(index, Write::DeleteNamespace).await;
+        if send(index, Write::CopyNamespace { source_index, field: "branch_from_namespace" }).await
+        {
+            source_index = index;
+        }
     }
 }
 

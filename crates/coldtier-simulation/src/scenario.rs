@@ -21,11 +21,12 @@ pub(crate) struct Scenario {
     pub(crate) namespaces: Vec<NamespaceName>,
     pub(crate) writer_count: usize,
     pub(crate) reader_count: usize,
+    pub(crate) has_branch_client: bool,
     /// Row ids are below this number, so writers collide.
     pub(crate) id_count: u64,
     /// The longest pause between two operations of a client.
     pub(crate) think_time_ms_max: f64,
-    /// The share of writes that delete a namespace, and half the share that copy or branch one.
+    /// The share of writes that delete a namespace, and the share that copy or branch one.
     pub(crate) lifecycle_probability: f64,
     /// The length of the phase in which faults start.
     pub(crate) fault_duration: Duration,
@@ -62,9 +63,10 @@ impl Scenario {
             namespaces: (0..random.choose_item(&[1, 1, 2, 2, 3, 4])).map(create_name).collect(),
             writer_count: random.sample_range(1..=4),
             reader_count: random.sample_range(1..=3),
+            has_branch_client: random.sample_bool(0.3),
             id_count: random.choose_item(&[3, 8, 24]),
             think_time_ms_max: time_scale * random.choose_item(&[1000.0, 2000.0, 6000.0]),
-            lifecycle_probability: random.choose_item(&[0.0, 0.03, 0.15, 0.25]),
+            lifecycle_probability: random.choose_item(&[0.0, 0.03, 0.15]),
             fault_duration: random.sample_duration(6000.0..=20_000.0).mul_f64(time_scale),
             fault_interval_ms_max: time_scale * random.choose_item(&[2000.0, 5000.0, 12_000.0]),
             sweep_interval_ms_max: time_scale * random.choose_item(&[1000.0, 5000.0, 30_000.0]),

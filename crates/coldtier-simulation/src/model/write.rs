@@ -40,7 +40,7 @@ impl Write {
         if random.sample_bool(scenario.lifecycle_probability) {
             Self::DeleteNamespace
         } else if scenario.namespaces.len() > 1
-            && random.sample_bool(scenario.lifecycle_probability * 2.0)
+            && random.sample_bool(scenario.lifecycle_probability)
         {
             let source_index = random.sample_range(0..scenario.namespaces.len());
             let is_copy = random.sample_bool(0.25);
