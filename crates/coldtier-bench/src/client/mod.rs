@@ -30,6 +30,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const CPU_METRIC: &str = "coldtier_process_cpu_seconds_total";
+const FORWARD_METRIC: &str = "coldtier_forwarded_requests_total";
 const MEMORY_METRIC: &str = "coldtier_process_resident_bytes";
 
 /// The resources that a node's process uses.
@@ -316,18 +317,38 @@ impl Client {
         Ok(try_join_all(readings).await?.iter().map(|usage| usage.cpu_seconds).sum())
     }
 
-    /// Reads a node's process metrics. One that it does not export is NaN.
+    /// Reads a node's process metrics.
     pub async fn get_process_usage(&self, node_index: usize) -> Result<ProcessUsage, RequestError> {
+        let [cpu_seconds, resident_bytes] =
+            self.get_metrics(node_index, [CPU_METRIC, MEMORY_METRIC]).await?;
+        Ok(ProcessUsage { cpu_seconds, resident_bytes })
+    }
+
+    /// Returns the node that answers for `namespace` without forwarding. The cluster must be idle.
+    pub async fn find_owner(&self, namespace: &str) -> Result<Option<usize>, RequestError> {
+        let route = format!("/v2/namespaces/{namespace}/metadata");
+        for node_index in 0..self.get_node_count() {
+            let forward_count = self.get_metrics(node_index, [FORWARD_METRIC]).await?;
+            self.send_request(node_index, Method::GET, &route, Bytes::new()).await?;
+            if self.get_metrics(node_index, [FORWARD_METRIC]).await? == forward_count {
+                return Ok(Some(node_index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A metric that the node does not export is NaN.
+    async fn get_metrics<const N: usize>(
+        &self,
+        node_index: usize,
+        names: [&str; N],
+    ) -> Result<[f64; N], RequestError> {
         let body = self.send_request(node_index, Method::GET, "/metrics", Bytes::new()).await?;
         let text = String::from_utf8_lossy(&body);
-        let parse_metric = |name| {
+        Ok(names.map(|name| {
             let value = text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
             value.unwrap_or(f64::NAN)
-        };
-        Ok(ProcessUsage {
-            cpu_seconds: parse_metric(CPU_METRIC),
-            resident_bytes: parse_metric(MEMORY_METRIC),
-        })
+        }))
     }
 
     /// One node's failure does not cancel the requests to the others.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use coldtier_storage::keys::compute_slot;
 use serde::Serialize;
 
 pub use self::directory::{DirectorySource, export_source};
@@ -62,6 +63,9 @@ pub struct CorpusArgs {
     /// Seed of the synthetic data.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Names all namespaces so that they hash to one slot, and so always have the same owner.
+    #[arg(long, conflicts_with = "corpus")]
+    pub single_owner: bool,
     /// Use only the namespaces whose index modulo COUNT is INDEX; one shard per load generator.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub shard: Shard,
@@ -100,6 +104,8 @@ impl FromStr for Shard {
 pub struct Corpus {
     arguments: CorpusArgs,
     name_prefix: String,
+    /// Empty without `--single-owner`.
+    colocated_names: Vec<String>,
     row_counts: Vec<u32>,
     /// Namespaces whose indexes are equal modulo this have the same contents.
     source_count: usize,
@@ -158,9 +164,14 @@ impl Corpus {
             row_counts.len()
         );
         let name_prefix = format!("bench-{label}-seed{seed}");
+        let colocated_indexes = 0..if arguments.single_owner { namespace_count } else { 0 };
+        let colocated_names = colocated_indexes
+            .map(|index| find_name(&format!("{name_prefix}-{index}"), |slot| slot == 0))
+            .collect();
         Ok(Self {
             arguments: arguments.clone(),
             name_prefix,
+            colocated_names,
             row_counts,
             source_count: source_count.min(namespace_count),
             directory_source,
@@ -200,7 +211,8 @@ impl Corpus {
 
     /// Returns the name of a namespace. Different corpora have different names.
     pub fn get_name(&self, namespace_index: usize) -> String {
-        format!("{}-{namespace_index}", self.name_prefix)
+        let name = self.colocated_names.get(namespace_index).cloned();
+        name.unwrap_or_else(|| format!("{}-{namespace_index}", self.name_prefix))
     }
 
     /// Returns the number of distinct contents. The namespaces below this index have one each.
@@ -221,4 +233,10 @@ impl Corpus {
             Arc::new(SyntheticSource::new(seed, self.row_counts[namespace_index] as usize))
         })
     }
+}
+
+/// Returns `prefix` with the lowest numeric suffix whose routing slot `accepts_slot` accepts.
+pub(crate) fn find_name(prefix: &str, accepts_slot: impl Fn(u16) -> bool) -> String {
+    let mut names = (0u64..).map(|suffix| format!("{prefix}-{suffix}"));
+    names.find(|name| accepts_slot(compute_slot(name))).unwrap_or_default()
 }

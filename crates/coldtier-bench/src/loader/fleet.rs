@@ -14,7 +14,7 @@ use super::{
     LoaderArgs, for_each_namespace, run_concurrently, wait_for_compaction, write_namespaces,
 };
 use crate::client::{Client, encode_write, retry_request};
-use crate::corpus::{Corpus, Source};
+use crate::corpus::{Corpus, Source, find_name};
 use crate::random::Random;
 use crate::target::Target;
 
@@ -62,7 +62,7 @@ pub(crate) async fn copy_namespaces(
     let (client, bucket_count) = (&target.client, target.count_buckets()?);
     let copy_namespace = async |index| {
         let name = corpus.get_name(index);
-        let bucket_index = select_bucket(&name, bucket_count);
+        let bucket_index = select_bucket(compute_slot(&name), bucket_count);
         let source_name =
             get_source_name(corpus, corpus.get_source_index(index), bucket_index, bucket_count);
         Ok(retry_request(|| client.replace_with_copy(&name, &source_name)).await?)
@@ -136,13 +136,12 @@ fn get_source_name(
     bucket_index: usize,
     bucket_count: usize,
 ) -> String {
-    let prefix = corpus.get_name_prefix();
-    let mut names = (0u64..).map(|suffix| format!("{prefix}-source{source_index}-{suffix}"));
-    names.find(|name| select_bucket(name, bucket_count) == bucket_index).unwrap_or_default()
+    let prefix = format!("{}-source{source_index}", corpus.get_name_prefix());
+    find_name(&prefix, |slot| select_bucket(slot, bucket_count) == bucket_index)
 }
 
-/// The bucket of a namespace is part of the stored format.
-fn select_bucket(namespace: &str, bucket_count: usize) -> usize {
-    let prefix = get_slot_prefix(compute_slot(namespace));
+/// The bucket of a slot is part of the stored format.
+fn select_bucket(slot: u16, bucket_count: usize) -> usize {
+    let prefix = get_slot_prefix(slot);
     (xxh3_64(prefix.trim_end_matches('/').as_bytes()) % bucket_count as u64) as usize
 }

@@ -27,6 +27,8 @@ pub struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,
     /// Receives an entry for each fault.
     pub recorder: &'a Recorder,
+    /// The node of the single kill.
+    pub killed_node: usize,
     /// Selects the faults.
     pub random: Random,
 }
@@ -34,8 +36,9 @@ pub struct Injector<'a> {
 impl Injector<'_> {
     /// Kills one node, lets the cluster recover, and then does the same with a pause.
     pub async fn inject_single_faults(&mut self) -> Result<()> {
-        let last_node = self.cluster.get_node_urls().len() - 1;
-        for kind in [FaultKind::Kill(0), FaultKind::Pause(last_node)] {
+        let node_count = self.cluster.get_node_urls().len();
+        let paused_node = (self.killed_node + node_count - 1) % node_count;
+        for kind in [FaultKind::Kill(self.killed_node), FaultKind::Pause(paused_node)] {
             self.inject_faults(&[kind], FAILOVER_STEP).await?;
             tokio::time::sleep(FAILOVER_STEP).await;
         }

@@ -14,3 +14,4 @@ pub mod monitor;
 pub mod operations;
 pub mod record;
 pub mod recorder;
+pub mod write_recovery;

@@ -153,6 +153,7 @@ async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<
             corpus_dir: None,
             namespaces: Some(1),
             sources: None,
+            single_owner: false,
             rows: Some(BULK_ROW_COUNT),
             scale: None,
             seed: arguments.corpus.seed.wrapping_add(1),

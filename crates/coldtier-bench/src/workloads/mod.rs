@@ -265,7 +265,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     read_back_result?;
     let restore_result =
         if run.target.is_temporary() { Ok(()) } else { run.restore_corpus().await };
-    ensure!(violation_count == 0, "{violation_count} responses were stale or wrong");
+    ensure!(violation_count == 0, "the run has {violation_count} violations");
     run.headline_details.iter().for_each(|line| println!("{line}"));
     let Headline { name, value, unit } = measurement.headline;
     println!("{name}: {value:.1} {unit}");

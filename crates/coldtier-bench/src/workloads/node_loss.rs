@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 
@@ -19,6 +19,7 @@ use crate::promises::faults::{Injector, SINGLE_FAULTS_DURATION};
 use crate::promises::monitor::monitor_processes;
 use crate::promises::record::write_record;
 use crate::promises::recorder::Recorder;
+use crate::promises::write_recovery::WriteRecovery;
 use crate::random::Random;
 use crate::traffic::TrafficArgs;
 
@@ -31,6 +32,9 @@ pub(crate) struct NodeLossArgs {
     #[arg(long, default_value_t = 1000.0)]
     #[arg(value_parser = parse_positive)]
     record_rate: f64,
+    /// Length of the traffic after the faults. In its last third, writes must succeed as in --warmup.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    recovery: Duration,
     #[command(flatten)]
     pub common: CommonArgs,
     #[command(flatten)]
@@ -65,11 +69,25 @@ pub(super) async fn measure_node_loss(
     recorder.delete_namespaces().await?;
 
     run.headline_details = failovers.iter().map(ToString::to_string).collect();
+    let (before, after) = (
+        window.start..window.start + arguments.traffic.warmup,
+        window.end - arguments.recovery / 3..window.end,
+    );
+    let write_recovery = WriteRecovery::new(&run.history, &before, &after);
+    if write_recovery.is_degraded() {
+        run.check.add_violation(write_recovery.to_string());
+    }
+    run.headline_details.push(write_recovery.to_string());
     let value = failovers.iter().map(|failover| failover.queries.max_ms).fold(f64::NAN, f64::max);
     let headline = Headline { name: "slowest query through live nodes", value, unit: "ms" };
     let time_series =
         UsageSeries::create_empty(window).build_intervals(&run.history, &[], Duration::ZERO);
-    let results = json!({"failovers": failovers, "record": report, "time_series": time_series});
+    let results = json!({
+        "failovers": failovers,
+        "write_recovery": write_recovery,
+        "record": report,
+        "time_series": time_series,
+    });
     Ok(Measurement { results, headline })
 }
 
@@ -81,6 +99,7 @@ async fn run_traffic_with_faults(
     arguments: &NodeLossArgs,
 ) -> Result<Range<Duration>> {
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let killed_node = if arguments.common.corpus.single_owner { find_owner(run).await? } else { 0 };
     let start = wait_for_start(run, &arguments.traffic).await?;
     let (TrafficArgs { warmup, duration, .. }, target) = (&arguments.traffic, &mut run.target);
     let seed = arguments.traffic.queries.traffic_seed;
@@ -96,17 +115,26 @@ async fn run_traffic_with_faults(
             return monitor_processes(recorder, &urls.url, &urls.store_url, end).await;
         };
         tokio::time::sleep(*warmup).await;
-        let mut injector = Injector { cluster, recorder, random: Random::new(seed, 1) };
+        let mut injector = Injector { cluster, recorder, killed_node, random: Random::new(seed, 1) };
         match arguments.common.target.upgrade_from {
             Some(_) => injector.upgrade_with_single_faults().await?,
             None => injector.inject_single_faults().await?,
         }
         injector.inject_random_faults(end).await
     };
+    let traffic_end = end + arguments.recovery;
     let ((), (), outcome) = tokio::join!(
-        traffic.run_open_loop(start..end),
-        recorder.run_traffic(arguments.record_rate, seed, end),
+        traffic.run_open_loop(start..traffic_end),
+        recorder.run_traffic(arguments.record_rate, seed, traffic_end),
         faults,
     );
-    outcome.map(|()| start..end)
+    outcome.map(|()| start..traffic_end)
+}
+
+async fn find_owner(run: &Run) -> Result<usize> {
+    let owner = run.target.client.find_owner(&run.corpus.get_name(0)).await?;
+    let node_index =
+        owner.context("cannot find the owner, because every node forwards requests")?;
+    eprintln!("node index {node_index} owns the corpus's namespaces");
+    Ok(node_index)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use futures::future::join_all;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde_json::json;
 
@@ -15,7 +16,7 @@ use super::time_series::UsageSeries;
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::cli::parse_positive;
 use crate::history::{History, QueryRecord, Timing};
-use crate::summary::{Latency, WriteSummary, summarize_send_delays};
+use crate::summary::{Latency, WriteSummary};
 use crate::traffic::{Traffic, TrafficArgs};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -184,6 +185,11 @@ impl LoadReport {
             refusals.map(|attempt| attempt.timing.get_attempt_latency().as_secs_f64() * 1e3),
         );
         let queries = history.get_queries(window);
+        let attempts = history.failed_attempts.iter().map(|attempt| attempt.timing);
+        let send_delay = summarize_first_send_delays(
+            &queries,
+            attempts.filter(|timing| window.contains(&timing.scheduled)),
+        );
         Self {
             offered_rate: compute_rate(queries.len()),
             goodput: compute_rate(history.queries.iter().filter(is_goodput).count()),
@@ -192,7 +198,7 @@ impl LoadReport {
             writes: WriteSummary::new(&history.get_writes(window)),
             other_failure_count: failures.count() - refusals.count,
             refusals,
-            send_delay_p99_ms: summarize_send_delays(&queries).p99_ms,
+            send_delay_p99_ms: send_delay.p99_ms,
         }
     }
 
@@ -208,6 +214,20 @@ impl LoadReport {
             latency.count == 0 || (latency.failure_count == 0 && latency.p90_ms <= latency_max_ms)
         })
     }
+}
+
+/// The attempts of a query have its scheduled time, and only the earliest shows the generator's delay.
+fn summarize_first_send_delays(
+    queries: &[&QueryRecord],
+    failed_attempts: impl Iterator<Item = Timing>,
+) -> Latency {
+    let mut send_times: FxHashMap<_, _> =
+        queries.iter().map(|query| (query.timing.scheduled, query.timing.sent)).collect();
+    for Timing { scheduled, sent, .. } in failed_attempts {
+        send_times.entry(scheduled).and_modify(|time| *time = sent.min(*time));
+    }
+    let delays = send_times.into_iter().map(|(scheduled, sent)| sent.saturating_sub(scheduled));
+    Latency::new(delays.map(|delay| delay.as_secs_f64() * 1e3))
 }
 
 fn print_table(reports: &[OverloadReport]) {

@@ -8,6 +8,7 @@ use coldtier_bench::history::{
 };
 use coldtier_bench::model::{Query, Ranking};
 use coldtier_bench::oracle::Oracle;
+use coldtier_bench::promises::write_recovery::WriteRecovery;
 use coldtier_bench::queries::{QueryClass, Search};
 use coldtier_bench::summary::Latency;
 
@@ -103,4 +104,23 @@ fn failures_count_as_infinitely_slow() {
     assert_eq!((summarize(0).p50_ms, summarize(0).p99_ms), (50.0, 99.0));
     assert_eq!((summarize(1).p99_ms, summarize(1).failure_count), (100.0, 1));
     assert_eq!(summarize(2).p99_ms, f64::INFINITY);
+}
+
+#[test]
+fn writes_must_return_to_their_earlier_success_rate() {
+    let is_degraded = |failure_counts: [usize; 2]| {
+        let mut history = History::default();
+        for (second, failure_count) in [5, 25].into_iter().zip(failure_counts) {
+            let mut outcomes = vec![WriteOutcome::Unknown(String::new()); failure_count];
+            outcomes.resize(20, WriteOutcome::Acknowledged(WRITE_VERSION));
+            let timing = build_timing(second, second + 10);
+            history.writes.extend(
+                outcomes.into_iter().map(|outcome| WriteRecord { timing, ..build_write(outcome) }),
+            );
+        }
+        let [before, after] =
+            [0, 20].map(|start| Duration::from_secs(start)..Duration::from_secs(start + 10));
+        WriteRecovery::new(&history, &before, &after).is_degraded()
+    };
+    assert_eq!([[0, 0], [2, 2], [0, 1], [2, 20]].map(is_degraded), [false, false, true, true]);
 }

@@ -9,6 +9,7 @@ use coldtier_bench::oracle::{compute_cosine_distance, tokenize_code};
 use coldtier_bench::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use coldtier_bench::random::Random;
 use coldtier_bench::summary::compute_mean;
+use coldtier_storage::keys::compute_slot;
 use indicatif::ProgressBar;
 
 use crate::{open_corpus, parse_arguments};
@@ -146,4 +147,12 @@ fn fleet_corpus_repeats_log_normal_sources() {
     let generate_row = |index| corpus.get_source(index).generate_document(0, 0);
     assert_eq!(generate_row(5), generate_row(5 + corpus.get_source_count()));
     assert_ne!(generate_row(5), generate_row(6));
+}
+
+#[test]
+fn single_owner_gives_distinct_names_in_one_slot() {
+    let corpus = open_corpus("--namespaces 3 --single-owner");
+    let names = BTreeSet::from_iter((0..3).map(|index| corpus.get_name(index)));
+    let slots = BTreeSet::from_iter(names.iter().map(|name| compute_slot(name)));
+    assert_eq!((names.len(), slots.len()), (3, 1));
 }

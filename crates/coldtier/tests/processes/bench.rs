@@ -185,11 +185,12 @@ async fn node_loss_workload_writes_a_record_that_check_accepts() {
     let cluster = start_cluster(2, "instant").await;
     let directory = tempfile::tempdir().unwrap();
     let (urls, record) = (cluster.get_node_urls().join(","), directory.path().join("record.jsonl"));
-    let options = "--rows 50 --namespaces 1 --warmup 0s --duration 1s";
+    let options = "--rows 50 --namespaces 2 --single-owner --warmup 0s --duration 1s --recovery 3s";
     let report =
         run_workload(&format!("node-loss --url {urls} --record {} {options}", record.display()))
             .await;
     assert!(report["results"]["record"]["counts"]["writes acknowledged"].as_u64() > Some(128));
+    assert_eq!(report["results"]["write_recovery"]["percent_after"], 100.0);
 
     let check = || Command::new(EXECUTABLE).args(["bench", "check"]).arg(&record).output();
     assert!(check().await.unwrap().status.success());

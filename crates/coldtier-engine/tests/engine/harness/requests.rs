@@ -108,7 +108,7 @@ pub(crate) fn convert_filter(filter: &oracle::Filter) -> Filter {
             ("path", Predicate::Glob { pattern: format!("**/*{suffix}"), case_insensitive: false })
         }
         oracle::Filter::StartLineAtLeast(line) => {
-            ("start_line", Predicate::Compare(Comparison::Gte, Value::Uint((*line).into())))
+            ("start_line", Predicate::Compare(Comparison::Gte, Value::Int((*line).into())))
         }
         oracle::Filter::LanguageEquals(language) => {
             ("language", Predicate::Compare(Comparison::Eq, Value::String(language.clone())))
