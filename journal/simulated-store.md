@@ -98,3 +98,12 @@ with a bind. Nothing held a port between that test and the child's own bind. Two
 offsets chose the same two ports, and both failed with "Address already in use". A cluster now holds a UDP socket with
 the port's number for its whole life, which works as a lock across processes and also covers the time in which a killed
 node is down. A bound TCP socket that does not listen would do the same, but only Linux lets the child bind beside it.
+
+## The `s3` profile
+
+The limits of 10 idle seconds and 100 requests, and the range of 25 to 95 MB/s, are users' reports. The round trip of 2 ms, three round trips of handshakes,
+a uniform bandwidth and copies at that same bandwidth are assumptions; none was measured against S3.
+
+The kernel completes a connect before the store sees it, so the handshakes delay the first request. Charging that request in full was the first design. It would have hidden
+the gain of opening connections in advance, so the delay counts from the accept. Slow start is a fluid model, since the timer cannot pace single windows:
+1 MB at 50 MB/s takes 29 ms on a new connection and 20 ms on a used one. The window does not shrink while a connection is idle, and no packet is lost.

@@ -20,6 +20,8 @@ use crate::target::Target;
 
 /// A deletion and a copy take about 7 round trips, so each node makes about 100 copies a second.
 const COPY_CONCURRENCY_PER_NODE: usize = 64;
+/// Between one pair of buckets.
+const SOURCE_COPY_CONCURRENCY: usize = 3;
 /// Every source whose index is 1 modulo this has an edit history.
 const EDITED_SOURCE_INTERVAL: usize = 3;
 /// A history rewrites about 4% of the rows. A settled namespace keeps that many deleted rows.
@@ -105,15 +107,17 @@ impl SourceLoader<'_> {
     /// A copy between buckets passes through a node, and a large one can exceed the request's
     /// deadline. That source is written row by row instead.
     async fn copy_sources(&self, from_bucket: usize, to_bucket: usize) -> Result<()> {
-        for index in 0..self.corpus.get_source_count() {
+        let copy_source = async |index| {
             let (source_name, name) =
                 (self.get_name(index, from_bucket), self.get_name(index, to_bucket));
-            if let Err(error) = self.client.replace_with_copy(&name, &source_name).await {
-                eprintln!("writing the rows of {name}, because its copy failed: {error}");
-                self.write_sources(&[index], to_bucket).await?;
-            }
-        }
-        Ok(())
+            let Err(error) = self.client.replace_with_copy(&name, &source_name).await else {
+                return Ok(());
+            };
+            eprintln!("writing the rows of {name}, because its copy failed: {error}");
+            self.write_sources(&[index], to_bucket).await
+        };
+        let indexes = (0..self.corpus.get_source_count()).collect();
+        run_concurrently("copying sources", indexes, SOURCE_COPY_CONCURRENCY, copy_source).await
     }
 }
 

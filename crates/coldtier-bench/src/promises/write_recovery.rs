@@ -22,15 +22,17 @@ pub struct WriteRecovery {
 }
 
 impl WriteRecovery {
-    /// Measures the writes that were scheduled in `before` and in `after`.
+    /// Measures the writes that were scheduled in `before` and in `after`. One that outlasts `before`
+    /// can meet the first fault, and does not count.
     pub fn new(history: &History, before: &Range<Duration>, after: &Range<Duration>) -> Self {
-        let compute_percent = |window| {
+        let compute_percent = |window, finished_before| {
             let writes = history.get_writes(window).into_iter();
+            let writes = writes.filter(|write| write.timing.finished < finished_before);
             100.0 * compute_mean(writes.map(|write| write.get_version().is_some().into()))
         };
         Self {
-            percent_before: compute_percent(before).min(100.0),
-            percent_after: compute_percent(after),
+            percent_before: compute_percent(before, before.end).min(100.0),
+            percent_after: compute_percent(after, Duration::MAX),
         }
     }
 

@@ -115,7 +115,8 @@ async fn run_traffic_with_faults(
             return monitor_processes(recorder, &urls.url, &urls.store_url, end).await;
         };
         tokio::time::sleep(*warmup).await;
-        let mut injector = Injector { cluster, recorder, killed_node, random: Random::new(seed, 1) };
+        let mut injector =
+            Injector { cluster, recorder, killed_node, random: Random::new(seed, 1) };
         match arguments.common.target.upgrade_from {
             Some(_) => injector.upgrade_with_single_faults().await?,
             None => injector.inject_single_faults().await?,

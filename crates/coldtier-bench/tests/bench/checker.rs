@@ -113,7 +113,7 @@ fn writes_must_return_to_their_earlier_success_rate() {
         for (second, failure_count) in [5, 25].into_iter().zip(failure_counts) {
             let mut outcomes = vec![WriteOutcome::Unknown(String::new()); failure_count];
             outcomes.resize(20, WriteOutcome::Acknowledged(WRITE_VERSION));
-            let timing = build_timing(second, second + 10);
+            let timing = build_timing(second, second + 1);
             history.writes.extend(
                 outcomes.into_iter().map(|outcome| WriteRecord { timing, ..build_write(outcome) }),
             );
