@@ -124,13 +124,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_new_connection_pays_for_handshakes_and_slow_start() {
         let connection = Connection::new();
-        let time_download = || {
+        let time_download = async || {
             let request = connection.start_request(true, 50e6);
             let duration = (request.get_arrival_time() - Instant::now())
                 + request.transfer_bytes(Direction::Download, 1_000_000);
+            tokio::time::sleep(duration).await;
             duration.as_millis()
         };
-        assert_eq!([time_download(), time_download()], [29, 20]);
+        assert_eq!([time_download().await, time_download().await], [29, 20]);
     }
 
     #[tokio::test(start_paused = true)]
