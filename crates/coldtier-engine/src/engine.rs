@@ -1,12 +1,10 @@
 use std::sync::Arc;
 
-use coldtier_runtime::{Instant, Runtime};
+use coldtier_runtime::{Instant, Runtime, Ticket};
 use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compaction::Compactor;
 use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
-use crate::query::memory::QueryMemory;
 use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
 use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership};
@@ -19,7 +17,6 @@ pub struct Engine {
     pub(crate) block_cache: BlockCache,
     pub(crate) ownership: Arc<dyn Ownership>,
     pub(crate) registry: Registry,
-    pub(crate) query_memory: Arc<QueryMemory>,
     pub(crate) compactor: Compactor,
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
@@ -39,7 +36,6 @@ impl Engine {
         block_cache.limit_disk_retention(config.get_disk_retention());
         let engine = Arc::new(Self {
             registry: Registry::new(config.head_cache_bytes),
-            query_memory: Arc::new(QueryMemory::new(block_cache.get_memory_capacity())),
             compactor: Compactor::new(config.compaction_concurrency),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
@@ -81,11 +77,10 @@ impl Engine {
 
     /// Creates the context of storage requests that a reader of `name` waits for.
     pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
-        create_context(
-            name,
-            RequestClass::Foreground,
-            self.runtime.now() + self.config.query_timeout,
-        )
+        let deadline = self.runtime.now() + self.config.query_timeout;
+        let deadline =
+            Ticket::get_current().map_or(deadline, |ticket| ticket.get_deadline().min(deadline));
+        create_context(name, RequestClass::Foreground, deadline)
     }
 }
 
@@ -95,5 +90,5 @@ pub(crate) fn create_context(
     class: RequestClass,
     deadline: Instant,
 ) -> RequestContext {
-    RequestContext::new(class, xxh3_64(name.as_str().as_bytes()), deadline)
+    RequestContext::new(class, name.compute_tenant(), deadline)
 }

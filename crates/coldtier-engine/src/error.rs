@@ -36,6 +36,9 @@ pub enum EngineError {
     /// The write waited too long behind other writes to its namespace.
     #[error("namespace '{0}' receives writes faster than it commits them; send larger batches")]
     CommitQueueFull(NamespaceName),
+    /// The request waited too long for a thread or for memory.
+    #[error(transparent)]
+    Overloaded(#[from] coldtier_runtime::Overloaded),
     /// The write's deadline passed before it could be committed.
     #[error("the write was not committed before its deadline")]
     DeadlineExceeded,

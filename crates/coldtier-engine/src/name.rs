@@ -31,6 +31,11 @@ impl NamespaceName {
         &self.0
     }
 
+    /// Returns the key under which the namespace shares a node's resources with others.
+    pub fn compute_tenant(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.0.as_bytes())
+    }
+
     /// Returns the slot that determines the namespace's key prefix and owner.
     pub fn compute_slot(&self) -> u16 {
         keys::compute_slot(&self.0)

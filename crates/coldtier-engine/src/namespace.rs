@@ -14,7 +14,6 @@ use crate::commit::CommitQueue;
 use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
-use crate::query::memory::MemoryShare;
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;
@@ -45,7 +44,6 @@ pub(crate) struct Namespace {
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
-    pub(crate) memory_share: MemoryShare,
     pub(crate) write_activity: Mutex<WriteActivity>,
     /// The reference bit of the registry's CLOCK eviction.
     pub(crate) was_accessed: AtomicBool,
@@ -76,7 +74,6 @@ impl Namespace {
             commit_queue: Mutex::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
-            memory_share: MemoryShare::default(),
             write_activity: Mutex::default(),
             was_accessed: AtomicBool::new(false),
             total_bytes,

@@ -81,7 +81,7 @@ impl SegmentCache for EmptyCache {
 pub type Round = BTreeMap<SegmentName, Vec<Range<u64>>>;
 
 /// A plan that was supplied more than this is a scan, which does not return to earlier bytes.
-const RETAINED_BYTES_MAX: usize = 64 << 20;
+pub const RETAINED_BYTES_MAX: usize = 64 << 20;
 
 /// The ranges supplied to a plan, by start offset. No range contains another.
 #[derive(Default)]
@@ -139,9 +139,25 @@ impl ReaderState {
 pub struct Reader {
     cache: Arc<dyn SegmentCache>,
     state: Arc<Mutex<ReaderState>>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+/// Cancels a plan when it is dropped, also while another thread advances the plan.
+pub struct CancellationGuard(Arc<AtomicBool>);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 impl Reader {
+    /// Fails if nobody waits for the plan's result. Every read checks this, and so must a loop that
+    /// can run for long without one.
+    pub fn check_cancellation(&self) -> Result<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) { Err(IndexError::Cancelled) } else { Ok(()) }
+    }
+
     /// Returns a reader for the data at `location`.
     pub fn open<'a>(&'a self, location: &'a DataLocation) -> SegmentReader<'a> {
         SegmentReader { reader: self, location }
@@ -194,6 +210,11 @@ pub struct SegmentReader<'a> {
 }
 
 impl SegmentReader<'_> {
+    /// See [`Reader::check_cancellation`].
+    pub fn check_cancellation(&self) -> Result<()> {
+        self.reader.check_cancellation()
+    }
+
     /// Returns the bytes of each range that is available without a storage round.
     pub fn get_cached_ranges(&self, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         let name = match self.location {
@@ -272,6 +293,7 @@ impl SegmentReader<'_> {
             self.wait_for_round(name, missing.map(|(range, _)| range.clone()).collect()).await;
             self.fill_from_supplied(name, ranges, &mut results);
         }
+        self.check_cancellation()?;
         Ok(results.into_iter().flatten().collect())
     }
 
@@ -327,9 +349,14 @@ impl<'a, T> Plan<'a, T> {
         cache: Arc<dyn SegmentCache>,
         create_future: impl FnOnce(Reader) -> F,
     ) -> Self {
-        let reader = Reader { cache, state: Arc::default() };
+        let reader = Reader { cache, state: Arc::default(), is_cancelled: Arc::default() };
         let future = maybe_done(create_future(reader.clone()).boxed());
         Self { reader, future, wake_flag: Arc::default() }
+    }
+
+    /// Returns the guard that the task which waits for this plan holds.
+    pub fn create_cancellation_guard(&self) -> CancellationGuard {
+        CancellationGuard(self.reader.is_cancelled.clone())
     }
 
     /// Computes until the plan completes or every branch waits for a round.

@@ -3,7 +3,7 @@
 //! Node code reaches time, randomness and threads only through a [`Runtime`], so the same code runs
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
-mod account;
+mod admission;
 mod connection_budget;
 mod instant;
 mod moving_rate;
@@ -19,7 +19,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
-pub use account::CpuAccount;
+pub use admission::{Admission, FairQueue, LoadConfig, Overloaded, Permit, RequestKind, Ticket};
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;
 pub use moving_rate::MovingRate;
@@ -45,7 +45,7 @@ pub enum BlockingClass {
     Foreground,
     /// Long computation that a request waits for, such as a bulk write. It yields to queries.
     Bulk,
-    /// The foreground functions of heavy [`CpuAccount`]s, at low priority and on more threads than
+    /// The foreground functions of heavy tenants, at low priority and on more threads than
     /// there are cores.
     Throttled,
     /// Computation at low operating-system priority, such as compaction.
@@ -185,14 +185,14 @@ impl Runtime {
     }
 
     /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside
-    /// [`Self::run_accounted`], a foreground function inherits the caller's account and priority.
+    /// [`Ticket::run_handler`], a foreground function waits for its tenant's turn.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         class: BlockingClass,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match CpuAccount::get_current().filter(|_| class == BlockingClass::Foreground) {
-            Some(account) => self.run_accounted_function(account, function).await,
+        match Ticket::get_current().filter(|_| class == BlockingClass::Foreground) {
+            Some(ticket) => ticket.run_function(function).await,
             None => self.run_on_pool(class, function).await,
         }
     }

@@ -27,7 +27,7 @@ const BUILD_THREAD_COUNT_MAX: usize = 12;
 const UPLOAD_THREAD_COUNT_MAX: usize = 2;
 
 /// This many heavy tenants can each occupy all cores before one waits for another's threads.
-const THROTTLED_THREADS_PER_CORE: usize = 3;
+pub(crate) const THROTTLED_THREADS_PER_CORE: usize = 3;
 /// Queries of a heavy tenant yield to those of the others, but not to compaction.
 const THROTTLED_NICE_VALUE: i32 = 5;
 

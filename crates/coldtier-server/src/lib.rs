@@ -1,10 +1,10 @@
 //! HTTP API, forwarding, authentication and metrics.
 
 mod address;
-mod admission;
 pub mod api;
 mod handover;
 mod listener;
+mod memory_governor;
 mod node;
 mod reload;
 mod replication;
@@ -14,7 +14,7 @@ mod socket;
 mod tls;
 mod transport;
 
-pub use admission::FairnessConfig;
+pub use coldtier_runtime::LoadConfig;
 pub use node::{Node, NodeConfig};
 pub use routing::ClientConnection;
 pub use serve::{ServeArgs, ServeError, serve};

@@ -9,15 +9,14 @@ use axum::Router;
 use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
 use coldtier_engine::{Engine, EngineConfig};
 use coldtier_index::segment::FormatVersion;
-use coldtier_runtime::{Runtime, TaskClass};
+use coldtier_runtime::{Admission, LoadConfig, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
 use futures::future::RemoteHandle;
 use serde_json::json;
 
-use crate::admission::memory_governor::read_resident_bytes;
-use crate::admission::{Fairness, FairnessConfig};
 use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::memory_governor::read_resident_bytes;
 use crate::replication::Replicas;
 use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
 
@@ -33,7 +32,7 @@ pub struct NodeConfig {
     /// The namespaces.
     pub engine: EngineConfig,
     /// The division of the cores between namespaces.
-    pub fairness: FairnessConfig,
+    pub load: LoadConfig,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
     /// The longest time for which a join or a drain waits for caches to be filled.
@@ -54,7 +53,7 @@ impl NodeConfig {
             storage: StorageConfig::default(),
             cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
             engine: EngineConfig::default(),
-            fairness: FairnessConfig::new(1),
+            load: LoadConfig::new(1),
             api_keys: ApiKeys::allow_all(),
             handover_timeout: Duration::from_secs(20),
         }
@@ -79,6 +78,7 @@ impl Node {
         transport: Arc<dyn PeerTransport>,
     ) -> Self {
         let storage = Storage::new(backend, runtime.clone(), config.storage);
+        let admission = Admission::new(runtime.clone(), config.load, config.cache.memory_capacity);
         let block_cache = BlockCache::new(storage.clone(), config.cache);
         let name = config.cluster.name.clone();
         let cluster =
@@ -101,6 +101,7 @@ impl Node {
             engine: engine.clone(),
             storage,
             block_cache,
+            admission: admission.clone(),
             api_keys: config.api_keys,
             node: Arc::new(Monitor {
                 name,
@@ -112,9 +113,9 @@ impl Node {
         let handlers = api::build_router(api_state.clone());
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
-            fairness: Fairness::new(runtime.clone(), config.fairness),
+            admission,
             replicas,
-            backlog: Default::default(),
+            resumed_reads: routing::create_resumed_read_queue(),
             pending_reads: Default::default(),
             handover_timeout: config.handover_timeout,
             cluster,

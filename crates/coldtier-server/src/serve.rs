@@ -16,13 +16,13 @@ use http::uri::Authority;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::address::{bind_socket, format_peer_address, parse_advertised_address};
-use crate::admission::memory_governor::{limit_build_threads, start_governor};
 use crate::api::{ApiKeyArgs, ApiKeyError};
 use crate::listener::Listener;
+use crate::memory_governor::{limit_build_threads, start_governor};
 use crate::routing::build_control_router;
 use crate::socket::ConnectionLimits;
 use crate::transport::HttpTransport;
-use crate::{FairnessConfig, Node, NodeConfig, TlsArgs, TlsError};
+use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -194,8 +194,8 @@ impl ServeArgs {
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.engine.erasure_deadline =
             self.erasure_deadline.unwrap_or(config.engine.erasure_deadline);
-        config.fairness = FairnessConfig::new(self.get_thread_count());
         config.cluster.format_version_max = self.max_format_version;
+        config.load = LoadConfig::new(self.get_thread_count());
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;

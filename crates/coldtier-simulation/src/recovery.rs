@@ -123,7 +123,7 @@ async fn check_read(world: &Arc<World>, target: Target, has_backlog: bool) -> Ch
     if has_backlog
         && let Some(Reply::Error(error)) = &reply
         && error.code == "overloaded"
-        && error.message.starts_with("queries to namespace")
+        && error.message.starts_with("the node is overloaded")
     {
         wait_for_reads(world, target).await?;
         reply = send_scan().await;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use coldtier_engine::{EngineConfig, NamespaceName};
-use coldtier_server::{FairnessConfig, NodeConfig};
+use coldtier_server::{LoadConfig, NodeConfig};
 use coldtier_storage::{DiskCacheConfig, StorageConfig};
 
 use crate::environment::platform::Timing;
@@ -46,7 +46,7 @@ pub(crate) struct Scenario {
     disk_capacity: u64,
     blocking_ms_max: f64,
     handover_timeout: Duration,
-    fairness: FairnessConfig,
+    load: LoadConfig,
 }
 
 impl Scenario {
@@ -96,7 +96,7 @@ impl Scenario {
             blocking_ms_max: random.choose_item(&[0.1, 5.0, 100.0]),
             handover_timeout: random.sample_duration(10.0..=5000.0),
             // A read costs 5e-5, so one read makes a namespace hot under the lowest value.
-            fairness: FairnessConfig {
+            load: LoadConfig {
                 core_count: random.sample_range(1..=4),
                 target_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
             },
@@ -107,7 +107,7 @@ impl Scenario {
         let mut config = NodeConfig::new(address);
         config.cluster.slot_count = self.slot_count;
         config.handover_timeout = self.handover_timeout;
-        config.fairness = self.fairness;
+        config.load = self.load;
         config.engine = self.engine.clone();
         config.storage = self.storage.clone();
         config.cache.memory_capacity = self.memory_capacity;

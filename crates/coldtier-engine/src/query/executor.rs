@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::IndexError;
-use coldtier_index::plan::{Plan, Progress, Reader, Round, SegmentCache, SegmentName};
-use coldtier_runtime::{BlockingClass, Runtime};
+use coldtier_index::plan::{
+    CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
+};
+use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{CachedObject, RequestContext};
-use futures::future::try_join_all;
+use futures::future::{poll_immediate, try_join_all};
 
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
-use crate::query::memory::{MemoryAccount, Reservation};
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::{Engine, NamespaceName, Result};
 
 /// The cached objects of one snapshot.
 struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
@@ -29,6 +31,9 @@ impl SegmentCache for SegmentObjects {
     }
 }
 
+/// A plan and the result of its latest computation.
+type PlanStep<T> = (Progress<Result<T, IndexError>>, Plan<'static, Result<T, IndexError>>);
+
 /// Runs plans on one set of segments.
 #[derive(Clone)]
 pub(crate) struct Executor {
@@ -37,8 +42,8 @@ pub(crate) struct Executor {
     context: RequestContext,
     /// The pool that computes; `None` is the calling task.
     pool: Option<BlockingClass>,
-    /// Without an account, the caller bounds the memory of its plans.
-    pub(crate) memory_account: Option<MemoryAccount>,
+    /// Without a ticket, the caller bounds the memory of its plans.
+    ticket: Option<Arc<Ticket>>,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -57,7 +62,7 @@ impl Engine {
             objects: Arc::new(SegmentObjects(objects.collect())),
             context: context.clone(),
             pool,
-            memory_account: None,
+            ticket: Ticket::get_current(),
             round_trip_count: 0,
         }
     }
@@ -114,29 +119,77 @@ impl Executor {
         self.drive_plan(Plan::new(self.objects.clone(), create_future), |_| ()).await
     }
 
+    /// Like [`Self::run_plan`], but holds no plan while it waits for the memory of its first round.
+    pub(crate) async fn run_restartable_plan<T, F>(
+        &mut self,
+        create_future: impl Fn(Reader) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, IndexError>> + Send + 'static,
+    {
+        let create_plan = || Plan::new(self.objects.clone(), &create_future);
+        let (mut step, mut _guard) = self.start_plan(create_plan()).await?;
+        if let Progress::NeedsRound(round) = &step.0 {
+            let mut reservation = pin!(self.reserve_memory(count_round_bytes(round)));
+            if let Some(result) = poll_immediate(&mut reservation).await {
+                result?;
+            } else {
+                drop(step);
+                reservation.await?;
+                (step, _guard) = self.start_plan(create_plan()).await?;
+            }
+        }
+        self.finish_plan(step, |_| ()).await
+    }
+
     /// Runs `plan`, and passes each of its rounds to `observe_round`.
     pub(crate) async fn drive_plan<T: Send + 'static>(
         &mut self,
+        plan: Plan<'static, Result<T, IndexError>>,
+        observe_round: impl FnMut(&Round),
+    ) -> Result<T> {
+        let (step, _guard) = self.start_plan(plan).await?;
+        self.finish_plan(step, observe_round).await
+    }
+
+    /// Runs the first computation of `plan`, which may be refused.
+    async fn start_plan<T: Send + 'static>(
+        &self,
         mut plan: Plan<'static, Result<T, IndexError>>,
+    ) -> Result<(PlanStep<T>, CancellationGuard)> {
+        if let Some(ticket) = &self.ticket
+            && self.pool == Some(BlockingClass::Foreground)
+        {
+            ticket.reserve_thread().await?;
+        }
+        let guard = plan.create_cancellation_guard();
+        Ok((self.run_computation(|| (plan.advance(), plan)).await, guard))
+    }
+
+    async fn finish_plan<T: Send + 'static>(
+        &mut self,
+        (mut progress, mut plan): PlanStep<T>,
         mut observe_round: impl FnMut(&Round),
     ) -> Result<T> {
-        let mut reservation = self.memory_account.clone().map(Reservation::new);
+        let mut supplied_bytes = 0;
         loop {
-            let progress;
-            (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
-            match progress {
+            let round = match progress {
                 Progress::Complete(output) => return Ok(output?),
-                Progress::NeedsRound(round) => {
-                    observe_round(&round);
-                    if let Some(reservation) = &mut reservation {
-                        let reserve = reservation.reserve_round(count_round_bytes(&round));
-                        let result = self.runtime.run_until(self.context.deadline, reserve).await;
-                        result.map_err(|_| EngineError::DeadlineExceeded)?;
-                    }
-                    plan = self.fetch_round(&round, plan).await?;
-                }
-            }
+                Progress::NeedsRound(round) => round,
+            };
+            observe_round(&round);
+            let round_bytes = count_round_bytes(&round);
+            supplied_bytes = (supplied_bytes + round_bytes).min(RETAINED_BYTES_MAX as u64);
+            self.reserve_memory(supplied_bytes.max(round_bytes)).await?;
+            plan = self.fetch_round(&round, plan).await?;
+            (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
         }
+    }
+
+    async fn reserve_memory(&self, byte_count: u64) -> Result<()> {
+        let Some(ticket) = &self.ticket else { return Ok(()) };
+        Ok(ticket.reserve_miss_memory(byte_count).await?)
     }
 
     async fn run_computation<T: Send + 'static>(

@@ -3,7 +3,6 @@
 mod cost;
 pub(crate) mod executor;
 mod explain;
-pub(crate) mod memory;
 mod recall;
 pub(crate) mod snapshot_pins;
 
@@ -11,7 +10,7 @@ use std::sync::Arc;
 
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query;
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, Ticket};
 
 use crate::query::cost::is_expensive;
 use crate::{
@@ -29,6 +28,12 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         let context = self.create_query_context(name);
         namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
+        if namespace.get_cached_head().confirmed_at.is_none()
+            && let Some(ticket) = Ticket::get_current()
+        {
+            // A query that is refused must not have read a head.
+            ticket.reserve_miss_memory(0).await?;
+        }
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {
@@ -40,13 +45,11 @@ impl Engine {
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
-            executor.memory_account = Some(self.open_memory_account(&namespace));
-            let (snapshot, request) = (contents.create_snapshot(), request.clone());
-            let result = executor
-                .run_plan(|reader| async move {
-                    query::execute_query(&snapshot, &reader, &request).await
-                })
-                .await;
+            let create_future = |reader| {
+                let (snapshot, request) = (contents.create_snapshot(), request.clone());
+                async move { query::execute_query(&snapshot, &reader, &request).await }
+            };
+            let result = executor.run_restartable_plan(create_future).await;
             storage_round_trips += loaded.round_trip_count + executor.round_trip_count;
 
             let error = match result {

@@ -30,8 +30,6 @@ impl Engine {
             &context,
             Some(BlockingClass::Foreground),
         );
-        executor.memory_account =
-            Some(self.open_memory_account(&self.registry.open_namespace(name)));
         let snapshot = contents.create_snapshot();
         let rows = self.sample_rows(contents, request.sample_count);
         let plan = |reader| async move {

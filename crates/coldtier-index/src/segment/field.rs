@@ -142,6 +142,7 @@ impl<'a> Field<'a> {
     ) -> Result<()> {
         let blocks = self.read_blocks(self.find_blocks(range)?.collect()).await?.blocks;
         for (index, block) in blocks.iter().enumerate() {
+            self.data.check_cancellation()?;
             // Only the last block can have keys after the range.
             let end = range.end.as_deref().filter(|_| index + 1 == blocks.len());
             let mut cursor = block.seek_key(&range.start)?;

@@ -1,12 +1,13 @@
 //! Request and response bodies: size limits, memory budgets and gzip.
 
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, Instant, Runtime};
+use coldtier_runtime::{BlockingClass, FairQueue, Instant, Permit, Runtime, Ticket};
 use flate2::Compression;
 use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
@@ -15,7 +16,6 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 
 use super::Route;
-use super::budget::{Budget, Reservation};
 use super::error::{ApiError, ErrorKind, Result};
 use super::wire::{ParsedWrite, parse_write};
 
@@ -27,20 +27,22 @@ pub(super) const QUERY_BODY_BYTES_MAX: usize = 16 << 20;
 /// behind bulk writes. It holds 16 subqueries with vectors of 768 dimensions.
 const SMALL_BODY_BYTES: usize = 512 << 10;
 /// The budgets of each stage for requests other than writes, and for small writes. One
-/// namespace may hold half.
-const READ_BUDGET_BYTES: usize = 16 << 20;
-const SMALL_WRITE_BUDGET_BYTES: usize = 40 << 20;
+/// namespace may hold half, which is 3,000 queries with a vector.
+const READ_BUDGET_BYTES: u64 = 48 << 20;
+const SMALL_WRITE_BUDGET_BYTES: u64 = 40 << 20;
 /// The part of the budget for clients' large bodies that one namespace cannot hold.
-const SPARE_UPLOAD_BYTES: usize = 32 << 20;
+const SPARE_UPLOAD_BYTES: u64 = 32 << 20;
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
 pub(super) const COMPRESSED_BYTES_MIN: usize = 1 << 10;
+const RESOURCE_NAME: &str = "the memory of request bodies";
 const PAGE_BYTES_MIN: usize = 4 << 10;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-/// The longest wait for a budget, after which the request gets a 429.
+/// The longest wait of a large body for memory, after which it gets a 429. This wait paces a bulk
+/// load, so it is much longer than that of other requests.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for a client's large body. Its write has no deadline yet, and waits in the socket.
+/// The same before it is received from a client. Its write has no deadline yet, and waits in the socket.
 const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The longest time to receive a body; the SDKs give up after the same time.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -69,24 +71,24 @@ impl BodyStage {
     /// Returns the budget for large bodies: 20,000 rows of 768 dimensions in base64, which is a
     /// second of bulk ingest, or half as many for the short last stage. A larger body takes the
     /// whole budget. See `journal/memory.md`.
-    fn create_large_budget(self) -> Budget {
+    fn create_large_budget(self) -> Arc<FairQueue> {
         let share_bytes = if matches!(self, Self::Parsed) { 48 << 20 } else { 96 << 20 };
         let spare_bytes = if matches!(self, Self::FromClient) { SPARE_UPLOAD_BYTES } else { 0 };
-        Budget::new(share_bytes, share_bytes + spare_bytes)
+        FairQueue::new(RESOURCE_NAME, share_bytes, share_bytes + spare_bytes)
     }
 }
 
 /// The budgets of one stage.
 struct StageBudgets {
-    reads: Budget,
-    small_writes: Budget,
-    large_bodies: Budget,
+    reads: Arc<FairQueue>,
+    small_writes: Arc<FairQueue>,
+    large_bodies: Arc<FairQueue>,
 }
 
 /// A request body. It counts against a budget until `_reservation` is dropped.
 pub(super) struct BufferedBody {
     pub(super) bytes: Bytes,
-    pub(super) _reservation: Option<Reservation>,
+    pub(super) _reservation: Option<Permit>,
 }
 
 /// Buffers and decompresses request bodies within the node's memory budgets.
@@ -100,8 +102,12 @@ pub(super) struct BodyReader {
 impl BodyReader {
     pub(super) fn new(runtime: Runtime) -> Self {
         let create_budgets = |stage: BodyStage| StageBudgets {
-            reads: Budget::new(READ_BUDGET_BYTES / 2, READ_BUDGET_BYTES),
-            small_writes: Budget::new(SMALL_WRITE_BUDGET_BYTES / 2, SMALL_WRITE_BUDGET_BYTES),
+            reads: FairQueue::new(RESOURCE_NAME, READ_BUDGET_BYTES / 2, READ_BUDGET_BYTES),
+            small_writes: FairQueue::new(
+                RESOURCE_NAME,
+                SMALL_WRITE_BUDGET_BYTES / 2,
+                SMALL_WRITE_BUDGET_BYTES,
+            ),
             large_bodies: stage.create_large_budget(),
         };
         Self {
@@ -117,6 +123,7 @@ impl BodyReader {
         body: &mut Body,
         stage: BodyStage,
         route: &Route,
+        ticket: &Ticket,
     ) -> Result<BufferedBody> {
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
@@ -126,7 +133,7 @@ impl BodyReader {
             self.has_new_read.store(true, Ordering::Relaxed);
         }
         let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
-        let frames = self.collect_frames(body, stage, route);
+        let frames = self.collect_frames(body, stage, route, ticket);
         self.runtime.run_until(deadline, frames).await.map_err(|_| {
             let message = format!("the request body did not arrive within {RECEIVE_TIMEOUT:?}");
             ApiError::new(ErrorKind::BodyTimeout, message)
@@ -138,10 +145,11 @@ impl BodyReader {
         body: &mut Body,
         stage: BodyStage,
         route: &Route,
+        ticket: &Ticket,
     ) -> Result<BufferedBody> {
         let declared_size = body.size_hint().exact().map(|size| size as usize);
         let mut reserved_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
-        let mut reservation = self.reserve_bytes(stage, reserved_size, route).await?;
+        let mut reservation = self.reserve_bytes(stage, reserved_size, route, ticket).await?;
         let mut buffer = Vec::new();
         let mut next_pause_size = SMALL_BODY_BYTES;
         while let Some(frame) = body.frame().await {
@@ -156,7 +164,7 @@ impl BodyReader {
             if size > reserved_size {
                 // A chunked body may have any size, and reserving it piecewise could deadlock.
                 reserved_size = size.max(route.get_body_limit());
-                reservation = self.reserve_bytes(stage, reserved_size, route).await?;
+                reservation = self.reserve_bytes(stage, reserved_size, route, ticket).await?;
             }
             if let Some(size) = declared_size.filter(|&size| size > buffer.capacity()) {
                 buffer = self.allocate_buffer(size).await;
@@ -167,7 +175,7 @@ impl BodyReader {
                 self.yield_to_reads().await;
             }
         }
-        reservation.shrink_to(buffer.len());
+        reservation.shrink_to(buffer.len() as u64);
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
     }
 
@@ -209,7 +217,11 @@ impl BodyReader {
         }
         let runtime = self.runtime.clone();
         self.runtime.spawn(async move {
-            let read_frames = async { while let Some(Ok(_)) = body.frame().await {} };
+            let read_frames = async {
+                while let Some(Ok(_)) = body.frame().await {
+                    tokio::task::coop::consume_budget().await;
+                }
+            };
             let _ = runtime.run_until(runtime.now() + DISCARD_TIMEOUT, read_frames).await;
         });
     }
@@ -220,6 +232,7 @@ impl BodyReader {
         headers: &HeaderMap,
         bytes: Bytes,
         route: &Route,
+        ticket: &Ticket,
     ) -> Result<BufferedBody> {
         match headers.get(header::CONTENT_ENCODING) {
             Some(encoding) if encoding.as_bytes().eq_ignore_ascii_case(b"gzip") => {}
@@ -233,7 +246,7 @@ impl BodyReader {
             return Err(ApiError::reject_value("invalid gzip body: it has no gzip header"));
         }
         let size = get_declared_size(&bytes);
-        let reservation = self.reserve_bytes(BodyStage::Decompressed, size, route).await?;
+        let reservation = self.reserve_bytes(BodyStage::Decompressed, size, route, ticket).await?;
         let work_bytes = size.max(bytes.len());
         let decompress = move || {
             let bytes = decompress_gzip(&bytes, size)?;
@@ -248,20 +261,21 @@ impl BodyReader {
         stage: BodyStage,
         size: usize,
         route: &Route,
-    ) -> Result<Reservation> {
+        ticket: &Ticket,
+    ) -> Result<Permit> {
         let size_limit = route.get_body_limit();
         if size > size_limit {
             let message = format!("the body has {size} bytes, expected at most {size_limit}");
             return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
         }
         let budgets = &self.budgets[stage as usize];
-        let (budget, timeout) = match stage {
-            _ if size <= SMALL_BODY_BYTES && !route.is_write() => (&budgets.reads, BUDGET_TIMEOUT),
-            _ if size <= SMALL_BODY_BYTES => (&budgets.small_writes, BUDGET_TIMEOUT),
-            BodyStage::FromClient => (&budgets.large_bodies, BULK_QUEUE_TIMEOUT),
-            _ => (&budgets.large_bodies, BUDGET_TIMEOUT),
-        };
-        let acquisition = budget.reserve_bytes(route.get_namespace(), size);
+        if size <= SMALL_BODY_BYTES {
+            let budget = if route.is_write() { &budgets.small_writes } else { &budgets.reads };
+            return Ok(ticket.acquire_permit(budget, size as u64).await?);
+        }
+        let is_from_client = matches!(stage, BodyStage::FromClient);
+        let timeout = if is_from_client { BULK_QUEUE_TIMEOUT } else { BUDGET_TIMEOUT };
+        let acquisition = ticket.acquire_in_order(&budgets.large_bodies, size as u64);
         match self.runtime.run_until(self.runtime.now() + timeout, acquisition).await {
             Ok(reservation) => Ok(reservation),
             _ => Err(ApiError::new(

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use coldtier_cluster::UnknownMessage;
 use coldtier_engine::{EngineError, OwnershipError};
 use coldtier_index::model::IndexError;
+use coldtier_runtime::Overloaded;
 use coldtier_storage::StorageError;
 use http::{HeaderValue, StatusCode, header};
 use serde_json::json;
@@ -131,6 +132,7 @@ impl From<EngineError> for ApiError {
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
             | EngineError::CommitQueueFull(_)
+            | EngineError::Overloaded(_)
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
             EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,
@@ -138,10 +140,18 @@ impl From<EngineError> for ApiError {
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,
             EngineError::CorruptHead { .. }
-            | EngineError::Index(IndexError::Corrupt(_) | IndexError::Io(_))
+            | EngineError::Index(
+                IndexError::Corrupt(_) | IndexError::Io(_) | IndexError::Cancelled,
+            )
             | EngineError::Storage(_) => ErrorKind::Internal,
         };
         Self::new(kind, error.to_string())
+    }
+}
+
+impl From<Overloaded> for ApiError {
+    fn from(error: Overloaded) -> Self {
+        EngineError::from(error).into()
     }
 }
 

@@ -6,13 +6,11 @@
 
 mod auth;
 mod body;
-mod budget;
 mod error;
 mod handlers;
 mod metrics;
 mod openapi;
 mod request_layer;
-mod result_budget;
 mod retry;
 mod route;
 mod wire;
@@ -22,7 +20,7 @@ use std::sync::Arc;
 use axum::Router;
 use coldtier_cluster::ReadinessError;
 use coldtier_engine::Engine;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 use http::{HeaderName, header};
 
@@ -77,6 +75,8 @@ pub(crate) struct ApiConfig {
     pub storage: Storage,
     /// The source of cache metrics.
     pub block_cache: BlockCache,
+    /// The source of tickets.
+    pub admission: Arc<Admission>,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
     /// The source of readiness and cluster status.
@@ -90,16 +90,16 @@ pub(crate) struct ApiState(Arc<Api>);
 impl ApiState {
     /// Creates the state of one node.
     pub(crate) fn new(config: ApiConfig) -> Self {
-        let ApiConfig { runtime, engine, storage, block_cache, api_keys, node } = config;
+        let ApiConfig { runtime, engine, storage, block_cache, admission, api_keys, node } = config;
         Self(Arc::new(Api {
             bodies: body::BodyReader::new(runtime.clone()),
-            result_budget: result_budget::ResultBudget::new(block_cache.get_memory_capacity()),
             metrics: metrics::RequestMetrics::new(),
             slow_query_log: handlers::SlowQueryLog::default(),
             runtime,
             engine,
             storage,
             block_cache,
+            admission,
             api_keys,
             node,
         }))
@@ -111,10 +111,10 @@ struct Api {
     engine: Arc<Engine>,
     storage: Storage,
     block_cache: BlockCache,
+    admission: Arc<Admission>,
     api_keys: ApiKeys,
     node: Arc<dyn NodeMonitor>,
     bodies: body::BodyReader,
-    result_budget: result_budget::ResultBudget,
     metrics: metrics::RequestMetrics,
     slow_query_log: handlers::SlowQueryLog,
 }

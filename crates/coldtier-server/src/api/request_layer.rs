@@ -1,12 +1,15 @@
 //! The layer that every API request passes first, whether it comes from a client or a peer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::RequestKind;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 
@@ -17,12 +20,19 @@ use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
 
+/// A read ends with an error before the SDKs' timeout of 60 s.
+const READ_TIMEOUT: Duration = Duration::from_secs(55);
+
 /// The request extension that marks a request from an authenticated peer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Forwarded;
+pub(crate) struct Forwarded {
+    /// The time that the sender had left until the deadline of a read.
+    pub(crate) read_timeout: Option<Duration>,
+}
 
-/// Wraps `router` in the layer that assigns the request id, checks the API key, buffers the body
-/// and records metrics. Requests reach `router` with a [`Route`] extension.
+/// Wraps `router` in the layer that assigns the request id, checks the API key, issues the ticket,
+/// buffers the body and records metrics. Requests reach `router` with their [`Route`] and ticket as
+/// extensions.
 pub(crate) fn add_request_layer(router: Router, state: ApiState) -> Router {
     router.layer(from_fn_with_state(state, process_request))
 }
@@ -37,10 +47,9 @@ async fn process_request(
     let is_forwarded = request.extensions().get::<Forwarded>().is_some();
     let route = Route::parse(request.method(), request.uri().path());
     let label = route.as_ref().map_or("unknown", Route::get_label);
-    let stage = if is_forwarded { BodyStage::FromPeer } else { BodyStage::FromClient };
 
     let (parts, mut body) = request.into_parts();
-    let result = async { admit_request(&api, route?, stage, parts, &mut body, next).await }.await;
+    let result = async { admit_request(&api, route?, parts, &mut body, next).await }.await;
     api.bodies.discard_body(body);
     let mut response = result.into_response();
     let status = response.status();
@@ -79,7 +88,6 @@ fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
 async fn admit_request(
     api: &Api,
     route: Route,
-    stage: BodyStage,
     mut parts: Parts,
     body: &mut Body,
     next: Next,
@@ -94,7 +102,15 @@ async fn admit_request(
             body
         }
     };
-    let buffered = api.bodies.receive_body(body, stage, &route).await?;
+    let forwarded = parts.extensions.get::<Forwarded>();
+    let stage = forwarded.map_or(BodyStage::FromClient, |_| BodyStage::FromPeer);
+    let ticket = api.admission.issue_ticket(
+        route.get_namespace().map_or(0, NamespaceName::compute_tenant),
+        if route.is_write() { RequestKind::Write } else { RequestKind::Read },
+        forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
+    );
+    let buffered = api.bodies.receive_body(body, stage, &route, &ticket).await?;
+    parts.extensions.insert(ticket);
     parts.extensions.insert(route);
     Ok(next.run(Request::from_parts(parts, Body::from(buffered.bytes))).await)
 }

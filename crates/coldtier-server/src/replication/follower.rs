@@ -96,7 +96,7 @@ impl Routing {
     /// Follows namespace `name` until the owner removes this node or stays silent. Returns `false`
     /// if this node has no cores to spare.
     pub(crate) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
-        if self.fairness.is_node_busy() {
+        if self.admission.sum_read_loads() > self.admission.get_config().get_busy_load() {
             return false;
         }
         let mut followers = self.replicas.followers.lock();
@@ -124,7 +124,7 @@ impl Routing {
             working_set: self
                 .engine
                 .create_working_set(name)
-                .pace_loading(self.fairness.config.core_count),
+                .pace_loading(self.admission.get_config().core_count),
             staged_objects: Vec::new(),
             is_loaded: false,
             is_removed: false,
@@ -175,8 +175,8 @@ impl Routing {
         let (map, replica) = (self.cluster.get_map(), self.cluster.get_incarnation());
         let owner = map.find_owner(name.compute_slot())?;
         let request = self.engine.create_head_request(name);
-        let (load, loaded_names) = (self.fairness.get_read_load(name), state.load_staged_objects());
-        let has_backlog = self.fairness.has_read_backlog(name);
+        let (load, loaded_names) = (self.get_read_load(name), state.load_staged_objects());
+        let has_backlog = self.has_read_backlog(name);
         let report = Report { load, is_loaded: state.is_loaded, has_backlog, loaded_names };
         let known = request.get_known_version().add_objects(state.working_set.list_staged_names());
         let message =

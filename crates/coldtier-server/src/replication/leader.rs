@@ -89,7 +89,7 @@ impl Routing {
         }
         let now = self.runtime.now();
         let list = self.replicas.directory.get_list(name, now).as_deref().cloned();
-        let set = ReplicaSet::new(self.fairness.config, list, now);
+        let set = ReplicaSet::new(self.admission.get_config(), list, now);
         sets.insert(name.clone(), set);
         let (routing, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -106,7 +106,7 @@ impl Routing {
     pub(crate) fn estimate_node_load(&self) -> f64 {
         let owned_count = self.replicas.sets.lock().len();
         let hot_count = owned_count + self.replicas.followers.lock().len();
-        self.fairness.sum_read_loads() + hot_count as f64 * self.fairness.config.target_load
+        self.admission.sum_read_loads() + hot_count as f64 * self.admission.get_config().target_load
     }
 
     /// Returns whether this node manages the replicas of `name` and has loaded it.
@@ -126,11 +126,11 @@ impl Routing {
             (MovingRate::<1>::default(), self.runtime.get_process_cpu_time());
         while self.is_owner(name) && !working_set.is_invalidated() {
             let is_loaded = working_set.load_head_objects(&[]);
-            let (load, now) = (self.fairness.get_read_load(name), self.runtime.now());
+            let (load, now) = (self.get_read_load(name), self.runtime.now());
             let previous_time =
                 std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
             process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
-            let has_backlog = self.fairness.has_read_backlog(name);
+            let has_backlog = self.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
                 set.is_owner_loaded |= is_loaded;
                 set.has_owner_backlog = has_backlog;
@@ -165,7 +165,7 @@ impl Routing {
         });
         // Among similar loads, the order of the placement prefers the likeliest next owner.
         let (candidate, _) = (join_all(requests).await.into_iter().flatten())
-            .min_by_key(|(_, load)| (load / self.fairness.config.get_heavy_load()) as u64)?;
+            .min_by_key(|(_, load)| (load / self.admission.get_config().get_heavy_load()) as u64)?;
         let message = PeerMessage::Replicate { name: name.clone() };
         let deadline = self.runtime.now() + DECISION_INTERVAL;
         self.send_message::<bool>(candidate, &message, deadline).await?.then_some(())?;

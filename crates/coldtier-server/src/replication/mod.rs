@@ -7,6 +7,7 @@
 mod directory;
 mod follower;
 mod leader;
+mod load;
 mod pending_reads;
 mod set;
 

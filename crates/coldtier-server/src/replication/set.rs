@@ -10,7 +10,7 @@ use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::directory::ServerList;
-use crate::FairnessConfig;
+use crate::LoadConfig;
 
 /// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
 pub(super) const REPLICA_COUNT_MAX: usize = 32;
@@ -51,7 +51,7 @@ pub(super) struct Report {
 }
 
 pub(super) struct ReplicaSet {
-    config: FairnessConfig,
+    config: LoadConfig,
     /// The cores that the namespace's reads keep busy on the owner.
     owner_load: f64,
     /// The owner's other busy cores, as for writes, compaction and other namespaces.
@@ -73,7 +73,7 @@ pub(super) struct ReplicaSet {
 
 impl ReplicaSet {
     pub(super) fn new(
-        config: FairnessConfig,
+        config: LoadConfig,
         inherited_list: Option<ServerList>,
         now: Instant,
     ) -> Self {
@@ -212,7 +212,7 @@ mod tests {
     fn lasting_backlog_adds_one_replica_at_a_time_although_the_load_is_low() {
         let replica = serde_json::from_str::<Incarnation>("2").unwrap();
         let mut now = Instant::default();
-        let mut set = ReplicaSet::new(FairnessConfig::new(3), None, now);
+        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
         (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
         assert!(set.update_load(0.1, 3.0, now));
         assert!(!set.should_grow(now));
@@ -235,7 +235,7 @@ mod tests {
         let [owner, replica] =
             ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
         let now = Instant::default();
-        let mut set = ReplicaSet::new(FairnessConfig::new(3), None, now);
+        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
         let report = Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
         set.accept_report(replica, report, now);
         assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica]);

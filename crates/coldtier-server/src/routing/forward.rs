@@ -28,6 +28,8 @@ pub(super) struct ForwardHeader {
     /// The request is a read for which the owner under `tenure_epoch` has failed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_fallback: bool,
+    /// The time that was left until a read's deadline.
+    pub(super) read_timeout: Option<Duration>,
     pub(super) write: Option<ForwardedWrite>,
 }
 

@@ -30,7 +30,7 @@ impl ClientConnection {
 
 /// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
 #[derive(Clone, Copy)]
-pub(super) struct Admission(pub(super) Result<Incarnation, AdmissionError>);
+pub(super) struct ArrivalState(pub(super) Result<Incarnation, AdmissionError>);
 
 pub(super) fn check_admission(
     admission: Result<Incarnation, AdmissionError>,
@@ -55,8 +55,8 @@ impl ReplayGuard {
         request: &Parts,
         forwarded: Option<ForwardedWrite>,
     ) -> Result<Self, OwnershipError> {
-        let admission = request.extensions.get::<Admission>();
-        let Admission(admission) = admission.expect("`inspect_arrival` wraps every route");
+        let admission = request.extensions.get::<ArrivalState>();
+        let ArrivalState(admission) = admission.expect("`inspect_arrival` wraps every route");
         Ok(Self {
             cluster: cluster.clone(),
             incarnation: check_admission(*admission)?,

@@ -24,21 +24,21 @@ use axum::routing::post;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
 use coldtier_engine::{Engine, NamespaceName};
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
 use http::request::Parts;
 use tower::ServiceExt;
 
-use crate::admission::{Backlog, Fairness};
 use crate::api::{
     self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route, WriteAttempt,
 };
 use crate::replication::{PendingReads, Replicas};
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
-use guard::Admission;
+use guard::ArrivalState;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
 pub(crate) use peer::PeerMessage;
 use peer::{PEER_PATH, handle_peer_message};
+pub(crate) use read::create_resumed_read_queue;
 
 /// The largest message is a list of namespaces to hand over.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -58,9 +58,9 @@ pub(crate) struct Routing {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
     pub(crate) engine: Arc<Engine>,
-    pub(crate) fairness: Fairness,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) replicas: Arc<Replicas>,
-    pub(crate) backlog: Backlog,
+    pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
@@ -122,9 +122,9 @@ async fn inspect_arrival(
         // The sender may also be a peer that reached a process which has not read the map yet.
         let Some(header) = header.flatten() else { return create_refusal(0, create_peer_error()) };
         request.extensions_mut().insert(header);
-        request.extensions_mut().insert(Forwarded);
+        request.extensions_mut().insert(Forwarded { read_timeout: header.read_timeout });
     }
-    request.extensions_mut().insert(Admission(cluster.admit_write()));
+    request.extensions_mut().insert(ArrivalState(cluster.admit_write()));
     next.run(request).await
 }
 
@@ -134,6 +134,12 @@ struct NamespaceRequest {
     body: Bytes,
     name: NamespaceName,
     key_slot: u16,
+}
+
+impl NamespaceRequest {
+    fn get_ticket(&self) -> &Arc<Ticket> {
+        self.parts.extensions.get().expect("the request layer issues a ticket")
+    }
 }
 
 async fn route_request(State(routing): State<Arc<Routing>>, request: Request) -> Response {

@@ -12,11 +12,12 @@ use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{AdmissionError, Incarnation, LEASE_DURATION, Member, RoutingMap};
 use coldtier_engine::EngineError;
 use coldtier_engine::OwnershipError::NotOwner;
+use coldtier_runtime::FairQueue;
 use futures::FutureExt;
 use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
-use super::guard::Admission;
+use super::guard::ArrivalState;
 use super::{ClientConnection, NamespaceRequest, Routing};
 use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
 use crate::replication::{CheckOutcome, SERVERS_HEADER};
@@ -25,9 +26,9 @@ use crate::replication::{CheckOutcome, SERVERS_HEADER};
 /// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A read fails if a live peer has not answered it in this time, which exceeds the peer's own
-/// timeouts.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(55);
+/// The reads in flight of those that clients sent while this node was paused. Forwarded at once, they
+/// would overload the other nodes; this many delay another read by about 30 ms of one core.
+const RESUMED_READ_COUNT_MAX: u64 = 64;
 
 /// The connections on which a read is sent to a live peer before that counts as failed.
 const CONNECTION_ATTEMPT_COUNT: usize = 2;
@@ -51,6 +52,10 @@ struct Attempts {
     overload_response: Option<Response>,
 }
 
+pub(crate) fn create_resumed_read_queue() -> Arc<FairQueue> {
+    FairQueue::new("forwarding", RESUMED_READ_COUNT_MAX, RESUMED_READ_COUNT_MAX)
+}
+
 impl Routing {
     /// Answers a client's read, or a peer's if there is a `header`. A peer's read is forwarded once
     /// more if it reaches an earlier owner, or a node that has not loaded a hot namespace.
@@ -59,13 +64,26 @@ impl Routing {
         request: NamespaceRequest,
         header: Option<ForwardHeader>,
     ) -> Response {
+        let deadline = request.get_ticket().get_deadline();
+        let result = self.runtime.run_until(deadline, self.start_read(request, header)).await;
+        let message = "the query did not finish before its deadline";
+        result.map_err(|_| ApiError::new(ErrorKind::Unavailable, message)).into_response()
+    }
+
+    async fn start_read(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        header: Option<ForwardHeader>,
+    ) -> Response {
         let was_paused = matches!(
             request.parts.extensions.get(),
-            Some(Admission(Err(AdmissionError::RecentlyPaused)))
+            Some(ArrivalState(Err(AdmissionError::RecentlyPaused)))
         );
         let _permit = match header {
-            None => self.backlog.admit_read(was_paused, self.runtime.now()).await,
-            Some(_) => None,
+            None if was_paused => {
+                Some(request.get_ticket().acquire_in_order(&self.resumed_reads, 1).await)
+            }
+            _ => None,
         };
         if was_paused || !self.cluster.is_ready() {
             self.cluster.wait_for_map_after_pause().await;
@@ -203,8 +221,8 @@ impl Routing {
         let NamespaceRequest { name, key_slot, .. } = request;
         let list = self.replicas.directory.get_list(name, self.runtime.now())?;
         let has_capacity =
-            list.has_capacity(self.cluster.get_incarnation(), self.fairness.get_read_load(name));
-        if has_capacity && !self.fairness.has_read_backlog(name)
+            list.has_capacity(self.cluster.get_incarnation(), self.get_read_load(name));
+        if has_capacity && !self.has_read_backlog(name)
             || !(self.is_owner(name) || self.is_follower(name))
         {
             return None;
@@ -254,13 +272,15 @@ impl Routing {
         header: Option<ForwardHeader>,
         confirmed_sequence: Option<u64>,
     ) -> Response {
+        let ticket = request.get_ticket().clone();
         let NamespaceRequest { mut parts, body, name, .. } = request;
         if let Some(sequence) = confirmed_sequence {
             parts.extensions.insert(ConfirmedSequence(sequence));
         }
         let handler = self.serve_locally(parts, body);
-        let mut response = self.fairness.run_read(&name, handler).await.into_response();
-        if self.fairness.is_namespace_hot(&name) {
+        let mut response =
+            ticket.run_handler(handler).await.map_err(ApiError::from).into_response();
+        if self.is_namespace_hot(&name) {
             self.start_leader(&name);
         }
         if header.is_some() {
@@ -280,14 +300,12 @@ impl Routing {
             return None;
         }
         attempts.excluded_nodes.push(peer.incarnation);
-        let deadline = self.runtime.now() + FORWARD_TIMEOUT;
+        attempts.header.read_timeout =
+            Some(request.get_ticket().get_deadline() - self.runtime.now());
         let response = tokio::select! {
             biased;
             response = self.send_read(request, peer, attempts.header) => response?,
-            result = self.runtime.run_until(deadline, self.wait_until_unavailable(peer)) => {
-                let error = ApiError::from(EngineError::DeadlineExceeded);
-                return result.is_err().then(|| error.into_response());
-            }
+            () = self.wait_until_unavailable(peer) => return None,
         };
         match response.status() {
             StatusCode::TOO_MANY_REQUESTS => attempts.overload_response = Some(response),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
 use coldtier_engine::{EngineError, OwnershipError, WriteOptions};
 
@@ -148,7 +148,8 @@ impl Routing {
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
         let handler = self.serve_locally(parts, request.body.clone());
-        let response = self.fairness.run_write(&request.name, handler).await;
+        let response =
+            request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
         (response.extensions().get() != Some(&ErrorKind::NotOwner)).then_some(response)
     }
 

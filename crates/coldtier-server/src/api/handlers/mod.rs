@@ -12,7 +12,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::NamespaceName;
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Ticket};
 use futures::future::{BoxFuture, FutureExt};
 use http::request::Parts;
 use http::{HeaderValue, header};
@@ -36,6 +36,7 @@ struct RequestScope<'a> {
     api: &'a Api,
     parts: &'a Parts,
     route: &'a Route,
+    ticket: &'a Ticket,
     body: Bytes,
     started_at: Instant,
 }
@@ -48,8 +49,10 @@ pub(super) async fn handle_request(
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, BODY_BYTES_MAX).await.map_err(report_internal_error)?;
     let route: &Route = get_extension(&parts)?;
-    let body = api.bodies.decode_body(&parts.headers, body, route).await?;
-    let scope = RequestScope { api: &api, parts: &parts, route, body: body.bytes, started_at };
+    let ticket: &Arc<Ticket> = get_extension(&parts)?;
+    let body = api.bodies.decode_body(&parts.headers, body, route, ticket).await?;
+    let scope =
+        RequestScope { api: &api, parts: &parts, route, ticket, body: body.bytes, started_at };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(&api),
         Route::GetHealth => node::get_health(),

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coldtier_engine::{Consistency, NamespaceName, ReadStatistics, RecallSample};
-use coldtier_index::model::{DistanceMetric, Schema};
+use coldtier_index::model::limits::RESULT_BYTES_MAX;
+use coldtier_index::model::{DistanceMetric, Projection, Query, QueryRequest, Schema};
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,11 @@ use crate::api::wire::{
     get_result_size, parse_query, parse_recall,
 };
 use crate::api::{ConfirmedSequence, REQUEST_ID_HEADER};
+
+/// The assumed memory of a row with attributes: 768 dimensions, decoded and as JSON.
+const RESULT_ROW_BYTES: u64 = 12 << 10;
+/// A smaller result is encoded within a poll or two, so the threads bound its memory.
+const LARGE_RESULT_ROW_COUNT: usize = 1000;
 
 /// A query is slow when it misses the latency objective of its cache temperature.
 const SLOW_CACHED_QUERY_DURATION: Duration = Duration::from_millis(50);
@@ -49,7 +55,9 @@ pub(super) async fn execute_query(
         scope.parse_body(parse_query).await?;
     let confirmed_sequence = scope.parts.extensions.get().map(|&ConfirmedSequence(value)| value);
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
-    let _reservation = api.result_budget.reserve_result(&api.runtime, name, &request).await?;
+    if let Some(byte_count) = estimate_large_result(&request) {
+        scope.ticket.reserve_result_memory(byte_count).await?;
+    }
     let parsed_at = api.runtime.now();
     let outcome = api.engine.execute_query(name, request, consistency).await?;
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
@@ -63,6 +71,17 @@ pub(super) async fn execute_query(
         encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
     };
     run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
+}
+
+/// Returns the memory that the result of `request` may take, if it needs a reservation.
+fn estimate_large_result(request: &QueryRequest) -> Option<u64> {
+    let row_counts = request.queries.iter().map(|query| match query {
+        Query::Rows(query) if query.projection != Projection::Include(Vec::new()) => query.limit,
+        _ => 0,
+    });
+    let row_count = row_counts.fold(0, usize::saturating_add);
+    let byte_count = (row_count as u64).saturating_mul(RESULT_ROW_BYTES);
+    (row_count > LARGE_RESULT_ROW_COUNT).then_some(byte_count.min(RESULT_BYTES_MAX as u64))
 }
 
 fn check_distance_metrics(schema: &Schema, expected: &[(String, DistanceMetric)]) -> Result<()> {

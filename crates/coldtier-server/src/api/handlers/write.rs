@@ -27,7 +27,8 @@ pub(super) async fn write_namespace(
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
-        let reservation = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route).await?;
+        let reservation =
+            bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket).await?;
         match scope.parse_body(parse_write).await? {
             ParsedWrite::Rows(request, summary) => {
                 let conditional_rows = count_conditional_rows(&request);

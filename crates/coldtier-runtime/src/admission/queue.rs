@@ -1,0 +1,259 @@
+//! The one queue discipline of a node: fair between tenants, and bounded by delay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{Instant, Runtime};
+
+/// The time for which a request may wait in all queues together. A refusal is due within 1 s, and
+/// the rest covers the network and the request threads.
+pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// The timeout in a standing queue, which only has to keep its resource busy. A holder releases it
+/// at least once in a storage round trip.
+pub(super) const STANDING_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A resource that tenants share, and the requests that wait for it.
+///
+/// Requests that have started go first, the oldest first, and are never refused. New requests take
+/// turns by tenant, starting with the one that holds the least. When one times out, the queue is
+/// *standing* until it is empty: it serves each tenant's newest request, and has a short timeout.
+pub struct FairQueue {
+    pub(super) resource_name: &'static str,
+    state: Mutex<State>,
+}
+
+struct State {
+    capacity: u64,
+    share: u64,
+    free_amount: u64,
+    tenants: BTreeMap<u64, Tenant>,
+    /// The tenants that have a waiter.
+    ranking: BTreeSet<(Rank, u64)>,
+    /// Counts arrivals and grants.
+    sequence: u64,
+    is_standing: bool,
+    timed_out_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Tenant {
+    held_amount: u64,
+    /// The sequence number of the latest grant, or of the first arrival.
+    turn: u64,
+    waiters: BTreeMap<WaiterKey, Waiter>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Started { ticket_number: u64 },
+    New { held_amount: u64, turn: u64 },
+}
+
+/// Whether the node has invested in a request.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RequestPhase {
+    Started { ticket_number: u64 },
+    New,
+}
+
+/// A phase and the sequence number of the arrival.
+type WaiterKey = (RequestPhase, u64);
+
+struct Waiter {
+    amount: u64,
+    queued_at: Instant,
+    /// Dropping it signals the grant.
+    _sender: oneshot::Sender<()>,
+}
+
+/// An amount of a [`FairQueue`]'s resource, or the request for it, until it is dropped.
+pub struct Permit {
+    queue: Arc<FairQueue>,
+    tenant: u64,
+    amount: u64,
+    waiter: Option<(WaiterKey, oneshot::Receiver<()>)>,
+}
+
+impl FairQueue {
+    /// Creates a queue for `capacity` units. A tenant alone may hold `share` of them. That limit
+    /// shrinks with what the others hold, so several busy tenants still leave room for a new one.
+    pub fn new(resource_name: &'static str, share: u64, capacity: u64) -> Arc<Self> {
+        let state = State {
+            capacity,
+            share,
+            free_amount: capacity,
+            tenants: BTreeMap::new(),
+            ranking: BTreeSet::new(),
+            sequence: 0,
+            is_standing: false,
+            timed_out_at: None,
+        };
+        Arc::new(Self { resource_name, state: Mutex::new(state) })
+    }
+
+    /// Returns the amount that all tenants hold.
+    pub(super) fn get_held_amount(&self) -> u64 {
+        let state = self.state.lock();
+        state.capacity - state.free_amount
+    }
+
+    /// Returns for how long the first waiter of `tenant` has waited.
+    pub(super) fn get_delay(&self, tenant: u64, now: Instant) -> Duration {
+        let state = self.state.lock();
+        let waiter = state.tenants.get(&tenant).and_then(|tenant| tenant.waiters.values().next());
+        waiter.map_or(Duration::ZERO, |waiter| now - waiter.queued_at)
+    }
+
+    /// Requests `amount`, or a whole share if that is less.
+    pub(super) fn enqueue_request(
+        self: &Arc<Self>,
+        runtime: &Runtime,
+        tenant: u64,
+        amount: u64,
+        phase: RequestPhase,
+    ) -> Permit {
+        let mut state = self.state.lock();
+        let amount = amount.min(state.share);
+        let held_amount = state.tenants.get(&tenant).map_or(0, |tenant| tenant.held_amount);
+        if state.ranking.is_empty() && state.has_room(held_amount, amount) {
+            state.update_tenant(tenant, |tenant| tenant.held_amount += amount);
+            return Permit { queue: self.clone(), tenant, amount, waiter: None };
+        }
+        state.sequence += 1;
+        let (key, (sender, receiver)) = ((phase, state.sequence), oneshot::channel());
+        let waiter = Waiter { amount, queued_at: runtime.now(), _sender: sender };
+        state.update_tenant(tenant, |tenant| {
+            if tenant.waiters.is_empty() {
+                tenant.turn = key.1;
+            }
+            tenant.waiters.insert(key, waiter);
+        });
+        state.grant_requests();
+        Permit { queue: self.clone(), tenant, amount, waiter: Some((key, receiver)) }
+    }
+}
+
+impl State {
+    /// A tenant may hold `share / (capacity - share)` times the amount that stays free.
+    fn has_room(&self, held_amount: u64, amount: u64) -> bool {
+        self.free_amount.checked_sub(amount).is_some_and(|remainder| {
+            u128::from(held_amount) * u128::from(self.capacity - self.share)
+                <= u128::from(remainder) * u128::from(self.share)
+        })
+    }
+
+    /// Applies `update` to tenant `id`, and keeps the totals and the ranking consistent with it.
+    fn update_tenant(&mut self, id: u64, update: impl FnOnce(&mut Tenant)) {
+        let tenant = self.tenants.entry(id).or_default();
+        if let Some(rank) = tenant.get_rank() {
+            self.ranking.remove(&(rank, id));
+        }
+        self.free_amount += tenant.held_amount;
+        update(tenant);
+        self.free_amount -= tenant.held_amount;
+        if let Some(rank) = tenant.get_rank() {
+            self.ranking.insert((rank, id));
+        } else if tenant.held_amount == 0 {
+            self.tenants.remove(&id);
+        }
+        self.is_standing &= !self.ranking.is_empty();
+    }
+
+    fn grant_requests(&mut self) {
+        while let Some((id, key)) = self.find_next_waiter() {
+            self.sequence += 1;
+            let turn = self.sequence;
+            self.update_tenant(id, |tenant| {
+                tenant.held_amount += tenant.waiters.remove(&key).map_or(0, |waiter| waiter.amount);
+                tenant.turn = turn;
+            });
+        }
+    }
+
+    fn find_next_waiter(&self) -> Option<(u64, WaiterKey)> {
+        for &(rank, id) in &self.ranking {
+            let Tenant { held_amount, waiters, .. } = &self.tenants[&id];
+            let (&key, waiter) = match rank {
+                Rank::New { .. } if self.is_standing => waiters.last_key_value()?,
+                _ => waiters.first_key_value()?,
+            };
+            if self.has_room(*held_amount, waiter.amount) {
+                return Some((id, key));
+            }
+            // Only a tenant that holds much is passed, or small requests would starve a large one.
+            if *held_amount <= self.share / 4 {
+                break;
+            }
+        }
+        None
+    }
+}
+
+impl Tenant {
+    fn get_rank(&self) -> Option<Rank> {
+        Some(match self.waiters.keys().next()?.0 {
+            RequestPhase::Started { ticket_number } => Rank::Started { ticket_number },
+            RequestPhase::New => Rank::New { held_amount: self.held_amount, turn: self.turn },
+        })
+    }
+}
+
+impl Permit {
+    /// Releases what the permit holds beyond `amount`.
+    pub fn shrink_to(&mut self, amount: u64) {
+        let excess = self.amount.saturating_sub(amount);
+        self.amount -= excess;
+        drop(Self { queue: self.queue.clone(), tenant: self.tenant, amount: excess, waiter: None });
+    }
+
+    pub(super) fn is_granted(&self) -> bool {
+        self.waiter.is_none()
+    }
+
+    pub(super) async fn wait_for_grant(&mut self) {
+        if let Some((_, receiver)) = &mut self.waiter {
+            let _ = receiver.await;
+            self.waiter = None;
+        }
+    }
+
+    /// Waits for `timeout`, and returns whether the permit was granted. The wait is renewed up to
+    /// `burst_timeout`, unless another request has timed out within that time.
+    pub(super) async fn wait_with_timeout(
+        &mut self,
+        runtime: &Runtime,
+        timeout: Duration,
+        burst_timeout: Duration,
+    ) -> bool {
+        let is_standing = self.queue.state.lock().is_standing;
+        let timeout = if is_standing { STANDING_QUEUE_TIMEOUT } else { timeout };
+        let queued_at = runtime.now();
+        while runtime.run_until(runtime.now() + timeout, self.wait_for_grant()).await.is_err() {
+            let (mut state, now) = (self.queue.state.lock(), runtime.now());
+            if now >= queued_at + burst_timeout
+                || state.timed_out_at.is_some_and(|time| now < time + burst_timeout)
+            {
+                (state.is_standing, state.timed_out_at) = (true, Some(now));
+                return false;
+            }
+        }
+        true
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.queue.state.lock();
+        state.update_tenant(self.tenant, |tenant| {
+            if self.waiter.as_ref().and_then(|(key, _)| tenant.waiters.remove(key)).is_none() {
+                tenant.held_amount -= self.amount;
+            }
+        });
+        state.grant_requests();
+    }
+}

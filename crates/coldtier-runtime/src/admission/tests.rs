@@ -1,0 +1,169 @@
+use std::sync::atomic::AtomicUsize;
+use std::sync::mpsc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+use crate::{BlockingClass, SystemPlatform, VirtualPlatform};
+
+const MIB: u64 = 1 << 20;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn start_virtual_node() -> Arc<Admission> {
+    Admission::new(Runtime::new(VirtualPlatform::new(0)), LoadConfig::new(1), 0)
+}
+
+/// Tenant 0 is heavy, and no other becomes so.
+fn start_system_node(core_count: usize) -> Arc<Admission> {
+    let runtime = Runtime::new(SystemPlatform::start(core_count).unwrap());
+    let admission = Admission::new(runtime, LoadConfig { core_count, target_load: 200.0 }, 0);
+    admission.charge_time(RequestKind::Read, 0, Duration::from_secs(1 << 60));
+    admission
+}
+
+fn issue_ticket(admission: &Arc<Admission>, tenant: u64) -> Arc<Ticket> {
+    admission.issue_ticket(tenant, RequestKind::Read, Duration::from_secs(60))
+}
+
+/// Sends `count` requests `interval` apart, which hold `queue` for 10 ms. Returns the waits of the
+/// granted ones and of the refused ones.
+async fn send_requests(
+    admission: &Arc<Admission>,
+    queue: &Arc<FairQueue>,
+    tenant: u64,
+    (count, interval): (u32, Duration),
+) -> (Vec<Duration>, Vec<Duration>) {
+    let requests = (0..count).map(async |index| {
+        sleep(index * interval).await;
+        let queued_at = admission.runtime.now();
+        let permit = issue_ticket(admission, tenant).acquire_permit(queue, 1).await;
+        let wait = admission.runtime.now() - queued_at;
+        sleep(10 * MILLISECOND).await;
+        (permit.is_ok(), wait)
+    });
+    let results = join_all(requests).await;
+    let list_waits = |is_ok| results.iter().filter(|r| r.0 == is_ok).map(|r| r.1).collect();
+    (list_waits(true), list_waits(false))
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant() {
+    for interval in [5 * MILLISECOND, MILLISECOND] {
+        let (admission, queue) = (start_virtual_node(), FairQueue::new("test", 1, 1));
+        let count = 5000 / interval.as_millis() as u32;
+        let ((mut granted, refused), light) = tokio::join!(
+            send_requests(&admission, &queue, 0, (count, interval)),
+            send_requests(&admission, &queue, 1, (50, 100 * MILLISECOND)),
+        );
+        assert!(granted.len() >= 450, "{}", granted.len());
+        granted.sort();
+        assert!(granted[granted.len() / 2] <= 10 * MILLISECOND, "the newest is not served first");
+        assert!(refused.iter().all(|&wait| wait < Duration::from_secs(1)));
+        assert!(refused.last().is_some_and(|&wait| wait <= 101 * MILLISECOND));
+        assert!(light.1.is_empty() && light.0.iter().all(|&wait| wait <= 20 * MILLISECOND));
+
+        // The queue is no longer standing, so a burst is served in order.
+        let (granted, refused) = send_requests(&admission, &queue, 0, (70, Duration::ZERO)).await;
+        assert!(granted.is_sorted() && refused.is_empty());
+    }
+}
+
+/// Returns the tickets of `tenant` that get `byte_count` without waiting.
+fn reserve_until_full(
+    admission: &Arc<Admission>,
+    tenant: u64,
+    byte_count: u64,
+) -> Vec<Arc<Ticket>> {
+    let reserve = || {
+        let ticket = issue_ticket(admission, tenant);
+        ticket.reserve_miss_memory(byte_count).now_or_never()?.ok()?;
+        Some(ticket)
+    };
+    std::iter::from_fn(reserve).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_tenants_leave_memory_for_a_new_one() {
+    let admission = start_virtual_node();
+    let tickets = [0, 1, 2, 3, 4].map(|tenant| reserve_until_full(&admission, tenant, 8 * MIB));
+    assert_eq!(tickets.each_ref().map(Vec::len), [16, 8, 4, 2, 1]);
+    drop(tickets);
+    assert_eq!(admission.get_reserved_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_outgrow_their_memory_finish_within_the_capacity() {
+    let admission = start_virtual_node();
+    let queries = (0..200).map(async |tenant| {
+        let ticket = issue_ticket(&admission, tenant);
+        for byte_count in [MIB, 30 * MIB, 500 * MIB] {
+            ticket.reserve_miss_memory(byte_count).await.unwrap();
+            assert!(admission.get_reserved_bytes() <= QUERY_MEMORY_BYTES_MIN);
+            sleep(80 * MILLISECOND).await;
+        }
+        admission.runtime.now()
+    });
+    assert!(join_all(queries).await.is_sorted());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_misses_wait_longer_only_until_the_first_refusal() {
+    let admission = start_virtual_node();
+    let _tickets = reserve_until_full(&admission, 0, 8 * MIB);
+    for expected_wait in [3000 * MILLISECOND, 750 * MILLISECOND] {
+        let queued_at = admission.runtime.now();
+        issue_ticket(&admission, 0).reserve_miss_memory(8 * MIB).await.unwrap_err();
+        assert_eq!(admission.runtime.now() - queued_at, expected_wait);
+    }
+}
+
+/// Returns the name of the thread that runs a foreground function of `tenant`.
+async fn find_thread(admission: &Arc<Admission>, tenant: u64) -> String {
+    let get_name = || std::thread::current().name().unwrap_or_default().to_owned();
+    let handler = admission.runtime.run_blocking(BlockingClass::Foreground, get_name);
+    issue_ticket(admission, tenant).run_handler(handler).await.unwrap()
+}
+
+#[tokio::test]
+async fn only_functions_of_a_heavy_tenant_are_throttled() {
+    let admission = start_system_node(4);
+    assert_eq!(find_thread(&admission, 1).await, "foreground");
+    assert_eq!(find_thread(&admission, 0).await, "throttled");
+}
+
+#[tokio::test]
+async fn light_handler_precedes_the_backlog_of_a_heavy_tenant() {
+    let admission = start_system_node(1);
+    let completed_count = Arc::new(AtomicUsize::new(0));
+    let spawn_handler = |tenant| {
+        let (ticket, completed_count) = (issue_ticket(&admission, tenant), completed_count.clone());
+        let handler = async move { completed_count.fetch_add(1, Ordering::Relaxed) };
+        tokio::spawn(async move { ticket.run_handler(handler).await.unwrap() })
+    };
+    let backlog = [0; 20].map(spawn_handler);
+    let light_rank = spawn_handler(1).await.unwrap();
+    assert!(light_rank <= 1, "{light_rank} heavy handlers completed first");
+    assert!(join_all(backlog).await.into_iter().map(Result::unwrap).is_sorted());
+}
+
+#[tokio::test]
+async fn tenant_that_occupies_its_cores_delays_only_its_own_functions() {
+    let admission = start_system_node(1);
+    let (sender, receiver) = mpsc::channel();
+    let function =
+        admission.runtime.run_blocking(BlockingClass::Foreground, move || receiver.recv());
+    let blocking = async { issue_ticket(&admission, 0).run_handler(function).await };
+    let others = async {
+        while admission.read_functions.get_held_amount() == 0 {
+            tokio::task::yield_now().await;
+        }
+        issue_ticket(&admission, 0).reserve_thread().await.unwrap_err();
+        issue_ticket(&admission, 0).run_handler(async {}).await.unwrap();
+        find_thread(&admission, 1).await;
+        sender.send(()).unwrap();
+    };
+    futures::join!(blocking, others).0.unwrap().unwrap();
+    assert_eq!(admission.get_read_delay(0), Duration::ZERO);
+}

@@ -1,0 +1,242 @@
+//! A request's access to threads and memory.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::queue::{FairQueue, Permit, QUEUE_TIMEOUT, RequestPhase, STANDING_QUEUE_TIMEOUT};
+use super::{Admission, RequestKind};
+use crate::{BlockingClass, Instant};
+
+/// After a cache loss the demand for memory exceeds it until the busiest namespaces are loaded,
+/// which takes up to about this long. Such a queue drains by itself, so nothing is refused.
+const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The least reservation of a query that misses the cache: the size of a large head.
+const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
+
+/// The CPU time of a request outside its handler, mostly for HTTP.
+const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
+
+tokio::task_local! {
+    /// The ticket of the handler that is being polled.
+    static CURRENT_TICKET: Arc<Ticket>;
+}
+
+/// A request has waited too long for a resource, and is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node is overloaded: the request timed out in the queue for {resource_name}")]
+pub struct Overloaded {
+    resource_name: &'static str,
+}
+
+/// The deadline and the resources of one request on one node.
+pub struct Ticket {
+    admission: Arc<Admission>,
+    /// Orders requests by their arrival.
+    number: u64,
+    tenant: u64,
+    kind: RequestKind,
+    deadline: Instant,
+    state: Mutex<TicketState>,
+}
+
+#[derive(Default)]
+struct TicketState {
+    queued_time: Duration,
+    /// The bytes that were requested, and their permit.
+    memory: Option<(u64, Permit)>,
+    /// The permit of the next function on a thread pool.
+    next_function: Option<Permit>,
+}
+
+#[derive(Default)]
+struct WakeSignal(Notify);
+
+impl Wake for WakeSignal {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+impl Ticket {
+    pub(super) fn new(
+        admission: Arc<Admission>,
+        number: u64,
+        tenant: u64,
+        kind: RequestKind,
+        deadline: Instant,
+    ) -> Self {
+        Self { admission, number, tenant, kind, deadline, state: Mutex::default() }
+    }
+
+    /// Returns the ticket inside [`Self::run_handler`]. Background work has none.
+    pub fn get_current() -> Option<Arc<Self>> {
+        CURRENT_TICKET.try_with(Arc::clone).ok()
+    }
+
+    /// Returns the time at which a read is abandoned.
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Acquires `amount` from `queue` as a new request.
+    pub async fn acquire_permit(
+        &self,
+        queue: &Arc<FairQueue>,
+        amount: u64,
+    ) -> Result<Permit, Overloaded> {
+        self.acquire_with_burst(queue, amount, Duration::ZERO).await
+    }
+
+    /// Acquires `amount` from `queue` in the order of arrival. The caller bounds the wait.
+    pub async fn acquire_in_order(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
+        let mut permit = self.enqueue_started(queue, amount);
+        permit.wait_for_grant().await;
+        permit
+    }
+
+    /// Raises the request's memory to `byte_count`, before it reads the disk or the store.
+    pub async fn reserve_miss_memory(&self, byte_count: u64) -> Result<(), Overloaded> {
+        self.reserve_memory(byte_count.max(CACHE_MISS_BYTES_MIN), CACHE_MISS_BURST_TIMEOUT).await
+    }
+
+    /// Raises the request's memory to `byte_count`, before it builds a large result.
+    pub async fn reserve_result_memory(&self, byte_count: u64) -> Result<(), Overloaded> {
+        self.reserve_memory(byte_count, Duration::ZERO).await
+    }
+
+    /// Reserves a thread for the foreground function that follows at once. Without this call, a
+    /// function is part of started work, which is never refused.
+    pub async fn reserve_thread(&self) -> Result<(), Overloaded> {
+        let permit = self.acquire_permit(self.get_function_queue(), 1).await?;
+        self.state.lock().next_function = Some(permit);
+        Ok(())
+    }
+
+    /// Runs `handler` in its tenant's turn, and charges its polls and foreground functions.
+    ///
+    /// A poll waits for the ready tasks while it holds its permit. That moves the backlog from the
+    /// executor, which is neither fair nor bounded, to the queue.
+    pub async fn run_handler<F: Future>(
+        self: &Arc<Self>,
+        handler: F,
+    ) -> Result<F::Output, Overloaded> {
+        let Admission { runtime, read_polls, write_functions, .. } = &*self.admission;
+        let is_read = self.kind == RequestKind::Read;
+        let queue = if is_read { read_polls } else { write_functions };
+        let mut permit = Some(self.acquire_permit(queue, 1).await?);
+        let mut handler = pin!(CURRENT_TICKET.scope(self.clone(), handler));
+        let signal = Arc::<WakeSignal>::default();
+        let waker = Waker::from(signal.clone());
+        self.admission.charge_time(self.kind, self.tenant, REQUEST_OVERHEAD);
+        loop {
+            if permit.is_some() {
+                runtime.0.yield_to_ready_tasks().await;
+            }
+            let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
+            if let Poll::Ready(output) = self.measure_function(poll) {
+                return Ok(output);
+            }
+            drop(permit.take());
+            signal.0.notified().await;
+            if is_read && self.is_heavy() {
+                permit = Some(self.acquire_in_order(queue, 1).await);
+            }
+        }
+    }
+
+    /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
+    /// its tenant is heavy or half of the foreground threads are taken.
+    pub(crate) async fn run_function<T: Send + 'static>(
+        self: Arc<Self>,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let queue = self.get_function_queue();
+        let reserved = self.state.lock().next_function.take();
+        let mut permit = reserved.unwrap_or_else(|| self.enqueue_started(queue, 1));
+        permit.wait_for_grant().await;
+        let Admission { runtime, config, .. } = &*self.admission.clone();
+        let is_throttled =
+            self.is_heavy() || queue.get_held_amount() > config.core_count.div_ceil(2) as u64;
+        let class = if is_throttled { BlockingClass::Throttled } else { BlockingClass::Foreground };
+        // The permit lasts as long as the function, even if this future is dropped meanwhile.
+        let measure = move || {
+            let _permit = permit;
+            self.measure_function(function)
+        };
+        runtime.run_on_pool(class, measure).await
+    }
+
+    async fn reserve_memory(
+        &self,
+        byte_count: u64,
+        burst_timeout: Duration,
+    ) -> Result<(), Overloaded> {
+        let queue = &self.admission.query_memory;
+        let previous = self.state.lock().memory.take();
+        let memory = match previous {
+            Some(memory) if memory.0 >= byte_count => memory,
+            // Waiting while holding memory could deadlock. The oldest request is granted first, so
+            // no newer one takes the released bytes.
+            Some(memory) => {
+                let mut permit = self.enqueue_started(queue, byte_count);
+                drop(memory);
+                permit.wait_for_grant().await;
+                (byte_count, permit)
+            }
+            None => (byte_count, self.acquire_with_burst(queue, byte_count, burst_timeout).await?),
+        };
+        self.state.lock().memory = Some(memory);
+        Ok(())
+    }
+
+    async fn acquire_with_burst(
+        &self,
+        queue: &Arc<FairQueue>,
+        amount: u64,
+        burst_timeout: Duration,
+    ) -> Result<Permit, Overloaded> {
+        let runtime = &self.admission.runtime;
+        let mut permit = queue.enqueue_request(runtime, self.tenant, amount, RequestPhase::New);
+        if permit.is_granted() {
+            return Ok(permit);
+        }
+        let (queued_at, queued_time) = (runtime.now(), self.state.lock().queued_time);
+        let timeout = QUEUE_TIMEOUT.saturating_sub(queued_time).max(STANDING_QUEUE_TIMEOUT);
+        let is_granted = permit.wait_with_timeout(runtime, timeout, burst_timeout).await;
+        if burst_timeout.is_zero() {
+            self.state.lock().queued_time += runtime.now() - queued_at;
+        }
+        is_granted.then_some(permit).ok_or(Overloaded { resource_name: queue.resource_name })
+    }
+
+    fn enqueue_started(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
+        let phase = RequestPhase::Started { ticket_number: self.number };
+        queue.enqueue_request(&self.admission.runtime, self.tenant, amount, phase)
+    }
+
+    fn get_function_queue(&self) -> &Arc<FairQueue> {
+        match self.kind {
+            RequestKind::Read => &self.admission.read_functions,
+            RequestKind::Write => &self.admission.write_functions,
+        }
+    }
+
+    fn is_heavy(&self) -> bool {
+        self.admission.get_load(self.kind, self.tenant) > self.admission.config.get_heavy_load()
+    }
+
+    fn measure_function<T>(&self, function: impl FnOnce() -> T) -> T {
+        let platform = &self.admission.runtime.0;
+        let start_time = platform.get_thread_cpu_time();
+        let output = function();
+        let duration = platform.get_thread_cpu_time().saturating_sub(start_time);
+        self.admission.charge_time(self.kind, self.tenant, duration);
+        output
+    }
+}

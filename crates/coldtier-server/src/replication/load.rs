@@ -1,0 +1,28 @@
+//! The load of a namespace's reads on this node, from which the need for replicas follows.
+
+use std::time::Duration;
+
+use coldtier_engine::NamespaceName;
+
+use crate::routing::Routing;
+
+/// From this wait for a core on, which is the objective of a warm query, another server is faster.
+const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+
+impl Routing {
+    /// Returns the cores that the reads of namespace `name` keep busy.
+    pub(crate) fn get_read_load(&self, name: &NamespaceName) -> f64 {
+        self.admission.get_read_load(name.compute_tenant())
+    }
+
+    /// Returns whether a new read of namespace `name` would wait long for a core.
+    pub(crate) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
+        self.admission.get_read_delay(name.compute_tenant()) > BACKLOG_DELAY
+    }
+
+    /// Returns whether the reads of namespace `name` use many cores, or would if they got them.
+    pub(crate) fn is_namespace_hot(&self, name: &NamespaceName) -> bool {
+        self.get_read_load(name) > self.admission.get_config().get_heavy_load()
+            || self.has_read_backlog(name)
+    }
+}
