@@ -80,7 +80,9 @@ impl Engine {
         let deadline = self.runtime.now() + self.config.query_timeout;
         let deadline =
             Ticket::get_current().map_or(deadline, |ticket| ticket.get_deadline().min(deadline));
-        create_context(name, RequestClass::Foreground, deadline)
+        let context = create_context(name, RequestClass::Foreground, deadline);
+        // As a tenant of their own, a namespace's queries cannot starve its commits.
+        RequestContext { tenant: !context.tenant, ..context }
     }
 }
 

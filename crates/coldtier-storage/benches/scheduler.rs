@@ -90,7 +90,7 @@ async fn run_scenario(
         latencies[latencies.len() / 2],
         latencies[latencies.len() * 99 / 100],
         metrics.get.request_count,
-        metrics.hedge_count,
+        metrics.count_hedges(),
         metrics.get.throttle_count,
     );
 }

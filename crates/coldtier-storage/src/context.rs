@@ -1,7 +1,7 @@
 //! The caller's class, tenant and deadline.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use coldtier_runtime::{BlockingClass, Instant};
 
@@ -17,6 +17,9 @@ pub enum RequestClass {
 }
 
 impl RequestClass {
+    /// All classes, in the order of their discriminants.
+    pub const ALL: [Self; 3] = [Self::Lease, Self::Foreground, Self::Bulk];
+
     /// Returns the pool that reads and writes cached blocks for this class.
     pub(crate) fn select_disk_pool(self) -> BlockingClass {
         if self == Self::Bulk { BlockingClass::BulkDisk } else { BlockingClass::Disk }
@@ -28,19 +31,18 @@ impl RequestClass {
 pub struct RequestContext {
     /// The scheduling class.
     pub class: RequestClass,
-    /// Queued requests are served in turn by tenant.
+    /// A tenant's queued requests delay its own further ones, and not those of others.
     pub tenant: u64,
     /// Every call returns by this instant.
     pub deadline: Instant,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
-    pub(crate) is_deferred: bool,
 }
 
 impl RequestContext {
     /// Creates a context with new counters.
     pub fn new(class: RequestClass, tenant: u64, deadline: Instant) -> Self {
-        Self { class, tenant, deadline, counters: Arc::default(), is_deferred: false }
+        Self { class, tenant, deadline, counters: Arc::default() }
     }
 }
 
@@ -51,6 +53,8 @@ pub struct RequestCounters {
     shared_read_count: AtomicU64,
     storage_bytes: AtomicU64,
     disk_bytes: AtomicU64,
+    has_success: AtomicBool,
+    pub(crate) first_request_at: OnceLock<Instant>,
 }
 
 impl RequestCounters {
@@ -77,6 +81,15 @@ impl RequestCounters {
     /// Returns the bytes read from the disk cache.
     pub fn get_disk_bytes(&self) -> u64 {
         self.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a refusal would waste a response of the store.
+    pub(crate) fn has_been_served(&self) -> bool {
+        self.has_success.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_success(&self) {
+        self.has_success.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn record_request(&self) {

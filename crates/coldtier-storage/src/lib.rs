@@ -23,12 +23,12 @@ pub use backend::{
     S3Credentials,
 };
 pub use cache::{
-    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, PipeReader, PipeWriter,
-    UploadSource, create_upload_pipe,
+    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, LoadPolicy, PipeReader,
+    PipeWriter, UploadSource, create_upload_pipe,
 };
 pub use context::{RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
-pub use metrics::{OperationMetrics, StorageMetrics};
+pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use scheduler::StorageConfig;
 pub use setup::{SetupError, StoreArgs};
 pub use storage::{GetOutcome, Storage, SwapOutcome};

@@ -1,7 +1,10 @@
 //! Counters of storage requests.
 
+use std::time::Duration;
+
 use serde::Serialize;
 
+use crate::RequestClass;
 use crate::backend::Operation;
 
 /// The totals of one operation since the start.
@@ -9,12 +12,31 @@ use crate::backend::Operation;
 pub struct OperationMetrics {
     /// Attempts sent, including retries and hedges.
     pub request_count: u64,
-    /// Body bytes sent and received by successful attempts.
+    /// Body bytes sent and received.
     pub byte_count: u64,
     /// Attempts that the store throttled.
     pub throttle_count: u64,
     /// Attempts that timed out, were not sent, were refused or met a server error.
     pub failure_count: u64,
+}
+
+/// The totals of one [`RequestClass`] since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ClassMetrics {
+    /// Attempts sent, including retries and hedges.
+    pub request_count: u64,
+    /// Body bytes sent and received.
+    pub byte_count: u64,
+    /// Attempts that followed a failed attempt.
+    pub retry_count: u64,
+    /// Attempts that duplicated a stalled read.
+    pub hedge_count: u64,
+    /// GETs that ended, each together with its hedges.
+    pub read_count: u64,
+    /// Those of them that were slower than their bucket's baseline allows.
+    pub late_read_count: u64,
+    /// Their total duration, without the time in queues.
+    pub read_duration: Duration,
 }
 
 /// A snapshot of the counters of a [`Storage`](crate::Storage).
@@ -30,10 +52,10 @@ pub struct StorageMetrics {
     pub copy: OperationMetrics,
     /// Listings.
     pub list: OperationMetrics,
-    /// Attempts that followed a failed attempt.
-    pub retry_count: u64,
-    /// Attempts that duplicated a slow read.
-    pub hedge_count: u64,
+    /// Indexed by [`RequestClass`].
+    pub classes: [ClassMetrics; RequestClass::ALL.len()],
+    /// The node's limit on the bytes of bulk reads in flight now.
+    pub bulk_window_bytes: u64,
     /// Requests that the scheduler refused because of overload.
     pub overload_count: u64,
     /// Requests in flight now.
@@ -43,6 +65,22 @@ pub struct StorageMetrics {
 }
 
 impl StorageMetrics {
+    /// Returns each class's name and totals.
+    pub fn list_classes(&self) -> [(&'static str, ClassMetrics); 3] {
+        let [lease, foreground, bulk] = self.classes;
+        [("lease", lease), ("foreground", foreground), ("bulk", bulk)]
+    }
+
+    /// Returns the retries of all classes.
+    pub fn count_retries(&self) -> u64 {
+        self.classes.iter().map(|totals| totals.retry_count).sum()
+    }
+
+    /// Returns the hedges of all classes.
+    pub fn count_hedges(&self) -> u64 {
+        self.classes.iter().map(|totals| totals.hedge_count).sum()
+    }
+
     /// Returns each operation's name and totals.
     pub fn list_operations(&self) -> [(&'static str, OperationMetrics); 5] {
         let Self { get, put, delete, copy, list, .. } = *self;

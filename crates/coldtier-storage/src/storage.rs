@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
 
-use crate::backend::{Operation, PutCondition, Response};
-use crate::scheduler::{Pressure, ReadStatus, Scheduler, WaitingQuery};
+use crate::backend::{BodySink, Operation, PutCondition, Response};
+use crate::scheduler::Scheduler;
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
     StorageMetrics,
@@ -89,7 +89,8 @@ impl Storage {
         key: &str,
         context: &RequestContext,
     ) -> Result<bool, StorageError> {
-        match self.get_range(key, 0..1, context, &ReadStatus::default()).await {
+        let operation = Operation::Get { range: Some(0..1), if_none_match: None };
+        match self.execute(key, operation, context).await {
             Err(StorageError::NotFound { .. }) => Ok(false),
             result => result.map(|_| true),
         }
@@ -105,11 +106,7 @@ impl Storage {
         context: &RequestContext,
     ) -> SwapOutcome {
         let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
-        match self
-            .scheduler
-            .execute(key, Operation::Put { body, condition }, context, &ReadStatus::default())
-            .await
-        {
+        match self.scheduler.execute(key, Operation::Put { body, condition }, context, None).await {
             Ok(Response::Stored(etag)) => SwapOutcome::Committed(etag),
             Ok(_) => SwapOutcome::Unknown(StorageError::from_unexpected_response(key)),
             Err(BackendError::NotFound | BackendError::PreconditionFailed) => SwapOutcome::Rejected,
@@ -148,10 +145,7 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<(), StorageError> {
         let operation = Operation::Copy { source_key: source_key.to_owned() };
-        let result = self
-            .scheduler
-            .execute(destination_key, operation, context, &ReadStatus::default())
-            .await;
+        let result = self.scheduler.execute(destination_key, operation, context, None).await;
         result.map(drop).map_err(|error| StorageError::from_backend(source_key, error))
     }
 
@@ -190,20 +184,17 @@ impl Storage {
         self.scheduler.get_metrics()
     }
 
-    /// Returns the stored bytes in `range`, and the length of the whole object.
-    pub(crate) async fn get_range(
+    /// Passes the stored bytes in `range` of an immutable object to `sink`.
+    pub(crate) async fn stream_range(
         &self,
         key: &str,
         range: Range<u64>,
         context: &RequestContext,
-        status: &ReadStatus,
-    ) -> Result<(Bytes, u64), StorageError> {
+        sink: Arc<dyn BodySink>,
+    ) -> Result<(), StorageError> {
         let operation = Operation::Get { range: Some(range), if_none_match: None };
-        match self.scheduler.execute(key, operation, context, status).await {
-            Ok(Response::Object { bytes, object_length, .. }) => Ok((bytes, object_length)),
-            Ok(_) => Err(StorageError::from_unexpected_response(key)),
-            Err(error) => Err(StorageError::from_backend(key, error)),
-        }
+        let result = self.scheduler.execute(key, operation, context, Some(sink)).await;
+        result.map(drop).map_err(|error| StorageError::from_backend(key, error))
     }
 
     pub(crate) async fn execute(
@@ -212,21 +203,15 @@ impl Storage {
         operation: Operation,
         context: &RequestContext,
     ) -> Result<Response, StorageError> {
-        let result = self.scheduler.execute(key, operation, context, &ReadStatus::default()).await;
+        let result = self.scheduler.execute(key, operation, context, None).await;
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 
-    /// Returns which resources are scarce for reads of `key` now.
-    pub(crate) fn get_pressure(&self, key: &str) -> Pressure {
-        self.scheduler.get_pressure(key)
-    }
-
-    /// Records that a query waits for promoted reads of `key`, which gives them more bandwidth.
-    pub(crate) fn register_waiting_query(&self, key: &str) -> WaitingQuery<'_> {
-        self.scheduler.register_waiting_query(key)
+    pub(crate) fn get_scheduler(&self) -> &Scheduler {
+        &self.scheduler
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {
-        self.scheduler.get_runtime()
+        &self.scheduler.runtime
     }
 }

@@ -11,7 +11,7 @@ use coldtier_index::plan::{
     CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
 };
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
-use coldtier_storage::{CachedObject, RequestContext};
+use coldtier_storage::{CachedObject, LoadPolicy, RequestContext};
 use futures::future::{poll_immediate, try_join_all};
 
 use crate::head::HeadSegment;
@@ -86,21 +86,20 @@ impl Engine {
         }
     }
 
-    /// Prefetches after a cache miss, unless this node only stands in for the owner.
-    pub(crate) fn prefetch_after_miss(
+    /// Tells the cache's loader that `executor` is about to use its `segments`. A node that only
+    /// stands in for the owner expects no further use.
+    pub(crate) fn record_segment_use(
         &self,
         namespace: &Namespace,
         segments: &[HeadSegment],
         executor: &Executor,
     ) {
-        if executor.round_trip_count == 0
-            || self.ownership.get_confirmed_period(namespace.slot).is_none()
-        {
-            return;
-        }
+        let is_owner = self.ownership.get_confirmed_period(namespace.slot).is_some();
+        let policy = if is_owner { LoadPolicy::Speculative } else { LoadPolicy::OnReuse };
         for segment in segments {
-            if let Some((_, object)) = self.open_object(&namespace.name, segment) {
-                object.prefetch_after_miss(&segment.live.segment.get_prefetch_ranges());
+            if let Some(name) = segment.get_name() {
+                let ranges = segment.live.segment.get_prefetch_ranges();
+                executor.objects.0[&name].record_use(&ranges, policy);
             }
         }
     }

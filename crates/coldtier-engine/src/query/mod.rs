@@ -45,6 +45,7 @@ impl Engine {
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_executor(name, &contents.segments, &context, pool);
+            self.record_segment_use(&namespace, &contents.segments, &executor);
             let create_future = |reader| {
                 let (snapshot, request) = (contents.create_snapshot(), request.clone());
                 async move { query::execute_query(&snapshot, &reader, &request).await }
@@ -54,7 +55,6 @@ impl Engine {
 
             let error = match result {
                 Ok(response) => {
-                    self.prefetch_after_miss(&namespace, &contents.segments, &executor);
                     self.upgrade_after_query(&namespace, &contents.segments);
                     return Ok(QueryOutcome {
                         response,

@@ -137,9 +137,6 @@ impl WorkingSet<'_> {
                 entry.loaded_bytes = object.length;
             }
             is_loaded &= entry.advance_load(&object, step_bytes);
-            if entry.loaded_bytes + step_bytes >= object.length {
-                entry.cached.prefetch_after_miss(&object.prefetch_ranges);
-            }
         }
         let now = self.engine.runtime.now();
         self.entries.retain(|&name, entry| {

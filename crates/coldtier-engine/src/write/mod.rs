@@ -231,11 +231,11 @@ impl PreparedWrite {
         let is_edit = self.get_kind() == WriteKind::Edit;
         let pool = if is_edit { BlockingClass::Foreground } else { BlockingClass::BulkDisk };
         let mut executor = engine.create_executor(&namespace.name, segments, context, Some(pool));
+        engine.record_segment_use(namespace, segments, &executor);
         let resolution = executor
             .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
             .await
             .map_err(|error| self.convert_index_error(error))?;
-        engine.prefetch_after_miss(namespace, segments, &executor);
         Ok(resolution)
     }
 }

@@ -85,7 +85,7 @@ async fn missing_segment_is_an_error_that_names_it() {
         key: key.clone(),
         operation: Operation::Delete,
         class: RequestClass::Foreground,
-        observer: None,
+        sink: None,
     };
     node.store.objects.apply_request(request).unwrap();
     let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();

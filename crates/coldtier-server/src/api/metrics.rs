@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldtier_engine::ReadStatistics;
-use coldtier_storage::{OperationMetrics, StorageMetrics};
+use coldtier_storage::{ClassMetrics, OperationMetrics, StorageMetrics};
 use http::StatusCode;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -107,6 +107,7 @@ pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
 
     let storage = api.storage.get_metrics();
     register_storage_operations(&mut registry, &storage);
+    register_storage_classes(&mut registry, &storage);
     let samples = list_storage_metrics(&storage).into_iter().chain(list_cache_metrics(api));
     for Metric { name, help, value, is_counter } in samples.chain(api.node.list_metrics()) {
         match is_counter {
@@ -133,14 +134,33 @@ fn register_storage_operations(registry: &mut Registry, storage: &StorageMetrics
     register("storage_failures", "Failed storage requests", |totals| totals.failure_count);
 }
 
+fn register_storage_classes(registry: &mut Registry, storage: &StorageMetrics) {
+    let registry = registry.sub_registry_with_prefix("storage_class");
+    let mut register = |name, help, get_total: fn(ClassMetrics) -> f64| {
+        let family = Family::<Label, Counter<f64>>::default();
+        for (class, totals) in storage.list_classes() {
+            family.get_or_create(&[("class", class)]).inc_by(get_total(totals));
+        }
+        registry.register::<&str, &str>(name, help, family);
+    };
+    register("requests", "Requests to object storage", |totals| totals.request_count as f64);
+    register("bytes", "Bytes to and from object storage", |totals| totals.byte_count as f64);
+    register("hedges", "Duplicates of stalled reads", |totals| totals.hedge_count as f64);
+    register("reads", "Finished reads", |totals| totals.read_count as f64);
+    register("late_reads", "Reads that indicated congestion", |totals| {
+        totals.late_read_count as f64
+    });
+    register("read_seconds", "Duration of reads", |totals| totals.read_duration.as_secs_f64());
+}
+
 fn list_storage_metrics(storage: &StorageMetrics) -> Vec<Metric> {
     let write_count =
         storage.put.request_count + storage.copy.request_count + storage.list.request_count;
     let dollars = storage.get.request_count as f64 * READ_REQUEST_DOLLARS
         + write_count as f64 * WRITE_REQUEST_DOLLARS;
     let counters = [
-        ("storage_retries", "Storage requests that followed a failure", storage.retry_count),
-        ("storage_hedges", "Storage requests that duplicated a slow read", storage.hedge_count),
+        ("storage_retries", "Storage requests that followed a failure", storage.count_retries()),
+        ("storage_hedges", "Storage requests that duplicated a slow read", storage.count_hedges()),
         ("storage_overloads", "Storage requests that the node refused", storage.overload_count),
     ];
     let gauges = [
@@ -149,6 +169,7 @@ fn list_storage_metrics(storage: &StorageMetrics) -> Vec<Metric> {
             "Storage requests in flight",
             storage.in_flight_request_count,
         ),
+        ("storage_bulk_window_bytes", "Limit on bulk reads in flight", storage.bulk_window_bytes),
         ("storage_queued_requests", "Storage requests in the queue", storage.queued_request_count),
     ];
     let mut samples = create_samples(&counters, &gauges);

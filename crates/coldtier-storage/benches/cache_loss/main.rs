@@ -131,7 +131,10 @@ const OVERLOADED_300: Scenario = Scenario {
 const SCENARIOS: [(&str, Scenario); 20] = [
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
-    ("scaled-3-throttled", Scenario { is_throttled: true, ..SCALED }),
+    (
+        "scaled-3-throttled",
+        Scenario { is_throttled: true, duration: PRODUCTION.duration, ..SCALED },
+    ),
     ("scaled-3-slow", Scenario { node_bandwidth: 60, ..SCALED }),
     ("cluster-30-throttled", Scenario { is_throttled: true, ..SCALED_30 }),
     ("cluster-30-slow-throttled", Scenario { is_throttled: true, node_bandwidth: 60, ..SCALED_30 }),
@@ -252,8 +255,13 @@ async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
 /// Returns the numbers of GETs, of 503s, of hedges and timeouts, and of bytes.
 fn sum_counts(nodes: &[Arc<Node>]) -> [u64; 4] {
     let list_counts = |node: &Arc<Node>| {
-        let StorageMetrics { get, hedge_count, .. } = node.storage.get_metrics();
-        [get.request_count, get.throttle_count, hedge_count + get.failure_count, get.byte_count]
+        let metrics @ StorageMetrics { get, .. } = node.storage.get_metrics();
+        [
+            get.request_count,
+            get.throttle_count,
+            metrics.count_hedges() + get.failure_count,
+            get.byte_count,
+        ]
     };
     std::array::from_fn(|index| nodes.iter().map(|node| list_counts(node)[index]).sum())
 }

@@ -111,12 +111,12 @@ impl Backend for Path {
         let contents = &self.store.contents[size_index.or(Err(BackendError::NotFound))?];
         let (bytes, object_length) = (contents.slice(range), contents.len() as u64);
         let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
-        let observer = request.observer.as_deref();
-        observer.inspect(|observer| observer.record_progress(0));
+        let sink = request.sink.unwrap();
+        sink.start_body(bytes.len() as u64, object_length);
         for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
             time = self.transfer_bytes(unit.len() as u64, time).await;
-            observer.inspect(|observer| observer.record_progress(unit.len() as u64));
+            sink.write_part(unit);
         }
-        Ok(Response::Object { bytes, etag: ETag::new("1".to_owned()), object_length })
+        Ok(Response::Object { bytes: Bytes::new(), etag: ETag::new("1".to_owned()), object_length })
     }
 }

@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use coldtier_runtime::Runtime;
-use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage, StorageError};
+use coldtier_storage::{
+    BlockCache, LoadPolicy, RequestClass, RequestContext, Storage, StorageError,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -70,7 +72,7 @@ impl Namespace {
         }
     }
 
-    /// Reads what the engine reads for one query, and prefetches after a miss as the engine does.
+    /// Reads what the engine reads for one query.
     pub(crate) async fn execute_query(&self, mut random: SmallRng) -> Result<(), StorageError> {
         let (node, head) = self.replicas.choose(&mut random).unwrap();
         let Node { runtime, storage, cache } = &**node;
@@ -82,15 +84,15 @@ impl Namespace {
             return Ok(());
         }
         let object = cache.open(&key, self.size.get_segment_length());
+        if self.is_prefetched {
+            let [rows, _, codes] = self.size.list_sections();
+            object.record_use(&[rows.end..codes.end, rows], LoadPolicy::Speculative);
+        }
         for mut ranges in generate_rounds(self.size, &mut random) {
             // Sampling single bytes avoids copying the contents of cached ranges.
             let is_missing = |offset| object.get_range(offset..offset + 1).is_none();
             ranges.retain(|range| range.clone().step_by(SAMPLE_STRIDE).any(is_missing));
             object.fetch_ranges(&ranges, &context).await?;
-        }
-        if self.is_prefetched && context.counters.count_storage_waits() > 0 {
-            let [rows, _, codes] = self.size.list_sections();
-            object.prefetch_after_miss(&[rows.end..codes.end, rows]);
         }
         Ok(())
     }

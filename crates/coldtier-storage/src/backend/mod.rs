@@ -53,15 +53,17 @@ impl fmt::Display for ETag {
     }
 }
 
-/// Follows a response while it arrives.
-pub trait ProgressObserver: Send + Sync {
-    /// Records the arrival of the headers, with a `byte_count` of 0, or of a part of the body.
-    fn record_progress(&self, byte_count: u64);
+/// Consumes the body of a response while it arrives.
+pub trait BodySink: Send + Sync {
+    /// Records that the headers announce `body_length` bytes of an object of `object_length` bytes.
+    fn start_body(&self, body_length: u64, object_length: u64);
+    /// Consumes the next bytes of the body.
+    fn write_part(&self, part: &[u8]);
 }
 
-impl fmt::Debug for dyn ProgressObserver {
+impl fmt::Debug for dyn BodySink {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("ProgressObserver")
+        formatter.write_str("BodySink")
     }
 }
 
@@ -74,8 +76,8 @@ pub struct Request {
     pub operation: Operation,
     /// Selects the connection pool.
     pub class: RequestClass,
-    /// A backend that streams the response of a GET reports to it.
-    pub observer: Option<Arc<dyn ProgressObserver>>,
+    /// A backend may stream the body of a GET into it, and then returns an empty one.
+    pub sink: Option<Arc<dyn BodySink>>,
 }
 
 /// The action of a [`Request`].

@@ -108,6 +108,10 @@ pub(super) fn get_length(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
 
+pub(super) fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(get_length).sum()
+}
+
 /// Returns whether `range` overlaps one of the sorted and disjoint `ranges`.
 pub(super) fn overlaps_any(ranges: &[Range<u64>], range: &Range<u64>) -> bool {
     let index = ranges.partition_point(|other| other.end <= range.start);

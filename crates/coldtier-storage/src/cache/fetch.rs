@@ -2,64 +2,46 @@
 
 use std::ops::Range;
 use std::slice;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::Instant;
-use futures::future::{FutureExt, join_all, try_join_all};
-use parking_lot::Mutex;
+use futures::future::{join_all, try_join_all};
 
 use super::CachedObject;
-use super::demand::{ChunkGrid, LoadCost};
 use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
 use super::pages::{Block, align_range};
-use super::planner::{CostModel, plan_foreground_reads};
-use super::shared_read::{Fill, PendingRead, PendingReads, ReadKind, SharedRead};
-use crate::scheduler::{Pressure, ReadStage};
+use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_foreground_reads};
+use super::shared_read::{Fill, ReadKind, SharedRead};
 use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
-/// A foreground miss on an object up to this size reads all of it, in one GET.
-const WHOLE_OBJECT_LENGTH: u64 = 1_350_000;
-/// An object up to this size is never read in chunks.
-const SMALL_OBJECT_LENGTH: u64 = 5 << 20;
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
-/// Beyond this many pending reads of one object, ranges arrive no sooner than chunks.
-const PENDING_READS_MAX: usize = 256;
-/// Without congestion, a round waits this long for its chunks. It then reads its own ranges too,
-/// if one of them has received nothing meanwhile.
-const CHUNK_WAIT: Duration = Duration::from_millis(300);
 /// After this time the store is faster than a stalled disk.
 const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The GETs that one round waits for.
 struct RoundReads {
-    kind: ReadKind,
-    own: Vec<PendingRead>,
-    joined: Vec<PendingRead>,
+    own: Vec<SharedRead>,
+    joined: Vec<SharedRead>,
 }
 
 impl RoundReads {
-    /// Returns the blocks that overlap `ranges`, and the error of a joined GET that failed.
+    /// Adds the blocks that overlap `ranges` to `blocks`. Returns the error of a joined GET, if any.
     async fn collect_blocks(
         self,
         ranges: &[Range<u64>],
-        context: &RequestContext,
-    ) -> Result<(Vec<Block>, Option<StorageError>), StorageError> {
-        context.counters.record_shared_reads(self.joined.len() as u64);
-        let [own, joined] = [self.own, self.joined].map(|reads| {
-            reads
-                .into_iter()
-                .map(|pending| wait_for_blocks(pending.read, ranges))
-                .collect::<Vec<_>>()
-        });
-        let (own, joined) =
-            futures::try_join!(try_join_all(own), async { Ok(join_all(joined).await) })?;
+        blocks: &mut Vec<Block>,
+    ) -> Result<Option<StorageError>, StorageError> {
+        let wait = |read| wait_for_blocks(read, ranges);
+        let own = try_join_all(self.own.into_iter().map(wait));
+        let joined = join_all(self.joined.into_iter().map(wait));
+        let (own, joined) = futures::try_join!(own, async { Ok(joined.await) })?;
         let joined_error = joined.iter().find_map(|result| result.as_ref().err().cloned());
-        Ok((own.into_iter().chain(joined.into_iter().flatten()).flatten().collect(), joined_error))
+        blocks.extend(own.into_iter().chain(joined.into_iter().flatten()).flatten());
+        Ok(joined_error)
     }
 }
 
@@ -86,41 +68,13 @@ impl CachedObject {
         Ok(ranges.iter().map(get_bytes).collect())
     }
 
-    /// Returns the parts of `ranges` that no tier holds and none of `pending` is reading.
-    pub(super) fn find_missing(
-        &self,
-        ranges: &[Range<u64>],
-        pending: &PendingReads,
-    ) -> Vec<Range<u64>> {
-        let missing = pending.index_reads(ReadKind::Chunk, ranges).subtract_from(ranges, |_, _| {});
-        let missing = self.object.extents.read().subtract_from(&missing, |_, _| {});
+    /// Returns the parts of `ranges` that no tier holds.
+    pub(super) fn find_missing(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let missing = self.object.extents.read().subtract_from(ranges, |_, _| {});
         match &self.tiers.disk {
             Some(disk) => disk.find_missing(self.object.id, missing),
             None => missing,
         }
-    }
-
-    /// Charges a chunk read to the fill budget.
-    pub(super) fn record_fill(&self, range: &Range<u64>) {
-        let now = self.tiers.storage.get_runtime().now();
-        self.tiers.fill_budget.spend_bytes(get_length(range), now);
-    }
-
-    /// Returns whether reading all of the object is cheaper than serving its misses one by one.
-    pub(super) fn is_hot(&self, pressure: Pressure, pending: &PendingReads) -> bool {
-        let (storage, length) = (&self.tiers.storage, self.object.get_length());
-        let now = storage.get_runtime().now();
-        let pending_bytes = pending.sum_promoted_bytes();
-        let cost = LoadCost {
-            pending_bytes,
-            byte_count: length,
-            // Pending chunks have been charged to the budget.
-            evicts_active_data: pending_bytes == 0
-                && !self.tiers.fill_budget.can_afford(length, now),
-        };
-        length <= self.tiers.get_fill_limits().total_bytes
-            && (self.object.demand.lock().is_hot(cost, pressure, now)
-                || pending.count_later_reads() > PENDING_READS_MAX)
     }
 
     /// Returns blocks that cover `ranges`, which are sorted, disjoint and page-aligned.
@@ -137,15 +91,15 @@ impl CachedObject {
         if missing.is_empty() {
             return Ok(blocks);
         }
-        self.object.prefetch.lock().record_miss();
         if context.class == RequestClass::Bulk {
             let reads = CostModel::BULK.plan_reads(&missing).into_iter();
-            let reads =
-                reads.map(|range| self.spawn_read(range, Fill::Nothing, &token, context).read);
+            let reads = reads.map(|range| self.read_in_bulk_window(range, context));
             blocks.extend(try_join_all(reads).await?.into_iter().flatten());
             return Ok(blocks);
         }
-        if let Err(error) = self.load_from_store(&missing, &token, context, &mut blocks).await {
+        let result = self.load_from_store(&missing, &token, context, &mut blocks).await;
+        self.record_miss();
+        if let Err(error) = result {
             // A disk that exceeded `DISK_READ_TIMEOUT` is now the only source.
             let load = self.load_from_disk(missing, context.deadline, &token, context, &mut blocks);
             if !load.await.is_empty() {
@@ -153,6 +107,17 @@ impl CachedObject {
             }
         }
         Ok(blocks)
+    }
+
+    /// Reads `range` for a bulk caller, which does not fill the cache.
+    async fn read_in_bulk_window(
+        &self,
+        range: Range<u64>,
+        context: &RequestContext,
+    ) -> Result<Vec<Block>, StorageError> {
+        let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
+        let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
+        self.read_from_store(range, context).await
     }
 
     /// Adds `ranges` to `blocks`.
@@ -166,7 +131,7 @@ impl CachedObject {
         if self.run_round(ranges, token, context, blocks).await?.is_none() {
             return Ok(());
         }
-        // A joined GET may have failed only because of its initiator's deadline or admission.
+        // A joined GET may have failed only because of its initiator's deadline, or a refusal of it.
         let missing = index_blocks(blocks.clone()).subtract_from(ranges, |_, _| {});
         self.run_round(&missing, token, context, blocks).await?.map_or(Ok(()), Err)
     }
@@ -180,41 +145,20 @@ impl CachedObject {
         context: &RequestContext,
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
-        let round = self.start_round(ranges, ReadKind::Chunk, token, context, blocks);
-        let storage = &self.tiers.storage;
-        let waiting = (round.kind == ReadKind::Chunk)
-            .then(|| storage.register_waiting_query(&self.object.key));
-        let reads = round.own.iter().chain(&round.joined);
-        let stages: Vec<_> = reads.map(|pending| pending.status.stage.clone()).collect();
-        let read_own_ranges = async {
-            self.wait_for_fallback(&stages).await;
-            let round = self.start_round(ranges, ReadKind::Later, token, context, blocks);
-            round.collect_blocks(ranges, context).await
-        };
-        let (round_blocks, joined_error) = tokio::select! {
-            biased;
-            result = round.collect_blocks(ranges, context) => result?,
-            Ok(result) = read_own_ranges, if waiting.is_some() => result,
-        };
-        blocks.extend(round_blocks);
-        Ok(joined_error)
-    }
-
-    /// Completes when a round that waits for chunks would get its own ranges sooner.
-    async fn wait_for_fallback(&self, chunk_stages: &[Arc<Mutex<ReadStage>>]) {
-        let (storage, key) = (&self.tiers.storage, &self.object.key);
-        let is_congested = || storage.get_pressure(key).bandwidth.is_congested;
-        let mut is_due = is_congested();
-        let has_capacity = || {
-            let Pressure { is_bucket_throttled, bandwidth, .. } = storage.get_pressure(key);
-            let max_count = (PENDING_READS_MAX as f64 * bandwidth.rate_ratio.powi(2)) as usize;
-            !is_bucket_throttled && self.object.pending_reads.lock().count_later_reads() < max_count
-        };
-        while !is_due || !has_capacity() {
-            let start = storage.get_runtime().now();
-            storage.get_runtime().sleep(CHUNK_WAIT).await;
-            is_due = is_congested()
-                || chunk_stages.iter().any(|stage| stage.lock().is_idle_since(start));
+        let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
+        let mut is_throttled = scheduler.is_throttled(key);
+        loop {
+            let round = self.start_round(ranges, is_throttled, token, context, blocks);
+            tokio::select! {
+                biased;
+                result = round.collect_blocks(ranges, blocks) => return result,
+                // A joined bulk read does not fail early by itself.
+                error = scheduler.wait_for_outage(key) => {
+                    return Err(StorageError::from_backend(key, error));
+                }
+                // The unfinished GETs are cancelled, and replaced by fewer and longer ones.
+                () = scheduler.wait_for_throttling(key), if !is_throttled => is_throttled = true,
+            }
         }
     }
 
@@ -244,78 +188,46 @@ impl CachedObject {
     fn start_round(
         &self,
         ranges: &[Range<u64>],
-        max_kind: ReadKind,
+        is_throttled: bool,
         token: &FillToken,
         context: &RequestContext,
         blocks: &mut Vec<Block>,
     ) -> RoundReads {
-        let pressure = self.tiers.storage.get_pressure(&self.object.key);
+        let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
+        let is_resident = self.is_resident();
+        let kind = if is_throttled { ReadKind::ThrottledRound } else { ReadKind::Round };
         let mut pending = self.object.pending_reads.lock();
-        let mut ranges = ranges.to_vec();
-        if self.object.get_length() <= WHOLE_OBJECT_LENGTH {
-            ranges.extend(
-                self.find_missing(slice::from_ref(&(0..self.object.get_length())), &pending),
-            );
-            ranges = normalize_ranges(ranges);
-        }
-        let now = self.tiers.storage.get_runtime().now();
-        let has_demand = context.class == RequestClass::Foreground
-            && self.object.get_length() > SMALL_OBJECT_LENGTH;
-        let is_later =
-            has_demand && !self.object.demand.lock().register_query(context, pressure, now);
-        let mut kind = if is_later { ReadKind::Later } else { ReadKind::Urgent };
-        let context = &RequestContext { is_deferred: is_later, ..context.clone() };
-        let (missing, mut joined) = join_reads(&pending, kind, &ranges);
+        let pending_count = pending.count_reads(..ReadKind::Load);
+        let grid = UnitGrid::select(length, pending_count, is_throttled, is_resident);
+        let last_kind = if grid.is_some() { ReadKind::Load } else { kind };
+        let (missing, joined) = pending.join_reads(ranges, kind..=last_kind);
+        context.counters.record_shared_reads(joined.len() as u64);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
-        let mut reads = plan_foreground_reads(&missing, pressure.is_throttled);
-        if has_demand {
-            self.object.demand.lock().record_requests(reads.len(), now);
-        }
-        if is_later && max_kind == ReadKind::Chunk && self.is_hot(pressure, &pending) {
-            kind = ReadKind::Chunk;
-            let (mut missing, joined_chunks) = join_reads(&pending, kind, &missing);
-            joined_chunks.iter().for_each(PendingRead::promote_read);
-            joined.extend(joined_chunks);
-            let grid = ChunkGrid::new(self.object.get_length(), pressure);
-            missing.extend(self.find_missing(&grid.align_ranges(&missing), &pending));
-            reads = grid.plan_reads(&normalize_ranges(missing));
-            // One chunk holds the index, which every query needs before it can ask for rows.
-            if reads.len() == 1 && !pressure.is_bucket_throttled {
-                reads = CostModel::BULK.plan_reads(&reads);
+        let reads = match grid {
+            None => plan_foreground_reads(&missing, is_throttled),
+            Some(grid) => {
+                let units =
+                    self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);
+                grid.plan_reads(&normalize_ranges([missing, units].concat()))
             }
-        }
-        let start_read = |range| {
-            let read = self.spawn_read(range, Fill::MemoryAndDisk, token, context);
-            if kind == ReadKind::Chunk {
-                read.promote_read();
-                // The object keeps loading if its queries stop waiting.
-                self.tiers.storage.get_runtime().spawn(read.read.clone().map(drop));
-                self.record_fill(&read.range);
-            }
-            pending.register_read(&read, kind);
+        };
+        // On a busy node, scattered ranges would be overwritten on disk before their next use.
+        let is_for_disk =
+            length <= READ_LENGTH_MAX || grid.is_some() || is_resident || !scheduler.is_busy();
+        let fill = if is_for_disk { Fill::MemoryAndDisk } else { Fill::Memory };
+        let spawn_read = |range: Range<u64>| {
+            let read = self.spawn_read(range.clone(), fill, token, context);
+            pending.register_read(range, kind, &read);
             read
         };
-        RoundReads { kind, own: reads.into_iter().map(start_read).collect(), joined }
+        RoundReads { own: reads.into_iter().map(spawn_read).collect(), joined }
     }
 
     fn build_timeout_error(&self) -> StorageError {
         let error = BackendError::Unknown("no response before the deadline".into());
         StorageError::from_backend(&self.object.key, error)
     }
-}
-
-/// Returns the parts of `ranges` that no pending read covers, and the reads that cover the others.
-fn join_reads(
-    pending: &PendingReads,
-    kind: ReadKind,
-    ranges: &[Range<u64>],
-) -> (Vec<Range<u64>>, Vec<PendingRead>) {
-    let reads = pending.index_reads(kind, ranges);
-    let mut joined = Vec::new();
-    let missing = reads.subtract_from(ranges, |_, extent| joined.push(&extent.value));
-    joined.dedup_by_key(|pending| pending.range.start);
-    (missing, joined.into_iter().cloned().collect())
 }
 
 /// Returns the blocks of `read` that overlap `ranges`, which are sorted and disjoint. Holding whole

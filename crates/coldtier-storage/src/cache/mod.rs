@@ -2,17 +2,15 @@
 //!
 //! Keys are never reused, so cached bytes are never stale. The design is in `journal/cache.md`.
 
-mod demand;
 mod disk;
 mod extent_map;
 mod fetch;
-mod fill_budget;
+mod loader;
 mod memory;
 mod object;
 mod pages;
 mod pipe;
 mod planner;
-mod prefetch;
 mod shared_read;
 mod upload;
 
@@ -27,11 +25,11 @@ use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 
 use self::disk::DiskCache;
-use self::fill_budget::FillBudget;
+pub use self::loader::LoadPolicy;
+use self::loader::{Loader, ResidentSet};
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id, get_directory_hash};
 pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};
-use self::prefetch::Prefetcher;
 use crate::{Storage, StorageError};
 
 /// The capacities of a [`BlockCache`].
@@ -95,8 +93,7 @@ struct Tiers {
     memory: MemoryCache,
     disk: Option<Arc<DiskCache>>,
     objects: ObjectRegistry,
-    prefetcher: Prefetcher,
-    fill_budget: FillBudget,
+    loader: Loader,
 }
 
 /// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
@@ -119,7 +116,7 @@ impl BlockCache {
     /// Creates a cache and recovers the disk cache's index, which blocks. An unusable disk cache is
     /// logged and left out.
     pub fn new(storage: Storage, config: CacheConfig) -> Self {
-        let disk = config.disk.and_then(|config| {
+        let mut disk = config.disk.and_then(|config| {
             let directory = config.directory.display();
             DiskCache::open(&config, storage.get_runtime().clone())
                 .inspect_err(
@@ -128,13 +125,16 @@ impl BlockCache {
                 .ok()
         });
         let disk_capacity = disk.as_ref().map_or(0, DiskCache::get_capacity);
+        // The rest of the disk takes uploads and the ranges of other objects.
+        let resident_capacity = (config.memory_capacity / 2).max(disk_capacity / 8 * 7);
+        let residents = Arc::new(ResidentSet::new(resident_capacity));
+        disk.iter_mut().for_each(|disk| disk.residents = residents.clone());
         let tiers = Tiers {
             storage,
             memory: MemoryCache::new(config.memory_capacity),
             disk: disk.map(Arc::new),
             objects: ObjectRegistry::default(),
-            prefetcher: Prefetcher::new(),
-            fill_budget: FillBudget::new(config.memory_capacity.max(disk_capacity)),
+            loader: Loader::new(residents),
         };
         Self { tiers: Arc::new(tiers) }
     }
@@ -176,6 +176,7 @@ impl BlockCache {
     }
 
     fn remove_object(&self, id: u128) {
+        self.tiers.loader.remove_object(id);
         if let Some(object) = self.tiers.objects.find(id) {
             object.invalidate();
             self.tiers.memory.remove_object(&object);
@@ -185,8 +186,9 @@ impl BlockCache {
         }
     }
 
-    /// Drops the bytes of `key` from the memory tier, unless that is the only tier.
+    /// Stops loading and retaining `key`, and drops its bytes from memory unless that is the only tier.
     pub fn evict_from_memory(&self, key: &str) {
+        self.tiers.loader.remove_object(compute_object_id(key));
         if self.tiers.disk.is_some()
             && let Some(object) = self.tiers.objects.find(compute_object_id(key))
         {
@@ -197,9 +199,11 @@ impl BlockCache {
     /// Drops all cached bytes, in memory and on disk, and stops all prefetches. Reads that began
     /// earlier complete, but do not fill the cache.
     pub async fn clear(&self) {
-        self.tiers.objects.list().iter().for_each(|object| object.invalidate());
+        for object in self.tiers.objects.list() {
+            object.invalidate();
+            self.tiers.loader.remove_object(object.id);
+        }
         self.tiers.memory.clear();
-        self.tiers.fill_budget.refill_all();
         if let Some(disk) = self.tiers.disk.clone() {
             let runtime = self.tiers.storage.get_runtime();
             runtime.run_blocking(BlockingClass::Disk, move || disk.clear()).await;
@@ -218,12 +222,11 @@ impl BlockCache {
 
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> CacheMetrics {
-        CacheMetrics {
-            memory_bytes: self.tiers.memory.get_used_bytes(),
-            prefetch_bytes: self.tiers.prefetcher.get_loaded_bytes(),
-            active_prefetch_count: self.tiers.prefetcher.count_active(),
-            ..self.tiers.disk.as_ref().map(|disk| disk.get_metrics()).unwrap_or_default()
-        }
+        let disk = self.tiers.disk.as_ref();
+        let mut metrics = disk.map(|disk| disk.get_metrics()).unwrap_or_default();
+        metrics.memory_bytes = self.tiers.memory.get_used_bytes();
+        self.tiers.loader.add_metrics(&mut metrics);
+        metrics
     }
 }
 

@@ -1,5 +1,6 @@
 //! The state that all handles of one object share.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -7,11 +8,13 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::demand::Demand;
 use super::extent_map::ExtentMap;
+use super::loader::Demand;
 use super::memory::MemoryEntry;
-use super::prefetch::PrefetchState;
 use super::shared_read::PendingReads;
+
+/// Two minutes of a node's queries if each is cold, in about 4 MB.
+const RECENT_OBJECT_COUNT: usize = 8192;
 
 pub(super) struct Object {
     pub(super) key: String,
@@ -22,7 +25,6 @@ pub(super) struct Object {
     /// Acquired before `extents`, `demand` and the disk's index.
     pub(super) pending_reads: Mutex<PendingReads>,
     pub(super) demand: Mutex<Demand>,
-    pub(super) prefetch: Mutex<PrefetchState>,
     generation: AtomicU64,
 }
 
@@ -52,10 +54,9 @@ impl Object {
         self.length.store(length, Ordering::Release);
     }
 
-    /// Revokes all fill tokens, cancels the prefetch and stops sharing reads in flight.
+    /// Revokes all fill tokens, forgets the demand and stops sharing reads in flight.
     pub(super) fn invalidate(&self) {
         self.generation.fetch_add(1, Ordering::SeqCst);
-        *self.prefetch.lock() = PrefetchState::default();
         *self.pending_reads.lock() = PendingReads::default();
         *self.demand.lock() = Demand::default();
     }
@@ -74,14 +75,18 @@ pub(super) fn get_directory_hash(object_id: u128) -> u64 {
     (object_id >> (u128::BITS - DIRECTORY_HASH_BITS)) as u64
 }
 
-/// Finds the objects that have a handle or bytes in memory.
+/// Finds the objects that have a handle or bytes in memory, or were opened recently.
 #[derive(Default)]
-pub(super) struct ObjectRegistry(Mutex<FxHashMap<u128, Weak<Object>>>);
+pub(super) struct ObjectRegistry {
+    objects: Mutex<FxHashMap<u128, Weak<Object>>>,
+    /// Keeps the demand of an object after its bytes were evicted.
+    recent_objects: Mutex<VecDeque<Arc<Object>>>,
+}
 
 impl ObjectRegistry {
     pub(super) fn open(&self, key: &str, length: u64) -> Arc<Object> {
         let id = compute_object_id(key);
-        let mut objects = self.0.lock();
+        let mut objects = self.objects.lock();
         if let Some(object) = objects.get(&id).and_then(Weak::upgrade) {
             return object;
         }
@@ -98,18 +103,20 @@ impl ObjectRegistry {
             extents: RwLock::default(),
             pending_reads: Mutex::default(),
             demand: Mutex::default(),
-            prefetch: Mutex::default(),
             generation: AtomicU64::new(0),
         });
         objects.insert(id, Arc::downgrade(&object));
+        let mut recent_objects = self.recent_objects.lock();
+        recent_objects.truncate(RECENT_OBJECT_COUNT - 1);
+        recent_objects.push_front(object.clone());
         object
     }
 
     pub(super) fn find(&self, id: u128) -> Option<Arc<Object>> {
-        self.0.lock().get(&id)?.upgrade()
+        self.objects.lock().get(&id)?.upgrade()
     }
 
     pub(super) fn list(&self) -> Vec<Arc<Object>> {
-        self.0.lock().values().filter_map(Weak::upgrade).collect()
+        self.objects.lock().values().filter_map(Weak::upgrade).collect()
     }
 }

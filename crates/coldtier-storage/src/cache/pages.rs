@@ -8,6 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
+use super::extent_map::get_length;
+
 pub(super) const PAGE_SIZE: u64 = 4096;
 const CHECKSUM_SIZE: u64 = 8;
 const FORMAT_VERSION: u8 = 1;
@@ -79,25 +81,77 @@ impl PageCodec {
     }
 
     /// Verifies the pages of the page-aligned `range`. The error is the first invalid page's offset.
-    pub(super) fn decode(self, range: Range<u64>, mut encoded: &[u8]) -> Result<Vec<Block>, u64> {
-        let decode_block = |block: Range<u64>| {
-            let mut bytes = Vec::with_capacity((block.end - block.start) as usize);
-            for Range { start, end } in split_at_multiples(block.clone(), PAGE_SIZE) {
-                let page = encoded.split_off(..(end - start) as usize).ok_or(start)?;
-                let checksum = encoded.split_off(..CHECKSUM_SIZE as usize).ok_or(start)?;
-                if checksum != self.compute_checksum(page, start) {
-                    return Err(start);
-                }
-                bytes.extend_from_slice(page);
-            }
-            Ok(Block { start: block.start, bytes: bytes.into() })
-        };
-        split_at_multiples(range, BLOCK_SIZE).map(decode_block).collect()
+    pub(super) fn decode(self, range: Range<u64>, encoded: &[u8]) -> Result<Vec<Block>, u64> {
+        let mut decoder = self.create_decoder(range);
+        decoder.decode_part(encoded);
+        decoder.take_blocks()
+    }
+
+    /// Returns a decoder of the page-aligned `range`.
+    pub(super) fn create_decoder(self, range: Range<u64>) -> PageDecoder {
+        let (blocks, block, split_page) = Default::default();
+        PageDecoder { codec: self, remaining: range, blocks, block, split_page, has_failed: false }
     }
 
     fn compute_checksum(self, page: &[u8], offset: u64) -> [u8; CHECKSUM_SIZE as usize] {
         // Unlike `xxhash_rust`, this implementation selects AVX2 at run time.
         XxHash3_64::oneshot_with_seed(self.seed ^ offset, page).to_le_bytes()
+    }
+}
+
+/// Verifies pages that arrive in parts of any length.
+pub(super) struct PageDecoder {
+    codec: PageCodec,
+    /// The logical bytes that are not verified yet.
+    remaining: Range<u64>,
+    blocks: Vec<Block>,
+    /// The verified pages of the next block.
+    block: Vec<u8>,
+    /// The start of an encoded page whose end has not arrived.
+    split_page: Vec<u8>,
+    has_failed: bool,
+}
+
+impl PageDecoder {
+    /// Ignores everything after the last page or an invalid one.
+    pub(super) fn decode_part(&mut self, mut part: &[u8]) {
+        while !self.has_failed && !self.remaining.is_empty() {
+            let page_length = PAGE_SIZE.min(get_length(&self.remaining)) + CHECKSUM_SIZE;
+            let Some(rest) = part.split_off(..page_length as usize - self.split_page.len()) else {
+                return self.split_page.extend_from_slice(part);
+            };
+            if self.split_page.is_empty() {
+                self.decode_page(rest);
+            } else {
+                let page = [&std::mem::take(&mut self.split_page), rest].concat();
+                self.decode_page(&page);
+            }
+        }
+    }
+
+    /// Returns all blocks, or the offset of the first page that is invalid or missing.
+    pub(super) fn take_blocks(&mut self) -> Result<Vec<Block>, u64> {
+        match self.remaining.is_empty() {
+            true => Ok(std::mem::take(&mut self.blocks)),
+            false => Err(self.remaining.start),
+        }
+    }
+
+    fn decode_page(&mut self, encoded: &[u8]) {
+        let (page, checksum) = encoded.split_at(encoded.len() - CHECKSUM_SIZE as usize);
+        let Range { start, end } = self.remaining;
+        self.has_failed = checksum != self.codec.compute_checksum(page, start);
+        if self.has_failed {
+            return;
+        }
+        let block_end = end.min((start + 1).next_multiple_of(BLOCK_SIZE));
+        self.block.reserve_exact((block_end - start) as usize);
+        self.block.extend_from_slice(page);
+        self.remaining.start += page.len() as u64;
+        if self.remaining.start == block_end {
+            let bytes = Bytes::from(std::mem::take(&mut self.block));
+            self.blocks.push(Block { start: block_end - bytes.len() as u64, bytes });
+        }
     }
 }
 

@@ -3,10 +3,10 @@
 //! A round lasts as long as its longest GET, so that length is bounded. Within the bound, the plan
 //! minimizes `bytes + request_cost * requests`. See `journal/read-planner.md`.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use super::extent_map::get_length;
-use super::pages::PAGE_SIZE;
+use super::extent_map::{get_length, normalize_ranges, sum_lengths};
+use super::pages::{PAGE_SIZE, split_at_multiples};
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
@@ -17,15 +17,18 @@ const ROUND_REQUEST_COUNT: u64 = 16;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
 /// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
-pub(super) const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
+const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
 /// Transfer takes about as long as the first byte.
 pub(super) const READ_LENGTH_MAX: u64 = 8 << 20;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
 const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
+/// The pending GETs at which an object is read in units: as many as it has units, but more than a
+/// burst of eight queries has. An object of more units takes a link of 10 Gbit/s over 300 ms.
+const UNIT_READ_THRESHOLDS: RangeInclusive<u64> = 96..=256;
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
 pub(super) fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
-    let even_length = ranges.iter().map(get_length).sum::<u64>() / ROUND_REQUEST_COUNT;
+    let even_length = sum_lengths(ranges) / ROUND_REQUEST_COUNT;
     let plan_with_cost = |request_cost: u64| {
         let length =
             even_length.max(request_cost * 3 / 2).clamp(FOREGROUND_READ_LENGTH, READ_LENGTH_MAX);
@@ -91,6 +94,53 @@ impl CostModel {
         let part_length = get_length(range).div_ceil(part_count).next_multiple_of(PAGE_SIZE);
         let starts = range.clone().step_by(part_length as usize);
         starts.map(move |start| start..range.end.min(start + part_length))
+    }
+}
+
+/// Divides an object into units of one GET. Rounds that read whole units share all their GETs, so
+/// the object costs one request a unit at any query rate.
+#[derive(Clone, Copy)]
+pub(super) struct UnitGrid {
+    unit_length: u64,
+    object_length: u64,
+}
+
+impl UnitGrid {
+    /// Returns a grid if all units together take fewer requests than ranges would: if the object has
+    /// one unit, if it has as many GETs pending, or if it is being loaded under throttling.
+    pub(super) fn select(
+        object_length: u64,
+        pending_count: usize,
+        is_throttled: bool,
+        is_resident: bool,
+    ) -> Option<Self> {
+        let unit_length = if is_throttled { READ_LENGTH_MAX } else { FOREGROUND_READ_LENGTH };
+        let (unit_count, pending_count) =
+            (object_length.div_ceil(unit_length), pending_count as u64);
+        let is_cheaper = match is_throttled {
+            true => is_resident || pending_count >= unit_count,
+            false => pending_count >= unit_count.max(*UNIT_READ_THRESHOLDS.start()),
+        };
+        (unit_count == 1 || (is_cheaper && unit_count <= *UNIT_READ_THRESHOLDS.end()))
+            .then_some(Self { unit_length, object_length })
+    }
+
+    /// Returns the union of the units that overlap `ranges`.
+    pub(super) fn align_ranges(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let align = |range: &Range<u64>| {
+            let end = range.end.next_multiple_of(self.unit_length).min(self.object_length);
+            range.start / self.unit_length * self.unit_length..end
+        };
+        normalize_ranges(ranges.iter().map(align).collect())
+    }
+
+    /// Returns one GET for each unit that overlaps `ranges`, which are sorted and disjoint.
+    pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let split = |range: &Range<u64>| split_at_multiples(range.clone(), self.unit_length);
+        let parts = Vec::from_iter(ranges.iter().flat_map(split));
+        let get_unit = |part: &Range<u64>| part.start / self.unit_length;
+        let units = parts.chunk_by(|left, right| get_unit(left) == get_unit(right));
+        units.map(|parts| parts[0].start..parts[parts.len() - 1].end).collect()
     }
 }
 

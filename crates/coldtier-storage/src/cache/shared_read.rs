@@ -1,38 +1,25 @@
 //! GETs of an object that several callers may wait for.
 
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use coldtier_runtime::TaskClass;
 use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
+use parking_lot::Mutex;
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, get_length, overlaps_any};
+use super::extent_map::{ExtentMap, overlaps_any};
 use super::object::FillToken;
-use super::pages::{Block, PageCodec, compute_encoded_length};
-use crate::scheduler::ReadStatus;
+use super::pages::{Block, PageCodec, PageDecoder, compute_encoded_length};
+use crate::backend::BodySink;
 use crate::{BackendError, RequestContext, StorageError};
 
 /// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
 const VERIFY_ATTEMPTS_MAX: u32 = 3;
-/// Verifying more takes over a millisecond, which would stall an executor thread.
-const INLINE_VERIFY_LENGTH_MAX: u64 = 2 << 20;
 
 type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
 /// A GET in a task of its own, which is cancelled when its last waiter is.
 pub(super) type SharedRead = Shared<ReadHandle>;
-
-/// The purpose of a GET. A round waits only for GETs of its own kind or an earlier one.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum ReadKind {
-    /// The ranges of an object's first query or of a commit, which congestion never delays.
-    Urgent,
-    /// The ranges of a query that arrives while the object is still being loaded.
-    Later,
-    /// The missing part of a chunk. Only the queries of a hot object wait for it.
-    Chunk,
-}
 
 /// The tiers that a GET fills.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,77 +29,82 @@ pub(super) enum Fill {
     MemoryAndDisk,
 }
 
-/// A GET that is queued or in flight.
-#[derive(Clone)]
-pub(super) struct PendingRead {
-    pub(super) range: Range<u64>,
-    pub(super) read: SharedRead,
-    pub(super) status: Arc<ReadStatus>,
+/// The purpose of a GET, from the fewest bytes per request to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReadKind {
+    /// A foreground read at the usual request cost.
+    Round,
+    /// A foreground read that was planned under throttling.
+    ThrottledRound,
+    Load,
 }
 
-impl PendingRead {
-    /// Tells the scheduler that a query waits for this chunk.
-    pub(super) fn promote_read(&self) {
-        // An error means that another waiter has done so.
-        let _ = self.status.promotion.set(());
-    }
-}
-
-struct Entry {
+struct PendingRead {
     range: Range<u64>,
-    read: WeakShared<ReadHandle>,
-    status: Arc<ReadStatus>,
     kind: ReadKind,
+    read: WeakShared<ReadHandle>,
 }
 
 /// The GETs of one object that have a waiter.
 #[derive(Default)]
-pub(super) struct PendingReads(Vec<Entry>);
+pub(super) struct PendingReads(Vec<PendingRead>);
 
 impl PendingReads {
-    pub(super) fn register_read(&mut self, pending: &PendingRead, kind: ReadKind) {
-        let (range, status) = (pending.range.clone(), pending.status.clone());
-        let read = pending.read.downgrade();
-        self.0.extend(read.map(|read| Entry { range, read, status, kind }));
+    pub(super) fn register_read(&mut self, range: Range<u64>, kind: ReadKind, read: &SharedRead) {
+        self.0.extend(read.downgrade().map(|read| PendingRead { range, kind, read }));
     }
 
-    /// Returns the reads that overlap the sorted and disjoint `ranges`, that have not failed, and
-    /// that a read of `kind` may wait for.
-    pub(super) fn index_reads(
+    /// Returns the parts of the sorted and disjoint `ranges` that no read of one of `kinds`
+    /// covers, and the reads that cover the others.
+    pub(super) fn join_reads(
         &self,
-        kind: ReadKind,
         ranges: &[Range<u64>],
-    ) -> ExtentMap<PendingRead> {
+        kinds: impl RangeBounds<ReadKind>,
+    ) -> (Vec<Range<u64>>, Vec<SharedRead>) {
         let mut reads = ExtentMap::default();
-        for entry in &self.0 {
-            if entry.kind <= kind
-                && overlaps_any(ranges, &entry.range)
-                && let Some(read) = entry.read.upgrade()
+        for pending in &self.0 {
+            if kinds.contains(&pending.kind)
+                && overlaps_any(ranges, &pending.range)
+                && let Some(read) = pending.read.upgrade()
                 && read.peek().is_none_or(Result::is_ok)
             {
-                let (range, status) = (entry.range.clone(), entry.status.clone());
-                reads.insert(range.clone(), PendingRead { range, read, status });
+                reads.insert(pending.range.clone(), read);
             }
         }
-        reads
+        let mut joined = Vec::new();
+        let missing = reads.subtract_from(ranges, |_, extent| joined.push(extent));
+        joined.dedup_by_key(|extent| extent.range.start);
+        (missing, joined.into_iter().map(|extent| extent.value.clone()).collect())
     }
 
-    pub(super) fn count_later_reads(&self) -> usize {
-        self.0.iter().filter(|entry| entry.kind == ReadKind::Later).count()
-    }
-
-    pub(super) fn sum_promoted_bytes(&self) -> u64 {
-        let is_promoted =
-            |entry: &&Entry| entry.kind == ReadKind::Chunk && entry.status.promotion.initialized();
-        self.0.iter().filter(is_promoted).map(|entry| get_length(&entry.range)).sum()
+    pub(super) fn count_reads(&mut self, kinds: impl RangeBounds<ReadKind>) -> usize {
+        self.remove_finished();
+        self.0.iter().filter(|pending| kinds.contains(&pending.kind)).count()
     }
 
     pub(super) fn remove_finished(&mut self) {
-        // A running task and each `PendingRead` hold the status.
-        self.0.retain(|entry| Arc::strong_count(&entry.status) > 1);
+        self.0.retain(|pending| pending.read.upgrade().is_some());
         if self.0.is_empty() {
             self.0.shrink_to_fit();
         }
+    }
+}
+
+/// Verifies a response as it arrives, and copies each byte once: into its block.
+struct BlockSink(Mutex<SinkState>);
+
+struct SinkState {
+    decoder: PageDecoder,
+    object_length: u64,
+}
+
+impl BodySink for BlockSink {
+    fn start_body(&self, _body_length: u64, object_length: u64) {
+        self.0.lock().object_length = object_length;
+    }
+
+    fn write_part(&self, part: &[u8]) {
+        self.0.lock().decoder.decode_part(part);
     }
 }
 
@@ -124,12 +116,10 @@ impl CachedObject {
         fill: Fill,
         token: &FillToken,
         context: &RequestContext,
-    ) -> PendingRead {
-        let status = Arc::new(ReadStatus::default());
+    ) -> SharedRead {
         let (handle, token, context) = (self.clone(), token.clone(), context.clone());
-        let (read_range, read_status) = (range.clone(), status.clone());
         let read = async move {
-            let blocks = handle.read_from_store(read_range, &context, &read_status).await?;
+            let blocks = handle.read_from_store(range, &context).await?;
             if fill != Fill::Nothing {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
@@ -138,8 +128,7 @@ impl CachedObject {
             }
             Ok(blocks)
         };
-        let read = self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared();
-        PendingRead { range, read, status }
+        self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared()
     }
 
     /// Reads and verifies the page-aligned `range` with one GET, bypassing the cache.
@@ -147,39 +136,39 @@ impl CachedObject {
         &self,
         range: Range<u64>,
         context: &RequestContext,
-        status: &ReadStatus,
     ) -> Result<Vec<Block>, StorageError> {
-        let (storage, key) = (&self.tiers.storage, &self.object.key);
-        let stored_length = compute_encoded_length(self.object.get_length());
-        let stored_range = compute_encoded_length(range.start)..compute_encoded_length(range.end);
-        let is_inline = get_length(&range) <= INLINE_VERIFY_LENGTH_MAX;
-        let mut attempt_count = 0;
-        loop {
-            let (encoded, object_length) =
-                match storage.get_range(key, stored_range.clone(), context, status).await {
-                    // The object is truncated, which the decoder reports.
-                    Err(StorageError::Unavailable {
-                        source: BackendError::RangeNotSatisfiable,
-                        ..
-                    }) => (Bytes::new(), 0),
-                    result => result?,
-                };
-            let Range { start, end } = range;
-            let decode = move || {
-                let blocks = PageCodec::for_store().decode(start..end, &encoded)?;
-                // Valid pages in an object of another length belong to another object.
-                if object_length == stored_length { Ok(blocks) } else { Err(start) }
-            };
-            let decoded = if is_inline {
-                decode()
-            } else {
-                storage.get_runtime().run_blocking(context.class.select_disk_pool(), decode).await
-            };
-            attempt_count += 1;
-            if decoded.is_ok() || attempt_count == VERIFY_ATTEMPTS_MAX {
-                return decoded
-                    .map_err(|offset| StorageError::Corrupt { key: key.clone(), offset });
+        for _ in 1..VERIFY_ATTEMPTS_MAX {
+            match self.read_pages(range.clone(), context).await {
+                Err(StorageError::Corrupt { .. }) => {}
+                result => return result,
             }
+        }
+        self.read_pages(range, context).await
+    }
+
+    async fn read_pages(
+        &self,
+        range: Range<u64>,
+        context: &RequestContext,
+    ) -> Result<Vec<Block>, StorageError> {
+        let (key, start) = (&self.object.key, range.start);
+        let stored_range = compute_encoded_length(start)..compute_encoded_length(range.end);
+        let decoder = PageCodec::for_store().create_decoder(range);
+        let sink = Arc::new(BlockSink(SinkState { decoder, object_length: 0 }.into()));
+        match self.tiers.storage.stream_range(key, stored_range, context, sink.clone()).await {
+            // The object is truncated, which the decoder reports.
+            Err(StorageError::Unavailable {
+                source: BackendError::RangeNotSatisfiable, ..
+            }) => {}
+            result => result?,
+        }
+        let (mut state, build_error) =
+            (sink.0.lock(), |offset| StorageError::Corrupt { key: key.clone(), offset });
+        let blocks = state.decoder.take_blocks().map_err(build_error)?;
+        // Valid pages in an object of another length belong to another object.
+        match state.object_length == compute_encoded_length(self.object.get_length()) {
+            true => Ok(blocks),
+            false => Err(build_error(start)),
         }
     }
 }

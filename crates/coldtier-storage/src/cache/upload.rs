@@ -10,11 +10,10 @@ use futures::future::{Ready, ready};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 
 use super::object::FillToken;
-use super::pages::{BLOCK_SIZE, Block, PageCodec, compute_encoded_length, split_at_multiples};
+use super::pages::{BLOCK_SIZE, Block, PageCodec, split_at_multiples};
 use super::pipe::{Part, PipeReader};
 use super::{BlockCache, CachedObject, UploadSource};
 use crate::backend::{BULK_BODY_LENGTH_MIN, Operation, PutCondition, Response};
-use crate::scheduler::ReadStatus;
 use crate::{BackendError, ETag, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
@@ -111,7 +110,7 @@ impl BlockCache {
                     if range.is_empty() {
                         return Ok(Vec::new());
                     }
-                    source.read_from_store(range, context, &ReadStatus::default()).await
+                    source.read_from_store(range, context).await
                 };
                 create_upload(CacheFill::Skip).write_ranges(length, read_part).await
             }
@@ -216,13 +215,13 @@ impl Upload<'_> {
             .await
         {
             // An earlier attempt whose response was lost may have completed the upload.
-            Err(StorageError::NotFound { .. }) => {
-                let (storage, end) =
-                    (&self.destination.tiers.storage, compute_encoded_length(length));
+            Err(error @ StorageError::NotFound { .. }) => {
+                let storage = &self.destination.tiers.storage;
                 storage
-                    .get_range(self.get_key(), end - 1..end, self.context, &ReadStatus::default())
-                    .await
-                    .map(drop)
+                    .contains_object(self.get_key(), self.context)
+                    .await?
+                    .then_some(())
+                    .ok_or(error)
             }
             result => result.map(drop),
         }

@@ -1,68 +1,75 @@
-//! A queue that serves tenants in turn.
+//! A queue that serves the oldest caller first, and isolates tenants as Virtual Clock does (Zhang,
+//! 1990). Queries that have started thus finish, instead of all advancing until they time out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
-/// Identifies a queued item. Deadlines, then sequence numbers, order the items of one tenant.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ticket {
+use crate::{RequestClass, RequestContext};
+
+/// Each queued item of a tenant defers its next one by this much, so a backlog precedes other tenants
+/// with at most 100 requests a second.
+const TENANT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Determines the position of an item.
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
     tenant: u64,
-    deadline: Instant,
-    sequence: u64,
+    started_at: Instant,
 }
 
-/// Round robin between tenants, earliest deadline first within each.
+impl Caller {
+    /// A bulk caller may run for hours, so it gains nothing by its age.
+    pub(super) fn new(context: &RequestContext, now: Instant) -> Self {
+        let first_request_at = *context.counters.first_request_at.get_or_init(|| now);
+        let started_at = if context.class == RequestClass::Bulk { now } else { first_request_at };
+        Self { tenant: context.tenant, started_at }
+    }
+}
+
+/// Identifies and orders a queued item.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket {
+    virtual_time: Instant,
+    sequence: u64,
+    tenant: u64,
+}
+
 pub(super) struct FairQueue<T> {
     items: BTreeMap<Ticket, T>,
-    tenant_lengths: BTreeMap<u64, usize>,
-    last_served_tenant: u64,
+    tenant_lengths: BTreeMap<u64, u32>,
     next_sequence: u64,
 }
 
 impl<T> FairQueue<T> {
     pub(super) fn new() -> Self {
-        Self {
-            items: BTreeMap::new(),
-            tenant_lengths: BTreeMap::new(),
-            last_served_tenant: 0,
-            next_sequence: 0,
-        }
+        Self { items: BTreeMap::new(), tenant_lengths: BTreeMap::new(), next_sequence: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
         self.items.len()
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
-        self.items.values()
+    /// Returns the numbers of items of `tenant`, and of other tenants that have one.
+    pub(super) fn count_items(&self, tenant: u64) -> (u64, u64) {
+        let own_count = self.tenant_lengths.get(&tenant).map_or(0, |&length| length.into());
+        (own_count, self.tenant_lengths.len() as u64 - own_count.min(1))
     }
 
-    /// Returns whether `tenant` may add an item. Beyond `capacity`, only tenants below half an
-    /// equal share may, up to twice the capacity, so one tenant's backlog does not refuse others.
-    pub(super) fn has_capacity(&self, tenant: u64, capacity: usize) -> bool {
-        let tenant_length = self.tenant_lengths.get(&tenant).copied().unwrap_or(0);
-        self.len() < capacity
-            || (self.len() < 2 * capacity
-                && 2 * tenant_length * self.tenant_lengths.len() < capacity)
-    }
-
-    pub(super) fn push(&mut self, tenant: u64, deadline: Instant, item: T) -> Ticket {
-        let ticket = Ticket { tenant, deadline, sequence: self.next_sequence };
+    pub(super) fn push(&mut self, Caller { tenant, started_at }: Caller, item: T) -> Ticket {
+        let tenant_length = self.tenant_lengths.entry(tenant).or_default();
+        let virtual_time = started_at + TENANT_INTERVAL * *tenant_length;
+        let ticket = Ticket { virtual_time, sequence: self.next_sequence, tenant };
+        *tenant_length += 1;
         self.next_sequence += 1;
-        *self.tenant_lengths.entry(tenant).or_default() += 1;
         self.items.insert(ticket, item);
         ticket
     }
 
     /// Removes the next item if `is_ready` accepts it.
     pub(super) fn pop_if(&mut self, is_ready: impl FnOnce(&T) -> bool) -> Option<T> {
-        let tenant = self.last_served_tenant.wrapping_add(1);
-        let first = Ticket { tenant, deadline: Instant::from_origin(Duration::ZERO), sequence: 0 };
-        let next = self.items.range(first..).next().or(self.items.first_key_value());
-        let (&ticket, _) = next.filter(|(_, item)| is_ready(item))?;
-        self.last_served_tenant = ticket.tenant;
+        let (&ticket, _) = self.items.first_key_value().filter(|(_, item)| is_ready(item))?;
         self.remove(ticket)
     }
 

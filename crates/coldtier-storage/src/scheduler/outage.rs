@@ -8,26 +8,25 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
-use super::Outcome;
+use super::policy;
 use crate::backend::{Operation, Request};
 use crate::{Backend, BackendError, RequestClass};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A read fails at this many consecutive checks that find a silence of `OUTAGE_THRESHOLD`: 1.4 s
+/// A read fails at this many consecutive checks that find no answer for `OUTAGE_THRESHOLD`: 1.4 s
 /// into an outage. The checks give each read 300 ms of its own, so a read succeeds as soon as the
 /// store is back, and after a pause of this process.
 const CHECK_COUNT: u32 = 3;
 const OUTAGE_THRESHOLD: Duration = Duration::from_millis(1150);
-/// A bucket that is silent for this long is probed, and again at this interval.
+/// A bucket that has not answered for this long is probed, and again at this interval.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// No object has this name, so a probe is answered by a 404 without a body.
 const PROBE_OBJECT_NAME: &str = "probe";
 
-/// A period in which requests to a bucket were waiting and none was answered.
-struct Silence {
+/// A period in which requests to the bucket were waiting and none was answered.
+struct UnansweredPeriod {
     started_at: Instant,
     observed_at: Instant,
     probe_due_at: Instant,
@@ -36,40 +35,33 @@ struct Silence {
 pub(super) struct OutageDetector {
     backend: Arc<dyn Backend>,
     runtime: Runtime,
-    /// By bucket index.
-    silences: Mutex<FxHashMap<usize, Silence>>,
+    period: Mutex<Option<UnansweredPeriod>>,
 }
 
 impl OutageDetector {
     pub(super) fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Arc<Self> {
-        Arc::new(Self { backend, runtime, silences: Mutex::default() })
+        Arc::new(Self { backend, runtime, period: Mutex::default() })
     }
 
-    pub(super) fn record_request(&self, key: &str) {
-        self.observe_silence(key, |_, _| ());
+    pub(super) fn record_request(&self) {
+        self.extend_period(|_, _| ());
     }
 
-    pub(super) fn record_outcome(&self, key: &str, outcome: &Outcome) {
-        if !matches!(outcome, Err(BackendError::NotSent(_) | BackendError::Unknown(_))) {
-            self.record_answer(self.backend.select_bucket(key));
-        }
+    pub(super) fn record_answer(&self) {
+        *self.period.lock() = None;
     }
 
-    pub(super) fn record_answer(&self, bucket_index: usize) {
-        self.silences.lock().remove(&bucket_index);
-    }
-
-    /// Completes when the bucket of `key` is unresponsive.
+    /// Completes when the bucket, which holds `key`, is unresponsive.
     pub(super) async fn wait_for_outage(self: &Arc<Self>, key: &str) -> BackendError {
         let mut failed_check_count = 0;
         loop {
             self.runtime.sleep(CHECK_INTERVAL).await;
-            let (duration, is_probe_due) = self.observe_silence(key, |silence, now| {
-                let is_probe_due = now >= silence.probe_due_at;
+            let (duration, is_probe_due) = self.extend_period(|period, now| {
+                let is_probe_due = now >= period.probe_due_at;
                 if is_probe_due {
-                    silence.probe_due_at = now + PROBE_INTERVAL;
+                    period.probe_due_at = now + PROBE_INTERVAL;
                 }
-                (now - silence.started_at, is_probe_due)
+                (now - period.started_at, is_probe_due)
             });
             if is_probe_due {
                 self.start_probe(key);
@@ -83,19 +75,16 @@ impl OutageDetector {
         }
     }
 
-    /// Records that a request for `key` is waiting, and passes its bucket's silence to `inspect`.
-    fn observe_silence<T>(&self, key: &str, inspect: impl FnOnce(&mut Silence, Instant) -> T) -> T {
-        let now = self.runtime.now();
-        let start_silence =
-            || Silence { started_at: now, observed_at: now, probe_due_at: now + PROBE_INTERVAL };
-        let mut silences = self.silences.lock();
-        let silence = silences.entry(self.backend.select_bucket(key)).or_insert_with(start_silence);
+    /// Records that a request is waiting, and passes the period and the time to `inspect`.
+    fn extend_period<T>(&self, inspect: impl FnOnce(&mut UnansweredPeriod, Instant) -> T) -> T {
+        let (mut period, now) = (self.period.lock(), self.runtime.now());
         // The bucket was idle or this process was paused, so nothing is known about the gap.
-        if now - silence.observed_at >= OUTAGE_THRESHOLD {
-            *silence = start_silence();
-        }
-        silence.observed_at = now;
-        inspect(silence, now)
+        period.take_if(|period| now - period.observed_at >= OUTAGE_THRESHOLD);
+        let (started_at, observed_at, probe_due_at) = (now, now, now + PROBE_INTERVAL);
+        let period =
+            period.get_or_insert(UnansweredPeriod { started_at, observed_at, probe_due_at });
+        period.observed_at = now;
+        inspect(period, now)
     }
 
     /// Sends a minimal read to the bucket of `key`. It bypasses the queues, which may be stalled.
@@ -103,17 +92,14 @@ impl OutageDetector {
         let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);
         let (detector, key) = (self.clone(), format!("{prefix}/{PROBE_OBJECT_NAME}"));
         let operation = Operation::Get { range: None, if_none_match: None };
-        let request = Request {
-            key: key.clone(),
-            operation,
-            class: RequestClass::Foreground,
-            observer: None,
-        };
+        let request = Request { key, operation, class: RequestClass::Foreground, sink: None };
         self.runtime.spawn(async move {
             let Self { backend, runtime, .. } = &*detector;
             let deadline = runtime.now() + PROBE_TIMEOUT;
-            if let Ok(outcome) = runtime.run_until(deadline, backend.execute(request)).await {
-                detector.record_outcome(&key, &outcome);
+            if let Ok(outcome) = runtime.run_until(deadline, backend.execute(request)).await
+                && outcome.err().is_none_or(|error| policy::is_answer(&error))
+            {
+                detector.record_answer();
             }
         });
     }

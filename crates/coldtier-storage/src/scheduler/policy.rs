@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::BackendError;
-use crate::backend::{Operation, PutCondition, Response};
+use crate::backend::{Operation, PutCondition};
+use crate::{BackendError, RequestClass};
 
 /// The assumed size of an object that is read whole: a head or the routing map.
 const WHOLE_OBJECT_BYTES: u64 = 384 << 10;
@@ -33,35 +33,38 @@ pub(super) fn estimate_bytes(operation: &Operation) -> u64 {
     match operation {
         Operation::Get { range: Some(range), .. } => range.end - range.start,
         Operation::Get { range: None, .. } => WHOLE_OBJECT_BYTES,
+        _ => count_sent_bytes(operation),
+    }
+}
+
+pub(super) fn count_sent_bytes(operation: &Operation) -> u64 {
+    match operation {
         Operation::Put { body, .. } | Operation::UploadPart { body, .. } => body.len() as u64,
         _ => 0,
     }
 }
 
-/// Returns the body size of a successful request and its response.
-pub(super) fn count_bytes(operation: &Operation, response: &Response) -> u64 {
-    match response {
-        Response::Object { bytes, .. } => bytes.len() as u64,
-        Response::Stored(_) => estimate_bytes(operation),
-        _ => 0,
-    }
+/// Returns whether `error` shows that the store is working.
+pub(super) fn is_answer(error: &BackendError) -> bool {
+    !matches!(error, BackendError::NotSent(_) | BackendError::Unknown(_))
 }
 
-/// Returns how long an attempt may receive nothing. It grows with `failure_count`, so a slow store
+/// Returns how long an attempt may receive nothing. It grows with `unanswered_count`, so a slow store
 /// still answers.
-pub(super) fn compute_timeout(operation: &Operation, failure_count: u32) -> Duration {
+pub(super) fn compute_timeout(operation: &Operation, unanswered_count: u32) -> Duration {
     let base = match operation {
         Operation::Get { .. } => READ_TIMEOUT,
         Operation::Copy { .. } | Operation::CompleteUpload { .. } => SERVER_SIDE_TIMEOUT,
         _ => WRITE_TIMEOUT,
     };
     let transfer = Duration::from_secs_f64(estimate_bytes(operation) as f64 / BYTES_PER_SECOND_MIN);
-    (base + transfer) * (1 << failure_count.min(3))
+    (base + transfer) * (1 << unanswered_count.min(3))
 }
 
 /// Returns the mean delay after `failure_count` failures, or `None` if `error` is final.
 pub(super) fn compute_backoff(
     operation: &Operation,
+    class: RequestClass,
     error: &BackendError,
     failure_count: u32,
 ) -> Option<Duration> {
@@ -79,8 +82,11 @@ pub(super) fn compute_backoff(
         }
         BackendError::Throttled => THROTTLED_ATTEMPTS_MAX,
     };
-    let max_backoff =
-        if *error == BackendError::Throttled { THROTTLED_BACKOFF_MAX } else { BACKOFF_MAX };
+    let max_backoff = match error {
+        BackendError::Throttled if class == RequestClass::Lease => INITIAL_BACKOFF,
+        BackendError::Throttled => THROTTLED_BACKOFF_MAX,
+        _ => BACKOFF_MAX,
+    };
     (failure_count < max_attempts)
         .then(|| max_backoff.min(INITIAL_BACKOFF * 2u32.saturating_pow(failure_count - 1)))
 }

@@ -1,83 +1,175 @@
-//! Follows the response of one attempt, for its timeout, congestion control and outage detection.
+//! Receives response bodies, and detects when they stall.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
-use super::{Call, ReadStage, Scheduler};
-use crate::backend::ProgressObserver;
+use super::BucketClient;
+use crate::backend::{BodySink, Operation, Response};
 
-/// A shorter body arrives together with its headers, so it says nothing about the transfer rate.
-const MEASURED_BYTES_MIN: u64 = 128 << 10;
-/// A rate is measured over this many bytes, because TCP delivers them in bursts.
-const SAMPLE_BYTES: u64 = 192 << 10;
-/// The time of each body that is attributed to TCP slow start and to scheduling on this node.
-const START_UP_TIME: Duration = Duration::from_millis(4);
-
-#[derive(Clone, Copy)]
-struct Progress {
-    last_part: Instant,
-    sample_start: Instant,
-    sample_bytes: u64,
+/// The state that all attempts of one request share.
+pub(super) struct Progress {
+    runtime: Runtime,
+    bucket: Arc<BucketClient>,
+    received_at: Mutex<Instant>,
+    received_bytes: AtomicU64,
+    /// Without one, each attempt collects a body of its own.
+    shared_body: Option<SharedBody>,
 }
 
+/// A range of an immutable object, which a retry or a hedge resumes.
+struct SharedBody {
+    sink: Arc<dyn BodySink>,
+    remaining: Mutex<Range<u64>>,
+}
+
+/// The response of one attempt.
 pub(super) struct Transfer {
-    scheduler: Arc<Scheduler>,
-    bucket_index: usize,
-    expected_bytes: u64,
-    pub(super) started_at: Instant,
-    progress: Mutex<Option<Progress>>,
-    stage: Arc<Mutex<ReadStage>>,
+    progress: Arc<Progress>,
+    sent_at: Instant,
+    received_at: Mutex<Instant>,
+    /// The offset in the object of the first byte of a shared body.
+    start_offset: u64,
+    body: Mutex<Body>,
 }
 
-impl Transfer {
-    pub(super) fn new(scheduler: Arc<Scheduler>, call: &Call) -> Arc<Self> {
+#[derive(Default)]
+struct Body {
+    started_at: Option<Instant>,
+    length: u64,
+    /// Empty if the body is shared.
+    bytes: Vec<u8>,
+}
+
+impl Progress {
+    pub(super) fn new(
+        runtime: &Runtime,
+        bucket: &Arc<BucketClient>,
+        operation: &Operation,
+        sink: Option<Arc<dyn BodySink>>,
+    ) -> Arc<Self> {
+        let shared_body = match (operation, sink) {
+            (Operation::Get { range: Some(range), .. }, Some(sink)) => {
+                Some(SharedBody { sink, remaining: range.clone().into() })
+            }
+            _ => None,
+        };
         Arc::new(Self {
-            started_at: scheduler.runtime.now(),
-            scheduler,
-            bucket_index: call.partition.bucket_index,
-            expected_bytes: call.expected_bytes,
-            progress: Mutex::default(),
-            stage: call.status.stage.clone(),
+            runtime: runtime.clone(),
+            bucket: bucket.clone(),
+            received_at: Mutex::default(),
+            received_bytes: AtomicU64::new(0),
+            shared_body,
         })
     }
 
-    /// Completes at `deadline`, or when nothing has arrived for `idle_timeout`.
-    pub(super) async fn wait_for_timeout(&self, idle_timeout: Duration, deadline: Instant) {
-        let runtime = &self.scheduler.runtime;
-        loop {
-            let active_at =
-                self.progress.lock().map_or(self.started_at, |progress| progress.last_part);
-            let expiry = deadline.min(active_at + idle_timeout);
-            if runtime.now() >= expiry {
-                return;
+    /// Returns the bytes that all attempts have received.
+    pub(super) fn count_received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Completes when no attempt has received anything for `get_duration()`, from the first poll on.
+    pub(super) async fn wait_for_stall(&self, get_duration: impl Fn() -> Duration) {
+        let start = self.runtime.now();
+        wait_for_expiry(&self.runtime, || start.max(*self.received_at.lock()) + get_duration())
+            .await;
+    }
+}
+
+impl Transfer {
+    /// Returns the sink of a new attempt, and `operation` without the bytes that have arrived.
+    pub(super) fn start(progress: &Arc<Progress>, operation: &Operation) -> (Arc<Self>, Operation) {
+        let range = progress.shared_body.as_ref().map(|body| {
+            let Range { start, end } = *body.remaining.lock();
+            // An attempt can fail after its last byte, and an empty range is invalid.
+            start.min(end - 1)..end
+        });
+        let sent_at = progress.runtime.now();
+        let transfer = Arc::new(Self {
+            progress: progress.clone(),
+            sent_at,
+            received_at: sent_at.into(),
+            start_offset: range.as_ref().map_or(0, |range| range.start),
+            body: Mutex::default(),
+        });
+        match range {
+            Some(_) => (transfer, Operation::Get { range, if_none_match: None }),
+            None => (transfer, operation.clone()),
+        }
+    }
+
+    /// Completes when this attempt has received nothing for `duration`.
+    pub(super) async fn wait_for_stall(&self, duration: Duration) {
+        wait_for_expiry(&self.progress.runtime, || *self.received_at.lock() + duration).await;
+    }
+
+    /// Returns `response` with its whole body, or with none if the body is shared.
+    pub(super) fn finish_body(&self, mut response: Response) -> Response {
+        if let Response::Object { bytes, object_length, .. } = &mut response {
+            if !bytes.is_empty() {
+                self.start_body(bytes.len() as u64, *object_length);
+                self.write_part(bytes);
             }
-            runtime.sleep_until(expiry).await;
+            *bytes = std::mem::take(&mut self.body.lock().bytes).into();
+        }
+        response
+    }
+
+    /// Returns the time to the first byte of a finished attempt.
+    pub(super) fn get_latency(&self) -> Duration {
+        self.body.lock().started_at.unwrap_or_else(|| self.progress.runtime.now()) - self.sent_at
+    }
+
+    pub(super) fn count_received_bytes(&self) -> u64 {
+        self.body.lock().length
+    }
+
+    fn record_arrival(&self) -> Instant {
+        let now = self.progress.runtime.now();
+        *self.received_at.lock() = now;
+        *self.progress.received_at.lock() = now;
+        self.progress.bucket.outage_detector.record_answer();
+        now
+    }
+}
+
+impl BodySink for Transfer {
+    fn start_body(&self, body_length: u64, object_length: u64) {
+        let mut body = self.body.lock();
+        body.started_at = Some(self.record_arrival());
+        match &self.progress.shared_body {
+            Some(shared) => shared.sink.start_body(body_length, object_length),
+            None => body.bytes.reserve_exact(body_length as usize),
+        }
+    }
+
+    fn write_part(&self, part: &[u8]) {
+        let previous_arrival = *self.received_at.lock();
+        let interval = self.record_arrival() - previous_arrival;
+        self.progress.bucket.latency.lock().record_part_interval(interval);
+        self.progress.received_bytes.fetch_add(part.len() as u64, Ordering::Relaxed);
+        let mut body = self.body.lock();
+        let offset = self.start_offset + body.length;
+        body.length += part.len() as u64;
+        let Some(shared) = &self.progress.shared_body else {
+            return body.bytes.extend_from_slice(part);
+        };
+        let mut remaining = shared.remaining.lock();
+        // Another attempt may be ahead of this one.
+        if let Some(new_bytes) = part.get((remaining.start - offset) as usize..) {
+            shared.sink.write_part(new_bytes);
+            remaining.start += new_bytes.len() as u64;
         }
     }
 }
 
-impl ProgressObserver for Transfer {
-    fn record_progress(&self, byte_count: u64) {
-        let now = self.scheduler.runtime.now();
-        self.scheduler.outage_detector.record_answer(self.bucket_index);
-        *self.stage.lock() = ReadStage::Receiving(now);
-        let mut progress = self.progress.lock();
-        let (sample_start, sample_bytes) = (now + START_UP_TIME, 0);
-        let progress =
-            progress.get_or_insert(Progress { last_part: now, sample_start, sample_bytes });
-        progress.last_part = now;
-        progress.sample_bytes += byte_count;
-        if progress.sample_bytes >= self.expected_bytes.clamp(MEASURED_BYTES_MIN, SAMPLE_BYTES) {
-            let bandwidth = &self.scheduler.admission.bandwidth;
-            bandwidth.record_part(
-                self.bucket_index,
-                progress.sample_bytes,
-                now - progress.sample_start,
-            );
-            (progress.sample_start, progress.sample_bytes) = (now, 0);
-        }
+/// Completes at the result of `compute_expiry`, which may move forward meanwhile.
+pub(super) async fn wait_for_expiry(runtime: &Runtime, compute_expiry: impl Fn() -> Instant) {
+    while runtime.now() < compute_expiry() {
+        runtime.sleep_until(compute_expiry()).await;
     }
 }

@@ -59,17 +59,6 @@ async fn keeps_the_newest_records_within_its_capacity() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn record_in_use_survives_passes_of_the_ring() {
-    let (fixture, directory) = (Fixture::new(40 * MIB).await, tempfile::tempdir().unwrap());
-    for index in 1..40 {
-        let request_count = read_after_restart(&fixture, directory.path(), 12 * MIB, 0).await;
-        assert_eq!(request_count, u64::from(index == 1), "index {index}");
-        read_after_restart(&fixture, directory.path(), 12 * MIB, index).await;
-    }
-    assert_eq!(read_after_restart(&fixture, directory.path(), 12 * MIB, 1).await, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn corrupt_files_cost_one_request() {
     let fixture = Fixture::new(LENGTH).await;
     let corruptions: [fn(&mut Vec<u8>); 3] =

@@ -1,11 +1,12 @@
 //! A store with latency and scripted failures, on Tokio's clock.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_simstore::SharedLink;
-use coldtier_storage::backend::{ProgressObserver, Request, Response};
+use coldtier_storage::backend::{BodySink, Request, Response};
 use coldtier_storage::{Backend, BackendError, MemoryBackend};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ pub(crate) enum Behavior {
     LoseResponse,
     /// Changes the first byte of the response body.
     CorruptBody,
+    /// Sends this many bytes of the response body, and then nothing.
+    StallBody(usize),
 }
 
 impl Behavior {
@@ -61,20 +64,33 @@ impl ModelStore {
         self.set_script(move |_| behaviors.next().unwrap_or(Behavior::NORMAL));
     }
 
+    /// Answers 503 beyond `request_count` requests in any second, whatever their keys.
+    pub(crate) fn limit_request_rate(&self, request_count: usize) {
+        let mut times = VecDeque::<Instant>::new();
+        self.set_script(move |_| {
+            times.retain(|time| time.elapsed() < Duration::from_secs(1));
+            if times.len() == request_count {
+                return Behavior::Fail(BackendError::Throttled);
+            }
+            times.push_back(Instant::now());
+            Behavior::NORMAL
+        });
+    }
+
     /// Makes the responses share `megabytes_per_second`.
     pub(crate) fn limit_bandwidth(&self, megabytes_per_second: u32) {
         *self.link.lock() = Some(SharedLink::new(megabytes_per_second));
     }
 
-    async fn transfer_body(&self, body: &[u8], observer: Option<&dyn ProgressObserver>) {
-        observer.inspect(|observer| observer.record_progress(0));
+    async fn transfer_body(&self, body: &[u8], object_length: u64, sink: &dyn BodySink) {
+        sink.start_body(body.len() as u64, object_length);
         let mut time = Instant::now();
-        for length in body.chunks(PART_LENGTH).map(|part| part.len() as u64) {
-            let link = self.link.lock().clone();
+        for part in body.chunks(PART_LENGTH) {
+            let (link, length) = (self.link.lock().clone(), part.len() as u64);
             let link_time = link.map_or(time, |link| link.reserve_transfer(length, time));
             time = link_time.max(time + Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND));
             tokio::time::sleep_until(time).await;
-            observer.inspect(|observer| observer.record_progress(length));
+            sink.write_part(part);
         }
     }
 
@@ -87,23 +103,27 @@ impl ModelStore {
 #[async_trait]
 impl Backend for ModelStore {
     async fn execute(&self, mut request: Request) -> Result<Response, BackendError> {
-        self.requests.lock().push(Request { observer: None, ..request.clone() });
+        self.requests.lock().push(Request { sink: None, ..request.clone() });
         let behavior = self.script.lock()(&mut request);
         let latency = if let Behavior::Answer(latency) = behavior { latency } else { LATENCY };
         tokio::time::sleep(latency).await;
         if let Behavior::Fail(error) = behavior {
             return Err(error);
         }
-        let observer = request.observer.clone();
+        let sink = request.sink.clone();
         let mut response = self.memory.apply_request(request)?;
-        if let Response::Object { bytes, .. } = &mut response {
-            self.transfer_body(bytes, observer.as_deref()).await;
-            if matches!(behavior, Behavior::CorruptBody) {
-                *bytes = [&[!bytes[0]], &bytes[1..]].concat().into();
-            }
+        if let (Response::Object { bytes, object_length, .. }, Some(sink)) = (&mut response, sink) {
+            let body = std::mem::take(bytes);
+            let body = match behavior {
+                Behavior::CorruptBody => [&[!body[0]], &body[1..]].concat().into(),
+                Behavior::StallBody(length) => body.slice(..length),
+                _ => body,
+            };
+            self.transfer_body(&body, *object_length, &*sink).await;
         }
         match behavior {
             Behavior::LoseResponse => Err(BackendError::Unknown("connection reset".into())),
+            Behavior::StallBody(_) => std::future::pending().await,
             _ => Ok(response),
         }
     }

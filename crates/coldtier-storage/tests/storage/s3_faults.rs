@@ -108,6 +108,6 @@ async fn listing_continues_after_empty_truncated_pages() {
 async fn send_swap(endpoint: &str) -> Result<Response, BackendError> {
     let operation = Operation::Put { body: "head".into(), condition: PutCondition::IfAbsent };
     let request =
-        Request { key: KEY.into(), operation, class: RequestClass::Foreground, observer: None };
+        Request { key: KEY.into(), operation, class: RequestClass::Foreground, sink: None };
     create_s3_backend(endpoint, "bucket", "secret").execute(request).await
 }

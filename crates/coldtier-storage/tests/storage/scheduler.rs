@@ -12,16 +12,8 @@ use tokio::time::Instant;
 use crate::model_store::{Behavior, LATENCY, ModelStore};
 use crate::support::{Client, KEY, TIMEOUT};
 
-fn create_limited_client(
-    store: &Arc<ModelStore>,
-    in_flight_count: u64,
-    queue_length: usize,
-) -> Client {
-    let config = StorageConfig {
-        max_in_flight_requests: in_flight_count,
-        max_queued_requests: queue_length,
-        ..Default::default()
-    };
+fn create_limited_client(store: &Arc<ModelStore>, max_in_flight_requests: u64) -> Client {
+    let config = StorageConfig { max_in_flight_requests, ..Default::default() };
     Client::with_config(store.clone(), config)
 }
 
@@ -83,7 +75,7 @@ async fn swap_stops_at_the_first_attempt_that_could_apply() {
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     let metrics = client.storage.get_metrics();
     assert_eq!(
-        (metrics.put.request_count, metrics.put.throttle_count, metrics.retry_count),
+        (metrics.put.request_count, metrics.put.throttle_count, metrics.count_retries()),
         (4, 1, 3)
     );
 }
@@ -113,7 +105,7 @@ async fn slow_reads_are_hedged_within_a_budget() {
     }
     store.set_script(|_| Behavior::Answer(6 * LATENCY));
     join_all((0..200).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0))).await;
-    assert!(client.storage.get_metrics().hedge_count <= 20);
+    assert!(client.storage.get_metrics().count_hedges() <= 42);
 }
 
 #[tokio::test(start_paused = true)]
@@ -124,27 +116,40 @@ async fn constant_latency_causes_no_hedge() {
     for _ in 0..500 {
         time_get(&client, KEY, RequestClass::Foreground, 0).await.0.unwrap();
     }
-    assert_eq!(client.storage.get_metrics().hedge_count, 0);
+    assert_eq!(client.storage.get_metrics().count_hedges(), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn throttling_delays_only_background_requests_of_that_partition() {
+async fn denied_hedge_is_reconsidered_and_each_class_has_its_own_budget() {
     let store = ModelStore::new();
-    store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
     let client = Client::new(store.clone());
-    time_get(&client, "00aa/a", RequestClass::Foreground, 0).await.0.unwrap();
-    let ((_, query), (_, same_partition), (_, other_partition)) = tokio::join!(
-        time_get(&client, "00bb/a", RequestClass::Foreground, 0),
-        time_get(&client, "00bb/a", RequestClass::Bulk, 0),
-        time_get(&client, "10aa/a", RequestClass::Bulk, 0),
-    );
-    assert_eq!((query, other_partition), (LATENCY, LATENCY));
-    assert!(same_partition > 2 * LATENCY);
+    let stalled_count = 41;
+    store.set_behaviors(Vec::from_iter((0..=stalled_count).map(|_| Behavior::HANG)));
+    let classes =
+        [RequestClass::Bulk].repeat(stalled_count).into_iter().chain([RequestClass::Foreground]);
+    let results = join_all(classes.map(|class| time_get(&client, KEY, class, 0))).await;
+    assert!(results[stalled_count].1 < 4 * LATENCY);
+    store.set_behaviors(Vec::from_iter((0..stalled_count).map(|_| Behavior::HANG)));
+    join_all((0..stalled_count).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0))).await;
+    let metrics = client.storage.get_metrics();
+    assert_eq!((metrics.count_hedges(), metrics.count_retries()), (83, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_does_not_extend_the_timeout_of_a_swap() {
+    let store = ModelStore::new();
+    let throttled = [(); 3].map(|()| Behavior::Fail(BackendError::Throttled));
+    store.set_behaviors(Vec::from_iter(throttled.into_iter().chain([Behavior::HANG])));
+    let client = Client::new(store);
+    let context = client.create_context(RequestClass::Foreground);
+    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    assert!(matches!(outcome, SwapOutcome::Unknown(_)));
+    assert!(client.runtime.now() + TIMEOUT / 2 < context.deadline);
 }
 
 #[tokio::test(start_paused = true)]
 async fn background_backlog_delays_no_query() {
-    let client = create_limited_client(&ModelStore::new(), 4, 1000);
+    let client = create_limited_client(&ModelStore::new(), 4);
     let backlog = [RequestClass::Bulk, RequestClass::Bulk].repeat(100);
     let priorities = backlog.into_iter().chain([RequestClass::Foreground; 4]);
     let results = join_all(priorities.map(|class| time_get(&client, KEY, class, 0))).await;
@@ -154,34 +159,37 @@ async fn background_backlog_delays_no_query() {
 
 #[tokio::test(start_paused = true)]
 async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
-    let client = create_limited_client(&ModelStore::new(), 8, 80);
+    let client = create_limited_client(&ModelStore::new(), 8);
     let mut backlog =
         Box::pin(join_all((0..200).map(|_| time_get(&client, KEY, RequestClass::Foreground, 1))));
     assert!(backlog.as_mut().now_or_never().is_none());
     let metrics = client.storage.get_metrics();
-    assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (8, 80));
+    assert_eq!((metrics.in_flight_request_count, metrics.queued_request_count), (8, 96));
     let (results, query, commit, lease) = tokio::join!(
         backlog,
         time_get(&client, KEY, RequestClass::Foreground, 2),
         async {
             let (start, context) =
                 (Instant::now(), client.create_context(RequestClass::Foreground));
-            (client.storage.put(KEY, "head".into(), &context).await.unwrap(), start.elapsed())
+            (
+                client.storage.put("0000/namespace/head", "head".into(), &context).await.unwrap(),
+                start.elapsed(),
+            )
         },
         time_get(&client, KEY, RequestClass::Lease, 1),
     );
     assert_eq!((query.1, commit.1, lease.1), (2 * LATENCY, LATENCY, LATENCY));
     let refusal = (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO);
-    assert_eq!(results.iter().filter(|result| **result == refusal).count(), 112);
-    assert_eq!(results.iter().filter(|(result, _)| result.is_ok()).count(), 88);
+    assert_eq!(results.iter().filter(|result| **result == refusal).count(), 96);
+    assert_eq!(results.iter().filter(|(result, _)| result.is_ok()).count(), 104);
 }
 
 #[tokio::test(start_paused = true)]
 async fn full_queue_refuses_only_callers_that_have_cost_nothing() {
-    let client = create_limited_client(&ModelStore::new(), 2, 4);
+    let client = create_limited_client(&ModelStore::new(), 2);
     let admitted = client.create_context(RequestClass::Foreground);
     client.storage.get(KEY, None, &admitted).await.unwrap();
-    let backlog = join_all((0..6).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0)));
+    let backlog = join_all((0..26).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0)));
     let (_, refused, later_round) = tokio::join!(
         biased;
         backlog,
@@ -211,7 +219,7 @@ async fn throttled_partition_is_paced_and_recovers() {
 
 #[tokio::test(start_paused = true)]
 async fn cancellation_releases_permits_and_queue_entries() {
-    let client = create_limited_client(&ModelStore::new(), 2, 100);
+    let client = create_limited_client(&ModelStore::new(), 2);
     let requests = join_all(
         (0..20).map(|tenant| time_get(&client, KEY, RequestClass::Foreground, tenant % 3)),
     );

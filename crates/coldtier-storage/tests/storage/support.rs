@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::{
-    Backend, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, RequestClass, RequestContext,
-    S3Backend, S3Config, S3Credentials, Storage, StorageConfig, UploadSource,
+    Backend, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, LoadPolicy, RequestClass,
+    RequestContext, S3Backend, S3Config, S3Credentials, Storage, StorageConfig, UploadSource,
 };
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -70,6 +71,21 @@ impl Client {
         RequestContext::new(class, 0, self.runtime.now() + TIMEOUT)
     }
 
+    /// Keeps the node busy with the reads of eight tenants, until the test ends.
+    pub(crate) async fn start_foreground_traffic(&self) {
+        for tenant in 1..=8 {
+            let (storage, runtime) = (self.storage.clone(), self.runtime.clone());
+            tokio::spawn(async move {
+                loop {
+                    let deadline = runtime.now() + TIMEOUT;
+                    let context = RequestContext::new(RequestClass::Foreground, tenant, deadline);
+                    storage.get("f000/namespace/head", None, &context).await.unwrap();
+                }
+            });
+        }
+        run_background_tasks().await;
+    }
+
     pub(crate) fn create_cache(
         &self,
         memory_capacity: u64,
@@ -103,6 +119,31 @@ impl Fixture {
 
     pub(crate) fn open_object(&self, cache: &BlockCache) -> CachedObject {
         cache.open(KEY, self.contents.len() as u64)
+    }
+
+    /// Stores and opens copy number `index` of the object. The first 16 are in distinct partitions.
+    pub(crate) fn open_copy(&self, cache: &BlockCache, index: u64) -> CachedObject {
+        let key = format!("{:x}000/copy-{index}/object", index % 16);
+        let operation = Operation::Copy { source_key: KEY.into() };
+        let request =
+            Request { key: key.clone(), operation, class: RequestClass::Bulk, sink: None };
+        self.store.memory.apply_request(request).unwrap();
+        cache.open(&key, self.contents.len() as u64)
+    }
+
+    /// Returns eight rows that are too far apart to share a GET, and that depend on `query_index`.
+    pub(crate) fn list_rows(&self, query_index: u64) -> Vec<Range<u64>> {
+        let stride = self.contents.len() as u64 / 8;
+        let starts = (0..8).map(|index| index * stride + query_index * 611_953 % (stride - 2000));
+        starts.map(|start| start..start + 2000).collect()
+    }
+
+    /// Uses `object` as its owner does for a query, and returns the query's duration.
+    pub(crate) async fn time_query(&self, object: &CachedObject, query_index: u64) -> Duration {
+        let start = self.client.runtime.now();
+        object.record_use(&[0..self.contents.len() as u64], LoadPolicy::Speculative);
+        self.check_fetch(object, &self.list_rows(query_index)).await;
+        self.client.runtime.now() - start
     }
 
     /// Opens the object in a new cache that has no disk and evicts nothing.

@@ -219,10 +219,7 @@ impl Backend for Endpoint {
                 let end = self.runtime.now() + duration;
                 while self.runtime.now() < end {
                     sleep(STORAGE_DELAY).await;
-                    request
-                        .observer
-                        .as_ref()
-                        .inspect(|observer| observer.record_progress(64 << 10));
+                    request.sink.as_ref().inspect(|sink| sink.write_part(&[]));
                 }
             }
             _ => {}

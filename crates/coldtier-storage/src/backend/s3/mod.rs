@@ -30,7 +30,7 @@ use self::credentials::create_provider;
 use self::spares::add_spares;
 use self::transport::{Transport, convert_error};
 use super::{
-    BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, ProgressObserver,
+    BULK_BODY_LENGTH_MIN, Backend, BackendError, BodySink, ETag, ObjectEntry, Operation,
     PutCondition, Request, Response,
 };
 use crate::{RequestClass, SetupError};
@@ -142,7 +142,7 @@ impl S3Backend {
 #[async_trait]
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
-        let Request { key, operation, class, observer } = request;
+        let Request { key, operation, class, sink } = request;
         let client = match &operation {
             _ if class == RequestClass::Lease => &self.lease_client,
             _ if operation.is_bulk_upload() => &self.bulk_client,
@@ -151,7 +151,7 @@ impl Backend for S3Backend {
         let path = &self.resolve_path(&key)?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
-                get_object(client, path, range, if_none_match, class, observer.as_deref()).await
+                get_object(client, path, range, if_none_match, class, sink.as_deref()).await
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
             Operation::List { start_after, page_token, limit } => {
@@ -189,7 +189,7 @@ async fn get_object(
     range: Option<Range<u64>>,
     if_none_match: Option<ETag>,
     class: RequestClass,
-    observer: Option<&dyn ProgressObserver>,
+    sink: Option<&dyn BodySink>,
 ) -> object_store::Result<Response> {
     let mut options = GetOptions {
         range: range.map(Into::into),
@@ -201,25 +201,22 @@ async fn get_object(
         Ok(mut result) => {
             let etag = require_etag(result.meta.e_tag.take())?;
             let object_length = result.meta.size;
-            Ok(Response::Object { bytes: read_body(result, observer).await?, etag, object_length })
+            Ok(Response::Object { bytes: read_body(result, sink).await?, etag, object_length })
         }
         Err(object_store::Error::NotModified { .. }) => Ok(Response::NotModified),
         Err(error) => Err(error),
     }
 }
 
-async fn read_body(
-    result: GetResult,
-    observer: Option<&dyn ProgressObserver>,
-) -> object_store::Result<Bytes> {
-    observer.inspect(|observer| observer.record_progress(0));
-    let mut body = Vec::with_capacity((result.range.end - result.range.start) as usize);
+/// Returns the body, or an empty one after streaming it into `sink`.
+async fn read_body(result: GetResult, sink: Option<&dyn BodySink>) -> object_store::Result<Bytes> {
+    let Some(sink) = sink else { return result.bytes().await };
+    sink.start_body(result.range.end - result.range.start, result.meta.size);
     let mut parts = result.into_stream();
     while let Some(part) = parts.try_next().await? {
-        observer.inspect(|observer| observer.record_progress(part.len() as u64));
-        body.extend_from_slice(&part);
+        sink.write_part(&part);
     }
-    Ok(body.into())
+    Ok(Bytes::new())
 }
 
 async fn put_object(

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cache::extent_map::{ExtentMap, get_length};
-use crate::cache::pages::compute_encoded_length;
+use crate::cache::pages::{Block, compute_encoded_length};
 
 /// Sequence, object id, start, end, position and checksum.
 pub(super) const SLOT_SIZE: usize = 56;
@@ -20,6 +20,14 @@ pub(super) struct Record {
     pub(super) object_id: u128,
     pub(super) range: Range<u64>,
     pub(super) position: u64,
+}
+
+/// Space for one record.
+pub(super) struct Allocation {
+    pub(super) position: u64,
+    pub(super) block_count: usize,
+    /// The retained records that the ring passed over, with their new sequence numbers.
+    pub(super) renewed_records: Vec<(u64, Record)>,
 }
 
 /// The sizes of the two ring files.
@@ -100,28 +108,45 @@ impl DiskIndex {
         self.objects.get(&object_id)
     }
 
-    pub(super) fn contains_record(&self, position: u64) -> bool {
-        self.records.contains_key(&position)
-    }
-
-    /// Returns whether `record` is in the quarter of the ring that is overwritten next.
-    pub(super) fn is_expiring(&self, record: &Record) -> bool {
-        self.next_position - record.position > self.geometry.data_size / 4 * 3
-    }
-
-    /// Returns the position of `length` contiguous bytes, and evicts the records that they overwrite.
-    pub(super) fn allocate_space(&mut self, length: u64) -> Option<u64> {
+    /// Allocates contiguous space for the first one or more of `blocks`, and evicts the records that
+    /// it overwrites. A record that `is_retained` accepts stays at its offset and becomes the newest,
+    /// unless a whole pass of the ring finds no space.
+    pub(super) fn allocate_space(
+        &mut self,
+        blocks: &[Block],
+        is_retained: impl Fn(&Record) -> bool,
+    ) -> Option<Allocation> {
         let data_size = self.geometry.data_size;
-        if length > data_size {
+        let get_end =
+            |block: &Block| compute_encoded_length(block.get_range().end - blocks[0].start);
+        let (first_length, total_length) = (get_end(blocks.first()?), get_end(blocks.last()?));
+        if first_length > data_size {
             return None;
         }
-        let mut position = self.next_position;
-        if position % data_size + length > data_size {
-            position = position.next_multiple_of(data_size);
+        let (pass_end, mut renewed_records) = (self.next_position + data_size, Vec::new());
+        loop {
+            let position = self.next_position;
+            let end = (position + total_length).min((position + 1).next_multiple_of(data_size));
+            let overwritten = self.records.range(..end.saturating_sub(data_size));
+            let retained = overwritten
+                .map(|(_, record)| record)
+                .find(|record| position < pass_end && is_retained(record))
+                .map(|record| Record { position: record.position + data_size, ..record.clone() });
+            let free_end = retained.as_ref().map_or(end, |record| record.position);
+            let block_count = blocks.partition_point(|block| position + get_end(block) <= free_end);
+            if let Some(last_block) = blocks[..block_count].last() {
+                self.next_position += get_end(last_block);
+                self.evict_records();
+                return Some(Allocation { position, block_count, renewed_records });
+            }
+            self.next_position = free_end;
+            if let Some(record) = retained {
+                self.remove_record(record.position - data_size);
+                self.next_position += get_encoded_length(&record);
+                renewed_records.extend(self.publish_record(record.clone()).zip(Some(record)));
+            }
+            self.evict_records();
         }
-        self.next_position = position + length;
-        self.evict_records();
-        Some(position)
     }
 
     /// Makes a written record visible and returns its sequence number, unless another contains it.

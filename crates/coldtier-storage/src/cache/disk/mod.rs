@@ -5,7 +5,6 @@
 
 mod erasure;
 mod index;
-mod retention;
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -20,15 +19,16 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::index::{DiskIndex, Geometry, Record, SLOT_SIZE};
+use self::index::{Allocation, DiskIndex, Geometry, Record, SLOT_SIZE};
 use super::extent_map::get_length;
+use super::loader::ResidentSet;
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, compute_encoded_length};
 use super::{CacheMetrics, DiskCacheConfig};
 
 const BYTES_PER_SLOT: u64 = 32 << 10;
-/// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 16 MiB records of
-/// prefetch, it addresses 4 TiB.
+/// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
+/// the loader, it addresses 2 TiB.
 const SLOT_COUNT_MAX: u64 = 1 << 18;
 /// Background writes beyond this many queued bytes are dropped.
 const WRITE_BACKLOG_MAX: usize = 192 << 20;
@@ -51,8 +51,8 @@ pub(super) struct DiskCache {
     readers: Arc<Semaphore>,
     /// A query never waits for the permit of a thread of low priority.
     bulk_readers: Arc<Semaphore>,
-    /// Held while records are moved.
-    retention: Arc<Semaphore>,
+    /// The ring passes over the records of these objects.
+    pub(super) residents: Arc<ResidentSet>,
     read_bytes: AtomicU64,
     error_count: AtomicU64,
 }
@@ -89,7 +89,7 @@ impl DiskCache {
             writer: Arc::new(Semaphore::new(1)),
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
-            retention: Arc::new(Semaphore::new(1)),
+            residents: Arc::new(ResidentSet::new(0)),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
         })
@@ -135,7 +135,7 @@ impl DiskCache {
         join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
     }
 
-    /// Stores consecutive `blocks` as one record.
+    /// Stores consecutive `blocks` as one record, or as several around retained ones.
     pub(super) async fn write_blocks(
         self: Arc<Self>,
         token: FillToken,
@@ -144,7 +144,7 @@ impl DiskCache {
     ) {
         let disk = self.clone();
         let write = move || {
-            if let Err(error) = disk.write_record(&token, &blocks) {
+            if let Err(error) = disk.write_records(&token, &blocks) {
                 disk.report_error("write", &error);
             }
         };
@@ -195,8 +195,8 @@ impl DiskCache {
         }
     }
 
-    /// Returns the cached parts of `ranges`, and retains those that would soon be overwritten.
-    fn plan_reads(self: &Arc<Self>, object_id: u128, ranges: &[Range<u64>]) -> Vec<DiskRead> {
+    /// Returns the cached parts of `ranges`.
+    fn plan_reads(&self, object_id: u128, ranges: &[Range<u64>]) -> Vec<DiskRead> {
         let (index, mut reads) = (self.index.lock(), Vec::new());
         if let Some(extents) = index.get_extents(object_id) {
             extents.subtract_from(ranges, |range, extent| {
@@ -204,12 +204,6 @@ impl DiskCache {
                     Record { object_id, range: extent.range.clone(), position: extent.value };
                 reads.push(DiskRead { range, record });
             });
-        }
-        let records = reads.iter().map(|read| &read.record);
-        let old: Vec<_> = records.filter(|record| index.is_expiring(record)).cloned().collect();
-        drop(index);
-        if !old.is_empty() {
-            self.retain_records(old);
         }
         reads
     }
@@ -252,39 +246,38 @@ impl DiskCache {
         })
     }
 
-    fn write_record(&self, token: &FillToken, blocks: &[Block]) -> io::Result<()> {
-        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
-        let object_id = token.object.id;
-        let record_range = first.start..last.get_range().end;
-        // Encoding block by block keeps the buffer in the CPU's cache and out of fresh pages.
-        let codec = PageCodec::for_disk(object_id);
-        let parts = blocks.chunks(1).map(|block| codec.encode(block));
-        self.append_record(object_id, record_range, parts, |_| token.is_valid())
+    fn write_records(&self, token: &FillToken, mut blocks: &[Block]) -> io::Result<()> {
+        let (codec, now) = (PageCodec::for_disk(token.object.id), self.runtime.now());
+        let is_retained =
+            |record: &Record| self.residents.is_retained(record.object_id, &record.range, now);
+        while !blocks.is_empty() {
+            let Some(allocation) = self.index.lock().allocate_space(blocks, is_retained) else {
+                break;
+            };
+            let Allocation { position, block_count, renewed_records } = allocation;
+            for (sequence, record) in renewed_records {
+                self.write_slot(sequence, &record)?;
+            }
+            let range = blocks[0].start..blocks[block_count - 1].get_range().end;
+            let mut offset = position % self.geometry.data_size;
+            // Encoding block by block keeps the buffer in the CPU's cache and out of fresh pages.
+            for pages in blocks[..block_count].chunks(1).map(|block| codec.encode(block)) {
+                self.data_file.write_all_at(&pages, offset)?;
+                offset += pages.len() as u64;
+            }
+            let record = Record { object_id: token.object.id, range, position };
+            let mut index = self.index.lock();
+            let sequence = token.is_valid().then(|| index.publish_record(record.clone())).flatten();
+            drop(index);
+            sequence.map_or(Ok(()), |sequence| self.write_slot(sequence, &record))?;
+            blocks = &blocks[block_count..];
+        }
+        Ok(())
     }
 
-    /// Writes the encoded `parts` of `range`, and publishes them if `prepare_index` returns true.
-    fn append_record(
-        &self,
-        object_id: u128,
-        range: Range<u64>,
-        parts: impl IntoIterator<Item = Vec<u8>>,
-        prepare_index: impl FnOnce(&mut DiskIndex) -> bool,
-    ) -> io::Result<()> {
-        let length = compute_encoded_length(get_length(&range));
-        let Some(position) = self.index.lock().allocate_space(length) else { return Ok(()) };
-        let mut offset = position % self.geometry.data_size;
-        for part in parts {
-            self.data_file.write_all_at(&part, offset)?;
-            offset += part.len() as u64;
-        }
-        let record = Record { object_id, range, position };
-        let mut index = self.index.lock();
-        let sequence =
-            if prepare_index(&mut index) { index.publish_record(record.clone()) } else { None };
-        drop(index);
-        let Some(sequence) = sequence else { return Ok(()) };
-        let slot_offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
-        self.index_file.write_all_at(&self.geometry.encode_slot(sequence, &record), slot_offset)
+    fn write_slot(&self, sequence: u64, record: &Record) -> io::Result<()> {
+        let offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
+        self.index_file.write_all_at(&self.geometry.encode_slot(sequence, record), offset)
     }
 
     /// Counts `error`, and logs it at exponentially growing intervals.

@@ -1,0 +1,66 @@
+//! Estimates the future uses of an object from its past ones.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, MovingRate};
+
+use crate::cache::extent_map::sum_lengths;
+
+/// A use counts for this long on average, which is about a working period on a namespace.
+const DECAY_SECONDS: u32 = 120;
+/// Uses within one round trip count once: a burst of parallel queries is no evidence of reuse.
+const CORRELATION_INTERVAL: Duration = Duration::from_millis(100);
+/// Each reuse justifies loading this many bytes. A cold query costs an eighth of that in bytes and
+/// requests, so a load is amortized if its object is used eight times as long again.
+const BYTES_PER_REUSE: f64 = 24e6;
+
+/// The recent uses of one object.
+#[derive(Default)]
+pub(in crate::cache) struct Demand {
+    /// The page-aligned ranges to load, in order.
+    pub(super) ranges: Vec<Range<u64>>,
+    /// The value of `ranges` in the last complete load, until a miss shows that some were evicted.
+    pub(super) loaded_ranges: Vec<Range<u64>>,
+    /// When the last foreground round that missed the cache ended.
+    pub(super) missed_at: Instant,
+    use_rate: MovingRate<DECAY_SECONDS>,
+    counted_at: Option<Instant>,
+}
+
+impl Demand {
+    /// Returns whether the use counts.
+    pub(super) fn record_use(&mut self, now: Instant) -> bool {
+        let is_counted = self.counted_at.is_none_or(|time| now - time >= CORRELATION_INTERVAL);
+        if is_counted {
+            self.counted_at = Some(now);
+            self.use_rate.add_amount(1.0, now);
+        }
+        is_counted
+    }
+
+    pub(super) fn list_unloaded_ranges(&self) -> Vec<Range<u64>> {
+        if self.ranges == self.loaded_ranges { Vec::new() } else { self.ranges.clone() }
+    }
+
+    /// Returns the time of the last counted use or miss.
+    pub(super) fn get_activity_time(&self) -> Instant {
+        self.missed_at.max(self.counted_at.unwrap_or_default())
+    }
+
+    pub(super) fn count_uses(&self, now: Instant) -> f64 {
+        self.use_rate.get_rate(now) * f64::from(DECAY_SECONDS)
+    }
+
+    /// Returns the misses that a load saves per byte.
+    pub(super) fn compute_priority(&self, now: Instant) -> f64 {
+        self.count_uses(now) / sum_lengths(&self.ranges).max(1) as f64
+    }
+
+    /// Returns whether the reuse so far justifies a load. Under throttling any does, since a load
+    /// takes no more requests than two cold queries.
+    pub(super) fn is_load_amortized(&self, is_throttled: bool, now: Instant) -> bool {
+        let byte_count = if is_throttled { 1 } else { sum_lengths(&self.ranges) };
+        (self.count_uses(now) - 1.0) * BYTES_PER_REUSE >= byte_count as f64
+    }
+}

@@ -1,0 +1,345 @@
+//! Loads whole objects with the capacity that foreground reads leave.
+//!
+//! One task takes chunks from the queued object that saves the most misses per byte, whenever the
+//! bulk windows have room. It skips cached ranges, so a load that failed or was displaced resumes
+//! where it stopped. The measurements are in `journal/read-path.md`.
+
+mod demand;
+mod residents;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::slice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use coldtier_runtime::{BlockingClass, Instant, TaskClass};
+use futures::future::{FutureExt, RemoteHandle};
+use parking_lot::Mutex;
+
+pub(super) use self::demand::Demand;
+pub(super) use self::residents::ResidentSet;
+use super::extent_map::get_length;
+use super::object::FillToken;
+use super::pages::{BLOCK_SIZE, align_range};
+use super::planner::READ_LENGTH_MAX;
+use super::shared_read::{Fill, ReadKind};
+use super::{CacheMetrics, CachedObject, Tiers};
+use crate::scheduler::Permit;
+use crate::{RequestClass, RequestContext, StorageError};
+
+/// Bounds the work of one pass over the queue. A further object is queued at its next use.
+const QUEUE_LENGTH_MAX: usize = 1024;
+/// The time between passes, a twentieth of a read's. A speculative load also waits for a whole
+/// interval without a foreground read of its object, and so follows the query's last round.
+const PASS_INTERVAL: Duration = Duration::from_millis(10);
+/// A cancelled chunk wastes its bytes and its connection, so one halving of a window cancels none.
+const UTILIZATION_MAX: f64 = 2.0;
+/// Covers every retry of one chunk.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct Loader {
+    pub(super) residents: Arc<ResidentSet>,
+    /// Acquired before every other lock of the cache.
+    queue: Mutex<Queue>,
+    loaded_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Queue {
+    loads: BTreeMap<u128, Load>,
+    has_task: bool,
+}
+
+/// When an object is loaded, from the strictest condition to none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LoadPolicy {
+    /// Once it has been reused enough for its size, and if it displaces only less used objects.
+    OnReuse,
+    /// Also at its first use, unless the node is busy.
+    Speculative,
+    /// Always. If it cannot displace other objects, it is cached only until it is overwritten.
+    Unconditional,
+}
+
+/// Dropping a load cancels the chunks that no query waits for.
+struct Load {
+    target: CachedObject,
+    token: FillToken,
+    policy: LoadPolicy,
+    /// Empty once the load is abandoned.
+    ranges: Vec<Range<u64>>,
+    /// The ranges that are neither requested nor known to be cached, in order.
+    remaining: VecDeque<Range<u64>>,
+    /// The bytes that precede `remaining`.
+    position: u64,
+    chunks: Vec<Chunk>,
+    has_started: bool,
+}
+
+/// One read. It holds its permits until it is on disk, which bounds its memory.
+struct Chunk {
+    range: Range<u64>,
+    permits: [Permit; 2],
+    task: RemoteHandle<Result<(), StorageError>>,
+}
+
+impl CachedObject {
+    /// Records that a query or a write begins to use this object, whether or not it will miss.
+    /// `ranges` are loaded in order when `policy` allows, up to half of the cache's capacity.
+    pub fn record_use(&self, ranges: &[Range<u64>], policy: LoadPolicy) {
+        let mut demand = self.object.demand.lock();
+        let is_counted = demand.record_use(self.tiers.storage.get_runtime().now());
+        if !is_counted && policy != LoadPolicy::Unconditional {
+            return;
+        }
+        demand.ranges = self.limit_ranges(ranges);
+        drop(demand);
+        if policy == LoadPolicy::Unconditional || !self.is_resident() {
+            self.queue_load(policy);
+        }
+    }
+
+    /// Loads `ranges` unconditionally. See [`Self::record_use`].
+    pub fn prefetch(&self, ranges: &[Range<u64>]) {
+        self.record_use(ranges, LoadPolicy::Unconditional);
+    }
+
+    /// Returns whether a load of this object is queued or running.
+    pub fn is_prefetching(&self) -> bool {
+        self.tiers.loader.queue.lock().loads.contains_key(&self.object.id)
+    }
+
+    /// Records the end of a foreground round that read from the store.
+    pub(super) fn record_miss(&self) {
+        let mut demand = self.object.demand.lock();
+        demand.missed_at = self.tiers.storage.get_runtime().now();
+        demand.loaded_ranges.clear();
+        drop(demand);
+        if self.is_resident() {
+            self.queue_load(LoadPolicy::Speculative);
+        }
+    }
+
+    pub(super) fn is_resident(&self) -> bool {
+        self.tiers.loader.residents.contains_object(self.object.id)
+    }
+
+    /// Returns the pages of the first of `ranges` that fit the cache.
+    fn limit_ranges(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let (length, mut free_bytes) =
+            (self.object.get_length(), self.tiers.get_fill_limits().total_bytes);
+        let limit_range = |range: &Range<u64>| {
+            let end = range.end.min(length).min(range.start + free_bytes);
+            free_bytes -= end.saturating_sub(range.start);
+            (range.start < end).then(|| align_range(&(range.start..end), length))
+        };
+        ranges.iter().filter_map(limit_range).collect()
+    }
+
+    fn is_load_allowed(&self, policy: LoadPolicy, now: Instant) -> bool {
+        let scheduler = self.tiers.storage.get_scheduler();
+        let is_throttled = scheduler.is_throttled(&self.object.key);
+        policy == LoadPolicy::Unconditional
+            || (policy == LoadPolicy::Speculative && !is_throttled && !scheduler.is_busy())
+            || self.object.demand.lock().is_load_amortized(is_throttled, now)
+    }
+
+    fn queue_load(&self, policy: LoadPolicy) {
+        let (loader, runtime) = (&self.tiers.loader, self.tiers.storage.get_runtime());
+        if !self.is_load_allowed(policy, runtime.now()) {
+            return;
+        }
+        let mut queue = loader.queue.lock();
+        if let Some(load) = queue.loads.get_mut(&self.object.id) {
+            load.policy = load.policy.max(policy);
+            return;
+        }
+        let ranges = self.object.demand.lock().list_unloaded_ranges();
+        let mut load = Load {
+            target: self.clone(),
+            token: FillToken::new(&self.object),
+            policy,
+            remaining: ranges.clone().into(),
+            ranges,
+            position: 0,
+            chunks: Vec::new(),
+            has_started: false,
+        };
+        if load.find_next_chunk().is_none() {
+            loader.residents.try_insert_object(&self.object, runtime.now());
+        } else if queue.loads.len() < QUEUE_LENGTH_MAX {
+            queue.loads.insert(self.object.id, load);
+            if !std::mem::replace(&mut queue.has_task, true) {
+                runtime.spawn(run_loader(self.tiers.clone()));
+            }
+        }
+    }
+}
+
+/// Advances the loads in order of priority, until none is left.
+async fn run_loader(tiers: Arc<Tiers>) {
+    let runtime = tiers.storage.get_runtime();
+    while tiers.loader.advance_loads(runtime.now()) {
+        runtime.sleep(PASS_INTERVAL).await;
+    }
+}
+
+impl Loader {
+    pub(super) fn new(residents: Arc<ResidentSet>) -> Self {
+        Self { residents, queue: Mutex::default(), loaded_bytes: AtomicU64::new(0) }
+    }
+
+    /// Cancels the load of an object, and lets the disk overwrite it.
+    pub(super) fn remove_object(&self, object_id: u128) {
+        self.queue.lock().loads.remove(&object_id);
+        self.residents.remove_object(object_id);
+    }
+
+    /// Sets the loader's fields of `metrics`.
+    pub(super) fn add_metrics(&self, metrics: &mut CacheMetrics) {
+        metrics.prefetch_bytes = self.loaded_bytes.load(Ordering::Relaxed);
+        metrics.active_prefetch_count = self.queue.lock().loads.len() as u64;
+    }
+
+    /// Returns whether a load is left.
+    fn advance_loads(&self, now: Instant) -> bool {
+        let mut queue = self.queue.lock();
+        let rank = |load: Load| (load.compute_priority(now), load);
+        let mut loads = Vec::from_iter(std::mem::take(&mut queue.loads).into_values().map(rank));
+        loads.sort_by(|left, right| right.0.total_cmp(&left.0));
+        loads.iter_mut().for_each(|(_, load)| load.remove_finished_chunks());
+        loads.iter_mut().for_each(|(_, load)| load.start_chunks(now));
+        for (_, mut load) in loads.into_iter().rev() {
+            load.preempt_chunks();
+            if !load.remaining.is_empty() || !load.chunks.is_empty() {
+                queue.loads.insert(load.target.object.id, load);
+            } else if load.token.is_valid() {
+                load.target.object.demand.lock().loaded_ranges = load.ranges;
+            }
+        }
+        queue.has_task = !queue.loads.is_empty();
+        queue.has_task
+    }
+}
+
+impl Load {
+    fn compute_priority(&self, now: Instant) -> f64 {
+        self.target.object.demand.lock().compute_priority(now)
+    }
+
+    /// A failed chunk ends the load. The object's next miss queues it again.
+    fn remove_finished_chunks(&mut self) {
+        self.chunks.retain_mut(|chunk| {
+            let result = (&mut chunk.task).now_or_never();
+            if let Some(Err(error)) = &result {
+                tracing::debug!(%error, "a cache load failed");
+                (self.ranges, self.remaining) = Default::default();
+            }
+            result.is_none()
+        });
+    }
+
+    /// Starts as many chunks as the bulk windows allow, or ends a load that is no longer justified.
+    fn start_chunks(&mut self, now: Instant) {
+        let target = self.target.clone();
+        let CachedObject { tiers, object } = &target;
+        if self.is_query_running(now) {
+            return;
+        }
+        while let Some(chunk) = self.find_next_chunk() {
+            let scheduler = tiers.storage.get_scheduler();
+            let Some((length, permits)) =
+                scheduler.try_reserve_bulk_read(&object.key, get_length(&chunk))
+            else {
+                return;
+            };
+            let is_resident = (self.has_started || target.is_load_allowed(self.policy, now))
+                && tiers.loader.residents.try_insert_object(object, now);
+            if !is_resident && self.policy != LoadPolicy::Unconditional {
+                (self.ranges, self.remaining) = Default::default();
+                return;
+            }
+            self.start_chunk(truncate_chunk(chunk, length), permits);
+        }
+    }
+
+    /// Cancels chunks while a window is exceeded so far that they would congest it for seconds.
+    fn preempt_chunks(&mut self) {
+        let is_excessive = |permit: &Permit| permit.get_utilization() > UTILIZATION_MAX;
+        while let Some(chunk) = self.chunks.pop_if(|chunk| chunk.permits.iter().any(is_excessive)) {
+            self.position -= get_length(&chunk.range);
+            self.remaining.push_front(chunk.range);
+        }
+    }
+
+    /// Returns whether a speculative load would compete with the query that caused it.
+    fn is_query_running(&self, now: Instant) -> bool {
+        let object = &self.target.object;
+        let has_reads = || object.pending_reads.lock().count_reads(..ReadKind::Load) > 0;
+        !self.has_started
+            && self.policy == LoadPolicy::Speculative
+            && !self.target.is_load_allowed(LoadPolicy::OnReuse, now)
+            && (has_reads() || now - object.demand.lock().get_activity_time() < PASS_INTERVAL)
+    }
+
+    /// Skips cached bytes, and returns the longest read that may follow.
+    fn find_next_chunk(&mut self) -> Option<Range<u64>> {
+        loop {
+            let chunk = truncate_chunk(self.remaining.front()?.clone(), READ_LENGTH_MAX);
+            let CachedObject { tiers, object } = &self.target;
+            let (unread, _) = object.pending_reads.lock().join_reads(slice::from_ref(&chunk), ..);
+            let mut missing = self.target.find_missing(&unread);
+            if let Some(disk) = tiers.disk.as_ref().filter(|_| !missing.is_empty()) {
+                // What a query has left only in memory would be missing after its eviction.
+                missing = disk.find_missing(object.id, vec![chunk.clone()]);
+            }
+            match missing.first().zip(missing.last()) {
+                Some((first, last)) => return Some(first.start..last.end),
+                None => self.advance_to(chunk.end),
+            }
+        }
+    }
+
+    /// Removes the bytes before `offset` from the first remaining range.
+    fn advance_to(&mut self, offset: u64) {
+        self.position += offset - std::mem::replace(&mut self.remaining[0].start, offset);
+        self.remaining.pop_front_if(|range| range.start == range.end);
+    }
+
+    fn start_chunk(&mut self, range: Range<u64>, permits: [Permit; 2]) {
+        let (CachedObject { tiers, object }, token) = (self.target.clone(), self.token.clone());
+        let runtime = tiers.storage.get_runtime().clone();
+        let is_for_memory =
+            tiers.disk.is_none() || self.position < tiers.get_fill_limits().memory_bytes;
+        let fill = if is_for_memory { Fill::Memory } else { Fill::Nothing };
+        let deadline = runtime.now() + CHUNK_TIMEOUT;
+        let context = RequestContext::new(RequestClass::Bulk, object.id as u64, deadline);
+        let read = self.target.spawn_read(range.clone(), fill, &token, &context);
+        object.pending_reads.lock().register_read(range.clone(), ReadKind::Load, &read);
+        self.advance_to(range.end);
+        let length = get_length(&range);
+        let store_chunk = async move {
+            // Queries can take the blocks from `read` until they are on disk.
+            let blocks = read.clone().await?;
+            tiers.loader.loaded_bytes.fetch_add(length, Ordering::Relaxed);
+            if let Some(disk) = &tiers.disk {
+                disk.clone().write_blocks(token, blocks, BlockingClass::Disk).await;
+            }
+            drop(read);
+            Ok(())
+        };
+        let task = runtime.spawn_scoped(TaskClass::Normal, store_chunk);
+        self.chunks.push(Chunk { range, permits, task });
+        self.has_started = true;
+    }
+}
+
+/// Shortens `chunk` to at most `max_length` bytes, at the end of a block.
+fn truncate_chunk(chunk: Range<u64>, max_length: u64) -> Range<u64> {
+    match get_length(&chunk) <= max_length {
+        true => chunk,
+        false => chunk.start..(chunk.start + max_length) / BLOCK_SIZE * BLOCK_SIZE,
+    }
+}

@@ -1,0 +1,57 @@
+//! Token buckets that keep hedges and retries from multiplying the load on a degraded store.
+
+use coldtier_runtime::Instant;
+
+/// Covers the 8% of reads that a store with a long latency tail has hedged.
+const HEDGES_PER_SUCCESS: f64 = 0.1;
+/// Lets requests succeed while up to a third of the attempts fail.
+const RETRIES_PER_SUCCESS: f64 = 0.5;
+/// A full budget holds the tokens of this many successes, which is a full request window.
+const BURST_SUCCESS_COUNT: f64 = 400.0;
+/// A second counts as this many successes, so that a budget refills while everything fails.
+const SUCCESSES_PER_SECOND: f64 = 20.0;
+
+/// The budgets of one class in one bucket.
+#[derive(Default)]
+pub(super) struct AttemptBudgets {
+    hedges: Budget,
+    retries: Budget,
+}
+
+#[derive(Default)]
+struct Budget {
+    /// The successes that would fill the budget.
+    deficit: f64,
+    refilled_at: Instant,
+}
+
+impl AttemptBudgets {
+    pub(super) fn record_success(&mut self) {
+        self.hedges.add_successes(1.0);
+        self.retries.add_successes(1.0);
+    }
+
+    pub(super) fn try_spend_hedge(&mut self, now: Instant) -> bool {
+        self.hedges.try_spend_successes(1.0 / HEDGES_PER_SUCCESS, now)
+    }
+
+    pub(super) fn try_spend_retry(&mut self, now: Instant) -> bool {
+        self.retries.try_spend_successes(1.0 / RETRIES_PER_SUCCESS, now)
+    }
+}
+
+impl Budget {
+    fn add_successes(&mut self, success_count: f64) {
+        self.deficit = (self.deficit - success_count).max(0.0);
+    }
+
+    fn try_spend_successes(&mut self, success_count: f64, now: Instant) -> bool {
+        self.add_successes((now - self.refilled_at).as_secs_f64() * SUCCESSES_PER_SECOND);
+        self.refilled_at = now;
+        let is_available = self.deficit + success_count <= BURST_SUCCESS_COUNT;
+        if is_available {
+            self.deficit += success_count;
+        }
+        is_available
+    }
+}

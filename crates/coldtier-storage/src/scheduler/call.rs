@@ -1,0 +1,301 @@
+//! The attempts of one request.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, Runtime};
+use futures::future::{FutureExt, select_all};
+
+use super::fair_queue::Caller;
+use super::limiter::{Permits, RequestLimiter};
+use super::transfer::{Progress, Transfer, wait_for_expiry};
+use super::{BucketClient, Outcome, Permit, Scheduler, policy};
+use crate::backend::{BodySink, Operation, Request};
+use crate::{BackendError, RequestClass, RequestContext};
+
+/// A second hedge covers a stall of the first, at twice the delay.
+const HEDGE_COUNT_MAX: u32 = 2;
+/// A throttled lease read makes about 70 attempts in the 1.5 s before the lease expires.
+const LEASE_CONCURRENCY_MAX: u32 = 8;
+const LEASE_ESCALATION_INTERVAL: Duration = Duration::from_millis(170);
+/// Leaves a client its refusal within a second.
+const REFUSAL_DELAY_MAX: Duration = Duration::from_millis(900);
+
+pub(super) struct Call<'a> {
+    scheduler: &'a Scheduler,
+    runtime: &'a Runtime,
+    bucket_index: usize,
+    bucket: &'a BucketClient,
+    limiter: &'a RequestLimiter,
+    key: &'a str,
+    operation: Operation,
+    context: &'a RequestContext,
+    progress: Arc<Progress>,
+    created_at: Instant,
+}
+
+/// Counts an attempt as in flight until it ends or is cancelled.
+struct InFlightGuard<'a>(&'a Scheduler);
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        self.0.metrics.lock().in_flight_request_count -= 1;
+    }
+}
+
+impl<'a> Call<'a> {
+    pub(super) fn new(
+        scheduler: &'a Scheduler,
+        key: &'a str,
+        operation: Operation,
+        context: &'a RequestContext,
+        sink: Option<Arc<dyn BodySink>>,
+    ) -> Self {
+        let (runtime, bucket_index) = (&scheduler.runtime, scheduler.backend.select_bucket(key));
+        let bucket = &scheduler.buckets[bucket_index];
+        let limiter = if policy::is_read(&operation) { &bucket.reads } else { &bucket.writes };
+        let progress = Progress::new(runtime, bucket, &operation, sink);
+        Self {
+            scheduler,
+            runtime,
+            bucket_index,
+            bucket,
+            limiter,
+            key,
+            operation,
+            context,
+            progress,
+            created_at: runtime.now(),
+        }
+    }
+
+    /// Returns the final outcome. A foreground read fails early in an outage.
+    pub(super) async fn execute(self) -> Outcome {
+        let RequestContext { class, tenant, .. } = *self.context;
+        match (class, policy::is_read(&self.operation)) {
+            (RequestClass::Lease, true) => self.read_lease().await,
+            (RequestClass::Foreground, true) => {
+                self.scheduler
+                    .bulk_controller
+                    .lock()
+                    .record_foreground_read(tenant, self.created_at);
+                tokio::select! {
+                    biased;
+                    outcome = self.send_with_retries() => outcome,
+                    error = self.bucket.outage_detector.wait_for_outage(self.key) => Err(error),
+                }
+            }
+            _ => self.send_with_retries().await,
+        }
+    }
+
+    /// A lease may share its partition's requests with the data reads of every node. So the longer it
+    /// is throttled, the more attempts it has in flight.
+    async fn read_lease(&self) -> Outcome {
+        let send_after_delay = |index| async move {
+            if index > 0 {
+                self.runtime.sleep(LEASE_ESCALATION_INTERVAL * index).await;
+                if !self.limiter.is_throttled(self.key) {
+                    return std::future::pending().await;
+                }
+            }
+            self.send_with_retries().await
+        };
+        select_all((0..LEASE_CONCURRENCY_MAX).map(send_after_delay).map(Box::pin)).await.0
+    }
+
+    async fn send_with_retries(&self) -> Outcome {
+        let (mut failure_count, mut unanswered_count, mut kept_permit) = (0, 0, None);
+        loop {
+            let permits = self.acquire_permits(kept_permit).await?;
+            let idle_timeout = policy::compute_timeout(&self.operation, unanswered_count);
+            let outcome = match self.operation {
+                Operation::Get { .. } => self.send_read(idle_timeout).await,
+                _ => self.send_attempt(idle_timeout).await,
+            };
+            let Err(error) = outcome else { return outcome };
+            failure_count += 1;
+            unanswered_count += u32::from(!policy::is_answer(&error));
+            // A throttled request occupies its partition's window during the backoff, which paces
+            // the partition and keeps the request ahead of newer ones.
+            kept_permit =
+                permits.keep_partition_permit().filter(|_| error == BackendError::Throttled);
+            let delay = self.plan_retry(&error, failure_count).ok_or(error)?;
+            self.runtime.sleep(delay).await;
+        }
+    }
+
+    /// Refuses a caller behind a backlog, unless that would waste a response or come late.
+    async fn acquire_permits(&self, kept_permit: Option<Permit>) -> Result<Permits, BackendError> {
+        let Self { key, context, limiter, runtime, .. } = *self;
+        let is_refused = || {
+            context.class == RequestClass::Foreground
+                && !context.counters.has_been_served()
+                && limiter.has_backlog(key, context.tenant)
+        };
+        let (caller, byte_count) =
+            (Caller::new(context, self.created_at), policy::estimate_bytes(&self.operation));
+        let mut acquire =
+            pin!(limiter.acquire_permits(key, byte_count, context.class, caller, kept_permit));
+        let last_refusal = context.deadline.min(self.created_at + REFUSAL_DELAY_MAX);
+        let is_refusable = runtime.now() < last_refusal;
+        for deadline in [last_refusal, context.deadline] {
+            if is_refusable && is_refused() {
+                break;
+            }
+            if let Ok(permits) = runtime.run_until(deadline, &mut acquire).await {
+                return Ok(permits);
+            }
+        }
+        self.scheduler.metrics.lock().overload_count += 1;
+        Err(BackendError::Throttled)
+    }
+
+    /// Returns the delay before the next attempt, or `None` if `error` is final.
+    fn plan_retry(&self, error: &BackendError, failure_count: u32) -> Option<Duration> {
+        let backoff =
+            policy::compute_backoff(&self.operation, self.context.class, error, failure_count)?;
+        let (delay, now) = (self.runtime.add_jitter(backoff), self.runtime.now());
+        let class = self.context.class;
+        // The budget protects a failing store. The limiter paces the retries of a throttling one.
+        let is_allowed = now + delay < self.context.deadline
+            && (*error == BackendError::Throttled
+                || self.bucket.budgets[class as usize].lock().try_spend_retry(now));
+        self.scheduler.metrics.lock().classes[class as usize].retry_count += u64::from(is_allowed);
+        is_allowed.then_some(delay)
+    }
+
+    async fn send_read(&self, idle_timeout: Duration) -> Outcome {
+        let (start, mut is_late) = (self.runtime.now(), false);
+        let report_delays = async {
+            loop {
+                let (interval_start, now) = (self.wait_until_late().await, self.runtime.now());
+                let mut controller = self.scheduler.bulk_controller.lock();
+                controller.record_late_read(self.bucket_index, interval_start, now);
+                is_late = true;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.send_hedged(idle_timeout) => outcome,
+            never = report_delays => never,
+        };
+        let totals = &mut self.scheduler.metrics.lock().classes[self.context.class as usize];
+        totals.read_count += 1;
+        totals.late_read_count += u64::from(is_late);
+        totals.read_duration += self.runtime.now() - start;
+        outcome
+    }
+
+    /// Completes when the bytes since the first poll took longer than the bucket's baseline allows.
+    /// Returns the time of that poll.
+    async fn wait_until_late(&self) -> Instant {
+        let (start, earlier_bytes) = (self.runtime.now(), self.progress.count_received_bytes());
+        let compute_expiry = || {
+            let byte_count = self.progress.count_received_bytes() - earlier_bytes;
+            start + self.bucket.latency.lock().compute_duration_limit(byte_count)
+        };
+        wait_for_expiry(self.runtime, compute_expiry).await;
+        start
+    }
+
+    /// Sends a GET, and another one whenever no attempt has received anything for the hedge delay.
+    async fn send_hedged(&self, idle_timeout: Duration) -> Outcome {
+        let mut attempts = vec![Box::pin(self.send_attempt(idle_timeout))];
+        let mut hedge_count = 0;
+        loop {
+            let get_delay =
+                move || self.bucket.latency.lock().get_hedge_delay() * (1 << hedge_count);
+            let next_outcome =
+                select_all(&mut attempts).map(|(outcome, index, _)| (outcome, index));
+            tokio::select! {
+                biased;
+                (outcome, index) = next_outcome => {
+                    drop(attempts.remove(index));
+                    if attempts.is_empty() || matches!(outcome, Ok(_) | Err(BackendError::NotFound)) {
+                        return outcome;
+                    }
+                }
+                () = self.progress.wait_for_stall(get_delay), if hedge_count < HEDGE_COUNT_MAX => {
+                    if self.try_spend_hedge() {
+                        hedge_count += 1;
+                        attempts.push(Box::pin(self.send_attempt(idle_timeout)));
+                    }
+                }
+            }
+        }
+    }
+
+    fn try_spend_hedge(&self) -> bool {
+        let class = self.context.class;
+        let is_allowed = (class == RequestClass::Lease || !self.limiter.is_throttled(self.key))
+            && self.bucket.budgets[class as usize].lock().try_spend_hedge(self.runtime.now());
+        self.scheduler.metrics.lock().classes[class as usize].hedge_count += u64::from(is_allowed);
+        is_allowed
+    }
+
+    async fn send_attempt(&self, idle_timeout: Duration) -> Outcome {
+        let (start, RequestContext { class, deadline, .. }) = (self.runtime.now(), self.context);
+        if start >= *deadline {
+            return Err(BackendError::NotSent("the deadline has passed".into()));
+        }
+        let _in_flight = self.record_attempt();
+        let (transfer, operation) = Transfer::start(&self.progress, &self.operation);
+        let sink = Some(transfer.clone() as Arc<dyn BodySink>);
+        let request = Request { key: self.key.to_owned(), operation, class: *class, sink };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.scheduler.backend.execute(request) => {
+                outcome.map(|response| transfer.finish_body(response))
+            }
+            _ = self.runtime.run_until(*deadline, transfer.wait_for_stall(idle_timeout)) => {
+                let duration = self.runtime.now() - start;
+                Err(BackendError::Unknown(format!("no response within {duration:.0?}")))
+            }
+        };
+        self.record_outcome(&outcome, &transfer);
+        outcome
+    }
+
+    fn record_attempt(&self) -> InFlightGuard<'_> {
+        self.context.counters.record_request();
+        self.bucket.outage_detector.record_request();
+        let mut metrics = self.scheduler.metrics.lock();
+        metrics.select_operation(&self.operation).request_count += 1;
+        metrics.classes[self.context.class as usize].request_count += 1;
+        metrics.in_flight_request_count += 1;
+        InFlightGuard(self.scheduler)
+    }
+
+    fn record_outcome(&self, outcome: &Outcome, transfer: &Transfer) {
+        let (class, error) = (self.context.class as usize, outcome.as_ref().err());
+        let is_answer = error.is_none_or(policy::is_answer);
+        let is_throttled = error == Some(&BackendError::Throttled);
+        let is_failure = !is_answer || matches!(error, Some(BackendError::Refused(_)));
+        if is_answer {
+            self.bucket.outage_detector.record_answer();
+        }
+        if is_throttled {
+            self.limiter.narrow_windows(self.key);
+        } else if !is_failure {
+            self.context.counters.record_success();
+            self.limiter.widen_windows(self.key);
+            self.bucket.budgets[class].lock().record_success();
+            if matches!(self.operation, Operation::Get { .. }) {
+                let is_unloaded = self.scheduler.bulk_controller.lock().is_usage_minimal();
+                self.bucket.latency.lock().record_sample(transfer.get_latency(), is_unloaded);
+            }
+        }
+        let sent_bytes =
+            if outcome.is_ok() { policy::count_sent_bytes(&self.operation) } else { 0 };
+        let byte_count = sent_bytes + transfer.count_received_bytes();
+        self.context.counters.record_storage_bytes(byte_count);
+        let mut metrics = self.scheduler.metrics.lock();
+        metrics.classes[class].byte_count += byte_count;
+        let totals = metrics.select_operation(&self.operation);
+        totals.byte_count += byte_count;
+        totals.throttle_count += u64::from(is_throttled);
+        totals.failure_count += u64::from(is_failure);
+    }
+}

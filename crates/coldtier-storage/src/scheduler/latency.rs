@@ -1,0 +1,74 @@
+//! The time to the first byte that a bucket has without this node's bulk reads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Estimates the spread below within about a tenth.
+const SAMPLE_COUNT: usize = 128;
+/// The assumed median before the first sample, and the earliest hedge. On a faster store, a shorter
+/// stall is more likely this node's own than the store's.
+const NOMINAL_LATENCY: Duration = Duration::from_millis(100);
+/// The queueing delay that a read may have: the slack of one round in a cold query's 350 ms.
+const TOLERATED_DELAY: Duration = Duration::from_millis(25);
+/// The lowest rate that S3 is reported to give one request without congestion.
+const BYTES_PER_SECOND_MIN: f64 = 25e6;
+/// The latest hedge, as a multiple of the median. With a p99 of 2.5 medians, 8% of reads are hedged.
+const HEDGE_DELAY_FACTOR: f64 = 1.75;
+
+pub(super) struct LatencyBaseline {
+    samples: VecDeque<Duration>,
+    median: Duration,
+    /// The latency that about one read in 10,000 exceeds without congestion.
+    tail: Duration,
+    /// The mean time between the parts of a body, which congestion stretches on every connection.
+    part_interval: Duration,
+}
+
+impl Default for LatencyBaseline {
+    fn default() -> Self {
+        Self {
+            samples: VecDeque::new(),
+            median: NOMINAL_LATENCY,
+            tail: 2 * NOMINAL_LATENCY,
+            part_interval: Duration::ZERO,
+        }
+    }
+}
+
+impl LatencyBaseline {
+    /// Once there are enough samples, only those that are `is_unloaded` replace them, so that the
+    /// baseline does not follow the delay that bulk reads cause.
+    pub(super) fn record_sample(&mut self, latency: Duration, is_unloaded: bool) {
+        if self.samples.len() == SAMPLE_COUNT {
+            if !is_unloaded {
+                return;
+            }
+            self.samples.pop_front();
+        }
+        self.samples.push_back(latency);
+        let (mut samples, count) = (Vec::from(self.samples.clone()), self.samples.len());
+        self.median = *samples.select_nth_unstable(count / 2).1;
+        let first_decile = *samples.select_nth_unstable(count / 10).1;
+        // Congestion inflates the upper quantiles, so the spread is that of the lower half. In a
+        // log-normal distribution it is 1.28 standard deviations, and its cube 3.8.
+        let spread = self.median.div_duration_f64(first_decile).min(2.0);
+        self.tail = self.median.mul_f64(spread.powi(3));
+    }
+
+    pub(super) fn record_part_interval(&mut self, interval: Duration) {
+        self.part_interval = (7 * self.part_interval + interval.min(self.get_hedge_delay())) / 8;
+    }
+
+    /// Returns the duration beyond which a read of `byte_count` bytes is evidence of congestion.
+    pub(super) fn compute_duration_limit(&self, byte_count: u64) -> Duration {
+        let transfer = Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND_MIN);
+        self.tail + TOLERATED_DELAY + transfer
+    }
+
+    /// Returns how long a read may receive nothing before it is hedged.
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        let latest_delay = self.median.mul_f64(HEDGE_DELAY_FACTOR);
+        (self.tail + TOLERATED_DELAY).min(latest_delay).max(NOMINAL_LATENCY)
+            + 2 * self.part_interval
+    }
+}

@@ -1,0 +1,76 @@
+//! Three nodes whose demand exceeds the request limit of a bucket that is a single partition.
+
+use std::time::Duration;
+
+use coldtier_storage::keys::MAP_KEY;
+use coldtier_storage::{RequestClass, RequestContext, StorageError};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use crate::model_store::{LATENCY, ModelStore};
+use crate::support::Client;
+
+const OVERLOAD_SECONDS: u32 = 60;
+const ROUND_REQUEST_COUNTS: [usize; 3] = [1, 3, 6];
+
+/// Returns the result and the duration of a query on a namespace of its own.
+async fn time_query(
+    client: &Client,
+    tenant: u64,
+    prefix_count: u64,
+) -> (Result<(), StorageError>, Duration) {
+    let (start, key) = (Instant::now(), format!("{:x}/{tenant}/object", tenant % prefix_count));
+    let deadline = client.runtime.now() + Duration::from_secs(30);
+    let context = RequestContext::new(RequestClass::Foreground, tenant.reverse_bits(), deadline);
+    for request_count in ROUND_REQUEST_COUNTS {
+        let reads = (0..request_count).map(|_| client.storage.get(&key, None, &context));
+        if let Err(error) = try_join_all(reads).await {
+            return (Err(error), start.elapsed());
+        }
+    }
+    (Ok(()), start.elapsed())
+}
+
+/// Reads the map twice a second, and returns the greatest age that the lease reached.
+async fn renew_lease(client: &Client) -> Duration {
+    let (start, mut renewed_at, mut max_age) = (Instant::now(), Instant::now(), Duration::ZERO);
+    while start.elapsed().as_secs() < OVERLOAD_SECONDS.into() {
+        let (sent_at, context) = (Instant::now(), client.create_context(RequestClass::Lease));
+        client.storage.get(MAP_KEY, None, &context).await.unwrap();
+        max_age = max_age.max(std::mem::replace(&mut renewed_at, sent_at).elapsed());
+        tokio::time::sleep_until(sent_at + Duration::from_millis(500)).await;
+    }
+    max_age
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_serves_answered_queries_and_every_lease() {
+    for (requests_per_second, prefix_count) in [(55, 16), (55, 4), (880, 16)] {
+        let store = ModelStore::new();
+        store.limit_request_rate(requests_per_second);
+        let clients = [(); 3].map(|()| Client::new(store.clone()));
+        let send_query = async |index: u32| {
+            sleep(Duration::from_secs(index.into()) / 200).await;
+            time_query(&clients[index as usize % 3], index.into(), prefix_count).await
+        };
+        let queries = join_all((0..200 * OVERLOAD_SECONDS).map(send_query));
+        let query_after_overload = async {
+            sleep(Duration::from_secs((OVERLOAD_SECONDS + 5).into())).await;
+            time_query(&clients[0], 0, prefix_count).await
+        };
+        let (results, lease_ages, last_result) =
+            tokio::join!(queries, join_all(clients.iter().map(renew_lease)), query_after_overload);
+
+        let (answered, refused): (Vec<_>, Vec<_>) =
+            results.into_iter().partition(|(result, _)| result.is_ok());
+        let useful_count = answered.len() * ROUND_REQUEST_COUNTS.iter().sum::<usize>();
+        let share = useful_count as f64 / f64::from(OVERLOAD_SECONDS) / requests_per_second as f64;
+        assert!(share >= 0.8, "answered queries used {share} of {requests_per_second} requests/s");
+        for (result, duration) in refused {
+            assert!(matches!(result, Err(StorageError::Overloaded { .. })), "{result:?}");
+            assert!(duration <= Duration::from_secs(1), "refused after {duration:?}");
+        }
+        assert!(lease_ages.iter().all(|age| age.as_secs() < 2), "{lease_ages:?}");
+        assert_eq!(last_result, (Ok(()), 3 * LATENCY));
+    }
+}
