@@ -18,7 +18,7 @@ use crate::forwarded_writes::ForwardedWrites;
 use crate::lease::Tenure;
 use crate::map::{Incarnation, Member, RoutingMap, Slot, SlotTransfer};
 use crate::peer::{Message, Peers, encode_secret};
-use crate::state::{AdmissionError, Phase, State};
+use crate::state::{Phase, State, WriteRefusal};
 use crate::tasks::spawn_tasks;
 use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
@@ -157,7 +157,7 @@ impl Cluster {
     /// may name any owner.
     pub async fn wait_for_map_after_pause(&self) {
         let is_starting = self.get_lease_age() < POLL_INTERVAL;
-        if is_starting || self.admit_write() == Err(AdmissionError::RecentlyPaused) {
+        if is_starting || self.admit_write() == Err(WriteRefusal::RecentlyPaused) {
             let Context { runtime, .. } = &*self.context;
             let confirmed = self.context.wait_until(|state, now| state.leases.is_valid(now));
             let _ = runtime.run_until(runtime.now() + POLL_INTERVAL, confirmed).await;
@@ -252,14 +252,14 @@ impl Cluster {
 
     /// Decides whether this node accepts a write that arrives now. The write must be refused later
     /// if the node's incarnation is no longer the returned one.
-    pub fn admit_write(&self) -> Result<Incarnation, AdmissionError> {
+    pub fn admit_write(&self) -> Result<Incarnation, WriteRefusal> {
         self.context.state.read().admit_write(self.context.runtime.now())
     }
 
-    /// Returns whether `member` answers a probe within half a second, and reaches storage if this
+    /// Returns whether `member` answers one of three probes within 250 ms, and reaches storage if this
     /// node does. Concurrent callers share a probe, and its result is reused for 100 ms.
     pub async fn is_available(&self, member: &Member) -> bool {
-        let status = self.context.peers.probe(&self.get_map(), member).await;
+        let status = self.context.peers.probe_briefly(&self.get_map(), member).await;
         status.is_some_and(|status| status.is_healthy() || !self.context.get_status().is_healthy())
     }
 

@@ -31,7 +31,7 @@ pub use map::{
 };
 pub use peer::CONTROL_PATH;
 pub use readiness::ReadinessError;
-pub use state::AdmissionError;
+pub use state::WriteRefusal;
 pub use timing::LEASE_DURATION;
 pub use transport::{PeerTransport, TransportError};
 pub use wire::{

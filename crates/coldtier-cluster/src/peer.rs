@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::Tenure;
 use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
-use crate::timing::{FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_REUSE_DURATION, PROBE_TIMEOUT};
+use crate::timing::{
+    AVAILABILITY_TIMEOUT, FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_ATTEMPT_COUNT,
+    PROBE_REPEAT_INTERVAL, PROBE_REUSE_DURATION, PROBE_TIMEOUT,
+};
 use crate::transport::PeerTransport;
 use crate::wire::{create_peer_request, extract_reply};
 
@@ -94,8 +97,11 @@ pub(crate) fn encode_secret(map: &RoutingMap) -> HeaderValue {
 
 type ProbeResult = Shared<RemoteHandle<Option<Status>>>;
 
+#[derive(Clone)]
 struct Probe {
     started_at: Instant,
+    /// The start of the first of the consecutive probes without a reply.
+    unanswered_since: Instant,
     result: ProbeResult,
 }
 
@@ -104,6 +110,22 @@ impl Probe {
         let is_pending = self.result.peek().is_none();
         now - self.started_at < if is_pending { PROBE_TIMEOUT } else { PROBE_REUSE_DURATION }
     }
+}
+
+/// Returns the first reply. Each of `attempts` starts when the previous one fails or is overdue.
+async fn race_attempts<F: Future<Output = Option<Status>>>(
+    runtime: &Runtime,
+    attempts: [F; PROBE_ATTEMPT_COUNT],
+) -> Option<Status> {
+    let mut pending = FuturesUnordered::new();
+    for attempt in attempts {
+        pending.push(attempt);
+        let reply = runtime.run_until(runtime.now() + PROBE_REPEAT_INTERVAL, pending.next());
+        if let Ok(Some(Some(status))) = reply.await {
+            return Some(status);
+        }
+    }
+    pending.filter_map(std::future::ready).next().await
 }
 
 /// The client for [`CONTROL_PATH`].
@@ -139,20 +161,43 @@ impl Peers {
 
     /// Fetches the status of `member` on the control thread. Concurrent callers share one request.
     pub(crate) fn probe(&self, map: &RoutingMap, member: &Member) -> ProbeResult {
-        let now = self.runtime.now();
-        let mut probes = self.probes.lock();
-        if let Some(probe) = probes.get(&member.incarnation).filter(|probe| probe.is_reusable(now))
-        {
-            return probe.result.clone();
-        }
-        let request = self.send(map, member, &Message::Heartbeat, PROBE_TIMEOUT);
+        self.start_probe(map, member).result
+    }
+
+    /// Like [`Self::probe`], but ends once `member` has been silent for [`AVAILABILITY_TIMEOUT`].
+    pub(crate) async fn probe_briefly(&self, map: &RoutingMap, member: &Member) -> Option<Status> {
+        let Probe { unanswered_since, result, .. } = self.start_probe(map, member);
+        self.runtime.run_until(unanswered_since + AVAILABILITY_TIMEOUT, result).await.ok()?
+    }
+
+    fn start_probe(&self, map: &RoutingMap, member: &Member) -> Probe {
+        let (mut probes, now) = (self.probes.lock(), self.runtime.now());
+        let unanswered_since = match probes.get(&member.incarnation) {
+            Some(probe) if probe.is_reusable(now) => return probe.clone(),
+            Some(probe) if !matches!(probe.result.clone().now_or_never(), Some(Some(_))) => {
+                probe.unanswered_since
+            }
+            _ => now,
+        };
+        let attempts = [(); PROBE_ATTEMPT_COUNT]
+            .map(|()| self.send(map, member, &Message::Heartbeat, PROBE_TIMEOUT));
+        let runtime = self.runtime.clone();
+        let request = async move {
+            runtime
+                .run_until(runtime.now() + PROBE_TIMEOUT, race_attempts(&runtime, attempts))
+                .await
+                .ok()?
+        };
         let result = self.runtime.spawn_scoped(TaskClass::Control, request).shared();
-        probes.insert(member.incarnation, Probe { started_at: now, result: result.clone() });
-        result
+        let probe = Probe { started_at: now, unanswered_since, result };
+        probes.insert(member.incarnation, probe.clone());
+        probe
     }
 
     pub(crate) fn remove_expired_probes(&self, now: Instant) {
-        self.probes.lock().retain(|_, probe| now - probe.started_at < PROBE_TIMEOUT);
+        self.probes
+            .lock()
+            .retain(|_, probe| now - probe.started_at < PROBE_TIMEOUT + AVAILABILITY_TIMEOUT);
     }
 
     /// Probes `members` and returns the statuses of those that answer, stopping at `enough_count`

@@ -6,7 +6,7 @@ use coldtier_runtime::Instant;
 
 use crate::Cluster;
 use crate::context::Context;
-use crate::state::{AdmissionError, Phase, State};
+use crate::state::{Phase, State, WriteRefusal};
 use crate::timing::{LEASE_DURATION, UNREADY_LOG_INTERVAL};
 
 /// The reason why a node is not ready.
@@ -43,7 +43,7 @@ impl State {
         use ReadinessError::*;
         Err(match self.phase {
             Phase::Draining | Phase::Leaving => ShuttingDown,
-            _ if self.admit_write(now) == Err(AdmissionError::RecentlyPaused) => RecentlyPaused,
+            _ if self.admit_write(now) == Err(WriteRefusal::RecentlyPaused) => RecentlyPaused,
             _ if !self.leases.is_valid(now) => {
                 MapUnreadable(self.read_error.as_deref().unwrap_or("no response yet").to_owned())
             }

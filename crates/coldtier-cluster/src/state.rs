@@ -14,7 +14,7 @@ use crate::timing::{
 
 /// The reason why a node refuses a new write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AdmissionError {
+pub enum WriteRefusal {
     /// No read of the map has succeeded for a lease duration.
     #[error("object storage is unreachable: the routing map was last read {0:.1?} ago")]
     StorageUnreachable(Duration),
@@ -165,14 +165,14 @@ impl State {
         self.last_request_tick_at = now;
     }
 
-    pub(crate) fn admit_write(&self, now: Instant) -> Result<Incarnation, AdmissionError> {
+    pub(crate) fn admit_write(&self, now: Instant) -> Result<Incarnation, WriteRefusal> {
         let is_tick_overdue = now - self.last_tick_at >= PAUSE_THRESHOLD
             || now - self.last_request_tick_at >= STALL_THRESHOLD;
         if is_tick_overdue || now < self.quarantine_ends_at {
-            return Err(AdmissionError::RecentlyPaused);
+            return Err(WriteRefusal::RecentlyPaused);
         }
         match now - self.confirmed_at {
-            age if age >= LEASE_DURATION => Err(AdmissionError::StorageUnreachable(age)),
+            age if age >= LEASE_DURATION => Err(WriteRefusal::StorageUnreachable(age)),
             _ => Ok(self.identity.incarnation),
         }
     }
@@ -269,9 +269,9 @@ mod tests {
             state.confirm_map(now);
             state.record_tick(now);
         }
-        assert_eq!(state.admit_write(now), Err(AdmissionError::RecentlyPaused));
+        assert_eq!(state.admit_write(now), Err(WriteRefusal::RecentlyPaused));
         state.record_request_tick(now);
-        assert_eq!(state.admit_write(now), Err(AdmissionError::RecentlyPaused));
+        assert_eq!(state.admit_write(now), Err(WriteRefusal::RecentlyPaused));
         assert!(state.admit_write(now + PAUSE_QUARANTINE).is_ok());
     }
 }

@@ -26,6 +26,15 @@ pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of a single check that a member is reachable.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// An unanswered probe is repeated on another connection at this interval, since the kernel repeats
+/// a lost packet only after 200 ms, and a lost SYN after 1 s.
+pub(crate) const PROBE_REPEAT_INTERVAL: Duration = Duration::from_millis(60);
+pub(crate) const PROBE_ATTEMPT_COUNT: usize = 3;
+
+/// Requests avoid a member that has answered no probe for this long. It is half of the time that a
+/// cold query leaves of the 750 ms in which a read must survive a failure.
+pub(crate) const AVAILABILITY_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// An owner that needs no confirmation answers the announcement of a write after this duration.
 pub(crate) const ANNOUNCEMENT_HOLD_DURATION: Duration = Duration::from_millis(250);
 

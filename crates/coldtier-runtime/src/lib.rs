@@ -4,6 +4,7 @@
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
 mod admission;
+mod connect;
 mod connection_budget;
 mod instant;
 mod moving_rate;
@@ -20,6 +21,7 @@ use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
 pub use admission::{Admission, FairQueue, LoadConfig, Overloaded, Permit, RequestKind, Ticket};
+pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;
 pub use moving_rate::MovingRate;

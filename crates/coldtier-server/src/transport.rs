@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
-use coldtier_runtime::ConnectionBudget;
+use coldtier_runtime::{ConnectionBudget, hedge_connect};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::{BodyExt, Full};
@@ -18,7 +18,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
-use tower::{BoxError, ServiceExt};
+use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::api::BODY_BYTES_MAX;
 use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
@@ -87,9 +87,15 @@ fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClie
     connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
     #[cfg(target_os = "linux")]
     connector.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1)));
-    let connector = Connector::new(connector.map_err(BoxError::from).map_response(move |stream| {
-        TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
-    }));
+    let connector = service_fn(move |uri: Uri| {
+        let connector = connector.clone();
+        hedge_connect(move || connector.clone().oneshot(uri.clone()))
+    });
+    let connector = Connector::new(connector.map_err(BoxError::from).map_response(
+        move |stream: TokioIo<_>| {
+            TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
+        },
+    ));
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)

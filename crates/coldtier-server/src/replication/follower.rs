@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_cluster::{AdmissionError, Incarnation};
+use coldtier_cluster::{Incarnation, WriteRefusal};
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
 use coldtier_index::plan::SegmentName;
 use futures::FutureExt;
@@ -190,7 +190,7 @@ impl Routing {
         };
         let Some(reply) = reply else {
             // If this node was paused, the owner has not failed but has gone on committing.
-            let was_paused = self.cluster.admit_write() == Err(AdmissionError::RecentlyPaused);
+            let was_paused = self.cluster.admit_write() == Err(WriteRefusal::RecentlyPaused);
             state.is_loaded &= !was_paused;
             return was_paused.then_some(CheckOutcome::Behind);
         };

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use directory::Directory;
-pub(crate) use directory::SERVERS_HEADER;
+pub(crate) use directory::{SERVERS_HEADER, ServerList};
 use follower::Follower;
 pub(crate) use follower::{CheckOutcome, HeadCheck};
 pub(crate) use pending_reads::PendingReads;

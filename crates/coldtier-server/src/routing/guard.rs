@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use coldtier_cluster::{AdmissionError, Cluster, Incarnation};
+use coldtier_cluster::{Cluster, Incarnation, WriteRefusal};
 use coldtier_engine::{OwnershipError, WriteGuard};
 use http::request::Parts;
 
@@ -30,10 +30,10 @@ impl ClientConnection {
 
 /// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
 #[derive(Clone, Copy)]
-pub(super) struct ArrivalState(pub(super) Result<Incarnation, AdmissionError>);
+pub(super) struct ArrivalState(pub(super) Result<Incarnation, WriteRefusal>);
 
 pub(super) fn check_admission(
-    admission: Result<Incarnation, AdmissionError>,
+    admission: Result<Incarnation, WriteRefusal>,
 ) -> Result<Incarnation, OwnershipError> {
     admission.map_err(create_error)
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldtier_cluster::{AdmissionError, Cluster, PermitError};
+use coldtier_cluster::{Cluster, PermitError, WriteRefusal};
 use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
@@ -32,7 +32,7 @@ impl Ownership for ClusterOwnership {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
-        if let Err(error @ AdmissionError::StorageUnreachable(_)) = self.cluster.admit_write() {
+        if let Err(error @ WriteRefusal::StorageUnreachable(_)) = self.cluster.admit_write() {
             return Err(OwnershipError::Unavailable(error.to_string()));
         }
         match self.cluster.acquire_permit(slot, deadline).await {

@@ -1,55 +1,80 @@
 //! Routes reads. Every node answers a read correctly, so the choice affects only its speed.
 //!
-//! A read goes to the listed servers of a hot namespace, then to the owner, and then to the slot's
-//! successor. It leaves a node that has failed, but never one that is only slow. See
-//! `journal/failover.md`.
+//! A read tries a list of [`Target`]s in order. It leaves a node that has failed, but never one that
+//! is only slow. See `journal/failover.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{AdmissionError, Incarnation, LEASE_DURATION, Member, RoutingMap};
+use coldtier_cluster::{Incarnation, LEASE_DURATION, Member, RoutingMap, WriteRefusal};
 use coldtier_engine::EngineError;
 use coldtier_engine::OwnershipError::NotOwner;
-use coldtier_runtime::FairQueue;
-use futures::FutureExt;
+use coldtier_runtime::{FairQueue, Instant};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::ArrivalState;
 use super::{ClientConnection, NamespaceRequest, Routing};
 use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
-use crate::replication::{CheckOutcome, SERVERS_HEADER};
+use crate::replication::{CheckOutcome, SERVERS_HEADER, ServerList};
 
-/// The interval at which the owner of an unanswered read is probed. With the probe's timeout of
-/// 500 ms, a read leaves a paused owner after 750 ms, which leaves as much for a cold query.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which the receiver of an unanswered read is probed. With the probe's 250 ms, a
+/// read leaves a paused node after 350 ms, so that a cold query still ends within 750 ms.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The reads in flight of those that clients sent while this node was paused. Forwarded at once, they
 /// would overload the other nodes; this many delay another read by about 30 ms of one core.
 const RESUMED_READ_COUNT_MAX: u64 = 64;
 
-/// The connections on which a read is sent to a live peer before that counts as failed.
+/// A pooled connection may have been closed, so a live peer gets a read on a second one.
 const CONNECTION_ATTEMPT_COUNT: usize = 2;
-
-/// The listed servers that a read tries before the owner.
-const SERVER_ATTEMPT_COUNT: usize = 2;
 
 /// A server with fewer unanswered reads from this node is assumed to have no queue.
 const SHORT_QUEUE_LENGTH: usize = 4;
 
-/// The longest wait for the map that shows a forwarded read's tenure.
+/// A later 429 is final, since the next node may take 750 ms and a refusal is due within 1 s.
+const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_millis(250);
+
+/// The longest wait for a newer map: three storage round trips.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// The progress of one read through its candidates.
-struct Attempts {
-    header: ForwardHeader,
-    /// This node and the peers that were tried. A second wait for a paused node would leave no time
-    /// for a cold query.
+/// A node that may answer a read. If none of them does, this node answers.
+#[derive(Clone, Copy)]
+enum Target {
+    /// The untried server of a hot namespace with the fewest unanswered reads.
+    ListedServer,
+    /// This node, if it is a loaded replica.
+    LocalReplica,
+    Owner,
+    /// The slot's next owner, which all nodes choose alike. It has no cache.
+    Successor,
+}
+
+/// One read on its way through its targets.
+struct Read<'a> {
+    routing: &'a Arc<Routing>,
+    request: &'a NamespaceRequest,
+    /// The header of a peer's read.
+    received: Option<ForwardHeader>,
+    map: Arc<RoutingMap>,
+    started_at: Instant,
+    /// This node and the peers that were tried.
     excluded_nodes: Vec<Incarnation>,
     /// The latest 429. It is the answer unless a node with a warm cache gives another.
     overload_response: Option<Response>,
+}
+
+/// The result of trying one target.
+enum Attempt<'a> {
+    Answered(Response),
+    Failed,
+    /// The peer does not answer probes. It may still answer the read.
+    Stalled(BoxFuture<'a, Option<Response>>),
 }
 
 pub(crate) fn create_resumed_read_queue() -> Arc<FairQueue> {
@@ -57,29 +82,33 @@ pub(crate) fn create_resumed_read_queue() -> Arc<FairQueue> {
 }
 
 impl Routing {
-    /// Answers a client's read, or a peer's if there is a `header`. A peer's read is forwarded once
-    /// more if it reaches an earlier owner, or a node that has not loaded a hot namespace.
+    /// Answers a client's read, or a peer's if it was `received` with a header.
     pub(super) async fn route_read(
         self: &Arc<Self>,
         request: NamespaceRequest,
-        header: Option<ForwardHeader>,
+        received: Option<ForwardHeader>,
     ) -> Response {
         let deadline = request.get_ticket().get_deadline();
-        let result = self.runtime.run_until(deadline, self.start_read(request, header)).await;
+        let result = self.runtime.run_until(deadline, self.start_read(&request, received)).await;
         let message = "the query did not finish before its deadline";
-        result.map_err(|_| ApiError::new(ErrorKind::Unavailable, message)).into_response()
+        let mut response =
+            result.map_err(|_| ApiError::new(ErrorKind::Unavailable, message)).into_response();
+        if received.is_none() {
+            response.headers_mut().remove(SERVERS_HEADER);
+        }
+        response
     }
 
     async fn start_read(
         self: &Arc<Self>,
-        request: NamespaceRequest,
-        header: Option<ForwardHeader>,
+        request: &NamespaceRequest,
+        received: Option<ForwardHeader>,
     ) -> Response {
         let was_paused = matches!(
             request.parts.extensions.get(),
-            Some(ArrivalState(Err(AdmissionError::RecentlyPaused)))
+            Some(ArrivalState(Err(WriteRefusal::RecentlyPaused)))
         );
-        let _permit = match header {
+        let _permit = match received {
             None if was_paused => {
                 Some(request.get_ticket().acquire_in_order(&self.resumed_reads, 1).await)
             }
@@ -93,255 +122,41 @@ impl Routing {
                 return ApiError::new(ErrorKind::Overloaded, message).into_response();
             }
         }
-        if let Some(header) = header {
+        if let Some(header) = received {
             self.cluster.request_epoch(header.tenure_epoch);
         }
-        let mut response = self.dispatch_read(request, header).await;
-        if header.is_none() {
-            response.headers_mut().remove(SERVERS_HEADER);
-        }
-        response
-    }
-
-    async fn dispatch_read(
-        self: &Arc<Self>,
-        request: NamespaceRequest,
-        header: Option<ForwardHeader>,
-    ) -> Response {
-        let (map, is_query) = (self.cluster.get_map(), request.is_query());
-        let (tenure_epoch, incarnation) =
-            (map.get_slot(request.key_slot).epoch, self.cluster.get_incarnation());
-        let mut attempts = Attempts {
-            header: ForwardHeader {
-                tenure_epoch,
-                is_relayed: header.is_some(),
-                ..Default::default()
-            },
-            excluded_nodes: vec![incarnation],
+        let mut read = Read {
+            routing: self,
+            request,
+            received,
+            map: self.cluster.get_map(),
+            started_at: self.runtime.now(),
+            excluded_nodes: vec![self.cluster.get_incarnation()],
             overload_response: None,
         };
-        // The receiver of a relayed read must answer it, even if it is a replica that is behind.
-        let may_choose = is_query && header.is_none();
-        while may_choose
-            && let Some(server) = self.find_less_loaded_server(&map, &request, &attempts)
-        {
-            if let Some(response) = self.forward_read(&request, server, &mut attempts).await {
-                return response;
-            }
+        match read.select_targets() {
+            Some(targets) => read.try_targets(targets).await,
+            None => create_refusal(read.map.get_epoch(), EngineError::from(NotOwner).into()),
         }
-
-        let owner = map.find_owner(request.key_slot);
-        if let Some(header) = header.filter(|header| is_query && !header.is_relayed)
-            && self.is_cold_successor(&request, header)
-        {
-            attempts.excluded_nodes.extend(
-                owner
-                    .map(|owner| owner.incarnation)
-                    .filter(|_| header.tenure_epoch >= tenure_epoch),
-            );
-            if let Some(server) = self.choose_server(&map, &request, &attempts)
-                && let Some(response) = self.forward_read(&request, server, &mut attempts).await
-            {
-                return response;
-            }
-        }
-        let Some(owner) = owner.filter(|owner| owner.incarnation != incarnation) else {
-            return self.serve_final_read(request, header).await;
-        };
-        if let Some(check) = is_query.then(|| self.join_head_check(&request.name)).flatten() {
-            match check.await {
-                Ok(CheckOutcome::Confirmed(sequence)) => {
-                    return self.serve_read(request, header, Some(sequence)).await;
-                }
-                Ok(CheckOutcome::Behind) => {}
-                Err(_) => return self.serve_read(request, header, None).await,
-            }
-        }
-        if let Some(ForwardHeader { is_relayed, is_fallback, tenure_epoch: sender_epoch, .. }) =
-            header
-        {
-            let is_sender_behind = sender_epoch < tenure_epoch;
-            if is_sender_behind && is_relayed {
-                // The sender is probably the new owner, and is about to learn that.
-                return create_refusal(map.get_epoch(), EngineError::from(NotOwner).into());
-            }
-            if !is_sender_behind && (is_relayed || is_fallback) {
-                return self.serve_final_read(request, header).await;
-            }
-        }
-
-        while may_choose && let Some(server) = self.choose_server(&map, &request, &attempts) {
-            if let Some(response) = self.forward_read(&request, server, &mut attempts).await {
-                return response;
-            }
-        }
-        let response = self.forward_read(&request, owner, &mut attempts).await;
-        if let Some(response) = response.or(attempts.overload_response.take()) {
-            return response;
-        }
-        match self.forward_to_successor(&map, &request, attempts).boxed().await {
-            Some(response) => response,
-            None => self.serve_final_read(request, header).await,
-        }
-    }
-
-    /// Returns whether a peer's query has reached a hot namespace's new owner or successor, which
-    /// is colder than the replicas.
-    fn is_cold_successor(&self, request: &NamespaceRequest, header: ForwardHeader) -> bool {
-        let name = &request.name;
-        self.replicas.directory.get_list(name, self.runtime.now()).is_some_and(|list| {
-            !list.has_server(self.cluster.get_incarnation())
-                && (header.is_fallback || self.is_owner(name))
-                && !self.is_loaded_owner(name)
-        })
-    }
-
-    /// Sends a read whose owner in `map` has failed to the one node that all others choose too.
-    /// Returns `None` if this node should answer.
-    async fn forward_to_successor(
-        &self,
-        map: &RoutingMap,
-        request: &NamespaceRequest,
-        mut attempts: Attempts,
-    ) -> Option<Response> {
-        self.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
-        let successor = self.cluster.find_successor(map, request.key_slot).await?;
-        attempts.header.is_fallback = true;
-        self.forward_read(request, &successor, &mut attempts).await.or(attempts.overload_response)
-    }
-
-    /// Returns another server if this node could answer `request`, but has more than its share of a
-    /// hot namespace, or has a queue that the other lacks.
-    fn find_less_loaded_server<'a>(
-        &self,
-        map: &'a RoutingMap,
-        request: &NamespaceRequest,
-        attempts: &Attempts,
-    ) -> Option<&'a Member> {
-        let NamespaceRequest { name, key_slot, .. } = request;
-        let list = self.replicas.directory.get_list(name, self.runtime.now())?;
-        let has_capacity =
-            list.has_capacity(self.cluster.get_incarnation(), self.get_read_load(name));
-        if has_capacity && !self.has_read_backlog(name)
-            || !(self.is_owner(name) || self.is_follower(name))
-        {
-            return None;
-        }
-        self.choose_server(map, request, attempts).filter(|server| {
-            !has_capacity || self.pending_reads.count_reads(*key_slot, server) < SHORT_QUEUE_LENGTH
-        })
-    }
-
-    /// Returns the untried server with the fewest unanswered reads, if the namespace is hot.
-    fn choose_server<'a>(
-        &self,
-        map: &'a RoutingMap,
-        request: &NamespaceRequest,
-        attempts: &Attempts,
-    ) -> Option<&'a Member> {
-        if attempts.excluded_nodes.len() > SERVER_ATTEMPT_COUNT {
-            return None;
-        }
-        let list = self.replicas.directory.get_list(&request.name, self.runtime.now())?;
-        list.iter_members(map)
-            .filter(|member| !attempts.excluded_nodes.contains(&member.incarnation))
-            .min_by_key(|member| {
-                let pending_count = self.pending_reads.count_reads(request.key_slot, member);
-                (pending_count, self.runtime.generate_u64())
-            })
-    }
-
-    /// Answers on this node, once it has seen the tenure that `header` names.
-    async fn serve_final_read(
-        self: &Arc<Self>,
-        request: NamespaceRequest,
-        header: Option<ForwardHeader>,
-    ) -> Response {
-        if let Some(header) = header {
-            let deadline = self.runtime.now() + REFRESH_TIMEOUT;
-            self.cluster.refresh_map(header.tenure_epoch, deadline).await;
-        }
-        let confirmed_sequence = self.inherit_head(&request.name, request.key_slot).await;
-        self.serve_read(request, header, confirmed_sequence).await
-    }
-
-    /// Answers on this node. Without a lease or a `confirmed_sequence`, a strong read uses storage.
-    async fn serve_read(
-        self: &Arc<Self>,
-        request: NamespaceRequest,
-        header: Option<ForwardHeader>,
-        confirmed_sequence: Option<u64>,
-    ) -> Response {
-        let ticket = request.get_ticket().clone();
-        let NamespaceRequest { mut parts, body, name, .. } = request;
-        if let Some(sequence) = confirmed_sequence {
-            parts.extensions.insert(ConfirmedSequence(sequence));
-        }
-        let handler = self.serve_locally(parts, body);
-        let mut response =
-            ticket.run_handler(handler).await.map_err(ApiError::from).into_response();
-        if self.is_namespace_hot(&name) {
-            self.start_leader(&name);
-        }
-        if header.is_some() {
-            self.replicas.directory.write_header(&name, response.headers_mut(), self.runtime.now());
-        }
-        response
-    }
-
-    /// Returns the answer of `peer`, or `None` if another node should be tried.
-    async fn forward_read(
-        &self,
-        request: &NamespaceRequest,
-        peer: &Member,
-        attempts: &mut Attempts,
-    ) -> Option<Response> {
-        if attempts.excluded_nodes.contains(&peer.incarnation) {
-            return None;
-        }
-        attempts.excluded_nodes.push(peer.incarnation);
-        attempts.header.read_timeout =
-            Some(request.get_ticket().get_deadline() - self.runtime.now());
-        let response = tokio::select! {
-            biased;
-            response = self.send_read(request, peer, attempts.header) => response?,
-            () = self.wait_until_unavailable(peer) => return None,
-        };
-        match response.status() {
-            StatusCode::TOO_MANY_REQUESTS => attempts.overload_response = Some(response),
-            // If storage is unreachable from here too, another attempt would only delay the error.
-            // A node that reaches storage renews its lease long before half of it has passed.
-            StatusCode::SERVICE_UNAVAILABLE
-                if self.cluster.get_lease_age() < LEASE_DURATION / 2
-                    && !attempts.header.is_fallback => {}
-            _ => {
-                let directory = &self.replicas.directory;
-                directory.read_header(&request.name, response.headers(), self.runtime.now());
-                return Some(response);
-            }
-        }
-        None
     }
 
     /// Returns `None` if `peer` refuses the read or cannot be reached.
     async fn send_read(
         &self,
         request: &NamespaceRequest,
-        peer: &Member,
+        peer: Member,
         header: ForwardHeader,
     ) -> Option<Response> {
-        let _pending_read = self.pending_reads.add_read(request.key_slot, peer);
+        let _pending_read = self.pending_reads.add_read(request.key_slot, &peer);
         for _ in 0..CONNECTION_ATTEMPT_COUNT {
-            match self.forward_request(request, peer, header).await {
+            match self.forward_request(request, &peer, header).await {
                 ForwardOutcome::Answered(response) => return Some(response),
                 ForwardOutcome::Refused { map_epoch: map_epoch @ 1.. } => {
                     self.cluster.refresh_map(map_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
                     break;
                 }
-                ForwardOutcome::Refused { .. } | ForwardOutcome::Unknown(_) => {}
-            }
-            if !self.cluster.is_available(peer).await {
-                break;
+                _ if self.cluster.is_available(&peer).await => {}
+                _ => break,
             }
         }
         None
@@ -357,8 +172,205 @@ impl Routing {
     }
 }
 
-impl NamespaceRequest {
+impl<'a> Read<'a> {
+    /// Returns `None` if the sender is probably the new owner, and is about to learn that.
+    fn select_targets(&mut self) -> Option<&'static [Target]> {
+        use Target::*;
+        let Some(header) = self.received else {
+            return Some(if self.should_offload() {
+                &[ListedServer, ListedServer, LocalReplica, Owner, Successor]
+            } else if self.is_owner() {
+                &[]
+            } else {
+                &[LocalReplica, ListedServer, ListedServer, Owner, Successor]
+            });
+        };
+        let slot = self.map.get_slot(self.request.key_slot);
+        let is_sender_behind = header.tenure_epoch < slot.epoch;
+        if !header.is_relayed && self.is_cold_successor(header) {
+            self.excluded_nodes.extend(slot.owner.filter(|_| !is_sender_behind));
+            return Some(&[ListedServer, LocalReplica, Owner]);
+        }
+        match (is_sender_behind, header.is_relayed) {
+            (true, true) if !self.is_owner() => None,
+            (false, _) if header.is_relayed || header.is_fallback => Some(&[LocalReplica]),
+            _ => Some(&[LocalReplica, Owner, Successor]),
+        }
+    }
+
+    /// Returns the first answer, which may still come from a peer that had stalled.
+    async fn try_targets(mut self, targets: &[Target]) -> Response {
+        let (mut targets, mut stalled_reads) = (targets.iter(), FuturesUnordered::new());
+        loop {
+            let receive_late_answer = async {
+                loop {
+                    let response: Option<Response> = stalled_reads.next().await?;
+                    if response.as_ref().is_some_and(|response| response.status().is_success()) {
+                        return response;
+                    }
+                }
+            };
+            let attempt = tokio::select! {
+                biased;
+                attempt = self.try_target(targets.next().copied()) => attempt,
+                Some(response) = receive_late_answer => return response,
+            };
+            match attempt {
+                Attempt::Answered(response) => return response,
+                Attempt::Stalled(read) => stalled_reads.push(read),
+                Attempt::Failed => {}
+            }
+        }
+    }
+
+    async fn try_target(&mut self, target: Option<Target>) -> Attempt<'a> {
+        let Self { routing, request, .. } = *self;
+        let peer = match target {
+            Some(Target::ListedServer) => self.choose_server().cloned(),
+            Some(Target::LocalReplica) => return self.answer_as_replica().await,
+            Some(Target::Owner) if !self.is_owner() => {
+                self.map.find_owner(request.key_slot).cloned()
+            }
+            Some(Target::Successor) if self.map.find_owner(request.key_slot).is_some() => {
+                if let Some(response) = self.overload_response.take() {
+                    return Attempt::Answered(response);
+                }
+                routing.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
+                routing.cluster.find_successor(&self.map, request.key_slot).boxed().await
+            }
+            _ => return Attempt::Answered(self.answer_as_owner().await),
+        };
+        match peer.filter(|peer| !self.excluded_nodes.contains(&peer.incarnation)) {
+            Some(peer) => self.forward_to(peer, matches!(target, Some(Target::Successor))).await,
+            None => Attempt::Failed,
+        }
+    }
+
+    async fn forward_to(&mut self, peer: Member, is_fallback: bool) -> Attempt<'a> {
+        let Self { routing, request, .. } = *self;
+        self.excluded_nodes.push(peer.incarnation);
+        let header = ForwardHeader {
+            tenure_epoch: self.map.get_slot(request.key_slot).epoch,
+            is_relayed: self.received.is_some(),
+            is_fallback,
+            read_timeout: Some(request.get_ticket().get_deadline() - routing.runtime.now()),
+            write: None,
+        };
+        let mut read = routing.send_read(request, peer.clone(), header).boxed();
+        let response = tokio::select! {
+            biased;
+            response = &mut read => response,
+            () = routing.wait_until_unavailable(&peer) => return Attempt::Stalled(read),
+        };
+        let Some(response) = response else { return Attempt::Failed };
+        let now = routing.runtime.now();
+        match response.status() {
+            StatusCode::TOO_MANY_REQUESTS => {
+                if is_fallback || now > self.started_at + OVERLOAD_RETRY_PERIOD {
+                    return Attempt::Answered(response);
+                }
+                self.overload_response = Some(response);
+            }
+            // If storage is unreachable from here too, another attempt would only delay the error.
+            // A node that reaches storage renews its lease long before half of it has passed.
+            StatusCode::SERVICE_UNAVAILABLE
+                if routing.cluster.get_lease_age() < LEASE_DURATION / 2 && !is_fallback => {}
+            _ => {
+                routing.replicas.directory.read_header(&request.name, response.headers(), now);
+                return Attempt::Answered(response);
+            }
+        }
+        Attempt::Failed
+    }
+
+    async fn answer_as_replica(&mut self) -> Attempt<'a> {
+        let is_eligible = self.is_query() && !self.is_owner();
+        let check = is_eligible.then(|| self.routing.join_head_check(&self.request.name));
+        let Some(check) = check.flatten() else { return Attempt::Failed };
+        let confirmed_sequence = match check.await {
+            Ok(CheckOutcome::Confirmed(sequence)) => Some(sequence),
+            Ok(CheckOutcome::Behind) => return Attempt::Failed,
+            Err(_) => None,
+        };
+        Attempt::Answered(self.run_handler(confirmed_sequence).await)
+    }
+
+    /// Answers as the owner or in its place, once this node has seen the sender's tenure.
+    async fn answer_as_owner(&mut self) -> Response {
+        let Self { routing, request, received, .. } = *self;
+        if let Some(header) = received {
+            let deadline = routing.runtime.now() + REFRESH_TIMEOUT;
+            routing.cluster.refresh_map(header.tenure_epoch, deadline).await;
+        }
+        self.run_handler(routing.inherit_head(&request.name, request.key_slot).await).await
+    }
+
+    /// Without a lease or a `confirmed_sequence`, a strong read uses storage.
+    async fn run_handler(&mut self, confirmed_sequence: Option<u64>) -> Response {
+        let Self { routing, request, received, .. } = *self;
+        let mut parts = request.parts.clone();
+        if let Some(sequence) = confirmed_sequence {
+            parts.extensions.insert(ConfirmedSequence(sequence));
+        }
+        let handler = routing.serve_locally(parts, request.body.clone());
+        let result = request.get_ticket().run_handler(handler).await;
+        let mut response = result.map_err(ApiError::from).into_response();
+        if routing.is_namespace_hot(&request.name) {
+            routing.start_leader(&request.name);
+        }
+        if received.is_some() {
+            let (directory, now) = (&routing.replicas.directory, routing.runtime.now());
+            directory.write_header(&request.name, response.headers_mut(), now);
+        }
+        response
+    }
+
     fn is_query(&self) -> bool {
-        matches!(self.parts.extensions.get(), Some(Route::Namespace(_, NamespaceOperation::Query)))
+        let route = self.request.parts.extensions.get();
+        matches!(route, Some(Route::Namespace(_, NamespaceOperation::Query)))
+    }
+
+    fn is_owner(&self) -> bool {
+        let owner = self.map.get_slot(self.request.key_slot).owner;
+        owner == Some(self.routing.cluster.get_incarnation())
+    }
+
+    /// Returns the servers of a query to a hot namespace.
+    fn get_server_list(&self) -> Option<Arc<ServerList>> {
+        let Self { routing, request, .. } = self;
+        let list = routing.replicas.directory.get_list(&request.name, routing.runtime.now());
+        list.filter(|_| self.is_query())
+    }
+
+    /// Returns whether this node is a hot namespace's new owner or successor, and so is colder than
+    /// its replicas.
+    fn is_cold_successor(&self, header: ForwardHeader) -> bool {
+        self.get_server_list().is_some_and(|list| {
+            !list.has_server(self.routing.cluster.get_incarnation())
+                && (header.is_fallback || self.is_owner())
+                && !self.routing.is_loaded_owner(&self.request.name)
+        })
+    }
+
+    /// Returns whether this node could answer, but has more than its share of a hot namespace, or
+    /// has a queue that another server lacks.
+    fn should_offload(&self) -> bool {
+        let Some(list) = self.get_server_list() else { return false };
+        let (routing, NamespaceRequest { name, key_slot, .. }) = (self.routing, self.request);
+        let is_idle =
+            |server| routing.pending_reads.count_reads(*key_slot, server) < SHORT_QUEUE_LENGTH;
+        (self.is_owner() || routing.is_follower(name))
+            && (!list.has_capacity(routing.cluster.get_incarnation(), routing.get_read_load(name))
+                || routing.has_read_backlog(name) && self.choose_server().is_some_and(is_idle))
+    }
+
+    fn choose_server(&self) -> Option<&Member> {
+        let Self { routing, request, .. } = self;
+        (self.get_server_list()?.iter_members(&self.map))
+            .filter(|member| !self.excluded_nodes.contains(&member.incarnation))
+            .min_by_key(|member| {
+                let pending_count = routing.pending_reads.count_reads(request.key_slot, member);
+                (pending_count, routing.runtime.generate_u64())
+            })
     }
 }

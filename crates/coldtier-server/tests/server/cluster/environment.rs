@@ -132,11 +132,18 @@ pub(crate) struct Environment {
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
+    /// For a source and a target address, the number of membership messages that will be lost.
+    pub(crate) lost_message_counts: Mutex<BTreeMap<(String, String), usize>>,
     /// The addresses that answer every forwarded query with a 429.
     pub(crate) overloaded_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Environment {
+    fn lose_message(&self, link: &(String, String)) -> bool {
+        let mut counts = self.lost_message_counts.lock();
+        counts.get_mut(link).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
     /// Delivers `request`. If the caller gives up, the receiver sees a closed connection but is not
     /// canceled, which is the worst order of events in a real server.
     pub(crate) async fn send_request(
@@ -182,6 +189,9 @@ impl PeerTransport for Endpoint {
             *traffic.message_counts.entry(source).or_default().entry(target).or_default() += 1;
         }
         if self.environment.broken_links.lock().contains(&link) {
+            return pending().await;
+        }
+        if request.uri().path() == CONTROL_PATH && self.environment.lose_message(&link) {
             return pending().await;
         }
         if request.uri().path().ends_with("/query")

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::environment::ProcessState;
-use crate::cluster::harness::{Client, TestCluster};
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::{Client, TestCluster, format_address};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -82,7 +82,7 @@ async fn reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused() {
                 "{state:?}: gap {:?}, read {:?}",
                 report.max_write_gap, report.max_read_latency
             );
-            assert!(report.max_read_latency < Duration::from_millis(1500));
+            assert!(report.max_read_latency < Duration::from_millis(550));
             assert!(report.max_write_gap < Duration::from_secs(5));
             assert!(report.failed_write_count <= 1);
         }
@@ -188,4 +188,36 @@ async fn resumed_node_skips_abandoned_queries_and_paces_the_others() {
     };
     assert_eq!(tokio::join!(send_queries(), resume).0, vec![Ok(1); 200]);
     assert_eq!(count_forwards().await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_probes_do_not_move_a_query_from_a_live_owner() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(1);
+    // Each query meets another phase of the heartbeats, which share the link.
+    for _ in 0..5 {
+        sleep(Duration::from_millis(50)).await;
+        let link = (format_address(1), format_address(0));
+        cluster.environment.lost_message_counts.lock().insert(link, 2);
+        assert_eq!(client.read_value().await, Ok(1));
+    }
+    assert_eq!(cluster.get_counter(1, "read_fallbacks").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_resumes_answers_before_a_slow_successor() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    cluster.set_storage_fault(1..3, Some(StorageFault::DelayData(Duration::from_secs(5))));
+    cluster.set_state(0, ProcessState::Paused);
+    let resume = async {
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(cluster.get_counter(1, "read_fallbacks").await, 1);
+        cluster.set_state(0, ProcessState::Running);
+    };
+    let read = timeout(Duration::from_millis(600), client.read_value());
+    assert_eq!(tokio::join!(read, resume).0, Ok(Ok(1)));
 }

@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use coldtier_runtime::hedge_connect;
 use http::Uri;
 use http::uri::Scheme;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
@@ -18,7 +17,6 @@ use hyper_util::rt::TokioIo;
 use rand::seq::SliceRandom;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::timeout;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{self, ClientConfig};
 use tower::timeout::Timeout;
@@ -27,8 +25,6 @@ use tower::{BoxError, ServiceExt, service_fn};
 
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Ten round trips inside a region. The kernel would repeat a lost SYN only after 1 s.
-const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Below the 350 s after which an AWS NAT gateway forgets a silent connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -67,33 +63,4 @@ async fn resolve_host(name: Name) -> io::Result<std::vec::IntoIter<SocketAddr>> 
     let mut addresses: Vec<_> = lookup_host((name.as_str(), 0)).await?.collect();
     addresses.shuffle(&mut rand::rng());
     Ok(addresses.into_iter())
-}
-
-/// Returns the first result of `connect`, which it calls again after each doubling of
-/// [`CONNECT_HEDGE_DELAY`].
-async fn hedge_connect<F: Future>(mut connect: impl FnMut() -> F) -> F::Output {
-    let mut attempts = FuturesUnordered::new();
-    let mut delay = CONNECT_HEDGE_DELAY;
-    loop {
-        attempts.push(connect());
-        if let Ok(Some(result)) = timeout(delay, attempts.next()).await {
-            return result;
-        }
-        delay *= 2;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::{Instant, sleep};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn connect_is_repeated_before_the_kernel_retransmits() {
-        let mut durations = [1000, 1000, 2].map(Duration::from_millis).into_iter();
-        let start_time = Instant::now();
-        hedge_connect(|| sleep(durations.next().unwrap())).await;
-        assert_eq!(start_time.elapsed(), 3 * CONNECT_HEDGE_DELAY + Duration::from_millis(2));
-    }
 }
