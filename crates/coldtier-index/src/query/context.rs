@@ -87,7 +87,11 @@ impl<'a> AttributeRef<'a> {
         let attribute = schema.attributes.get(name).ok_or_else(|| {
             IndexError::InvalidRequest(format!("attribute {name:?} is not in the schema"))
         })?;
-        Ok(Self { name, value_type: attribute.value_type, definition: Some(attribute) })
+        Ok(Self::new(name, attribute))
+    }
+
+    pub(super) fn new(name: &'a str, attribute: &'a Attribute) -> Self {
+        Self { name, value_type: attribute.value_type, definition: Some(attribute) }
     }
 
     pub(super) fn get_definition(self) -> Result<&'a Attribute> {

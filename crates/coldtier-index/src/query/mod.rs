@@ -25,6 +25,7 @@ mod ranking;
 mod row_set;
 mod score;
 mod sort;
+mod stored_values;
 mod value_column;
 mod values;
 
@@ -100,7 +101,7 @@ impl<'a> Condition<'a> {
 }
 
 async fn execute_row_query(context: Context<'_>, query: &RowQuery) -> Result<Vec<ResultRow>> {
-    let id_source = projection::select_id_source(&context.snapshot.schema, query);
+    let id_source = projection::select_id_source(context, query);
     let (hits, projector) = futures::try_join!(
         ranking::rank_rows(context, query, id_source, query.limit),
         Projector::read(context, query),

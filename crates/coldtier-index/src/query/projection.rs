@@ -1,10 +1,11 @@
 //! Converts hits to result rows.
 
-use super::context::Context;
+use super::context::{AttributeRef, Context};
 use super::highlight::Highlighter;
 use super::hits::{Hit, IdSource, read_ids, read_rows};
 use super::ranking::is_vector_ranking;
 use super::score::Scorer;
+use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
     AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Result, ResultRow, RowQuery,
     Schema, Value, VectorType,
@@ -13,33 +14,33 @@ use crate::plan::try_join_all;
 use crate::segment::Row;
 use crate::vector::ExactScorer;
 
-/// Returns [`IdSource::Index`] if `query` can be answered without reading any row.
-pub(super) fn select_id_source(schema: &Schema, query: &RowQuery) -> IdSource {
+/// Returns [`IdSource::Index`] if `query` should be answered without reading the rows of its hits.
+pub(super) fn select_id_source(context: Context<'_>, query: &RowQuery) -> IdSource {
     let mut computed_attributes = query.computed_attributes.iter();
+    let attributes = select_attributes(&context.snapshot.schema, &query.projection);
     let needs_rows = is_vector_ranking(&query.ranking)
-        || !select_attributes(schema, &query.projection).is_empty()
+        || !(attributes.is_empty() || are_fields_cheaper(context, &attributes, query.limit))
         || computed_attributes.any(|(_, c)| !matches!(c, ComputedAttribute::Score(_)));
     if needs_rows { IdSource::Rows } else { IdSource::Index }
 }
 
-fn select_attributes<'a>(
-    schema: &'a Schema,
-    projection: &Projection,
-) -> Vec<(&'a String, AttributeId)> {
-    let attributes: Vec<_> = match projection {
-        Projection::Include(names) => {
-            names.iter().filter_map(|name| schema.attributes.get_key_value(name)).collect()
-        }
-        Projection::Exclude(names) => {
-            schema.attributes.iter().filter(|(name, _)| !names.contains(name)).collect()
-        }
-    };
-    attributes.into_iter().map(|(name, attribute)| (name, attribute.id)).collect()
+fn select_attributes<'a>(schema: &'a Schema, projection: &Projection) -> Vec<AttributeRef<'a>> {
+    let create_reference = |(name, attribute): (&'a String, _)| AttributeRef::new(name, attribute);
+    match projection {
+        Projection::Include(names) => (names.iter())
+            .filter_map(|name| schema.attributes.get_key_value(name))
+            .map(create_reference)
+            .collect(),
+        Projection::Exclude(names) => (schema.attributes.iter())
+            .filter(|(name, _)| !names.contains(name))
+            .map(create_reference)
+            .collect(),
+    }
 }
 
 /// The stored and computed attributes that a subquery returns.
 pub(super) struct Projector<'a> {
-    stored: Vec<(&'a String, AttributeId)>,
+    stored: Vec<AttributeRef<'a>>,
     computed: Vec<(&'a String, Computation<'a>)>,
 }
 
@@ -61,27 +62,33 @@ impl<'a> Projector<'a> {
         Ok(Self { stored, computed: computed? })
     }
 
-    /// Adds the attributes that `results` do not have yet. `rows` is empty with [`IdSource::Index`].
+    /// Adds the attributes that `results` do not have yet. With [`IdSource::Index`], `rows` is empty,
+    /// and `columns` has the values of each stored attribute instead.
     fn add_attributes(
         &self,
         context: Context<'_>,
         results: &mut [ResultRow],
         hits: &[Hit],
         rows: &[Row<'_>],
+        columns: &[Vec<StoredValue<'_>>],
     ) -> Result<()> {
         let computed = self.computed.iter().map(|(_, c)| c.compute_values(hits, rows));
         let computed = computed.collect::<Result<Vec<_>>>()?;
         for (index, ResultRow { attributes, highlights, .. }) in results.iter_mut().enumerate() {
             let existing_count = attributes.len();
-            let is_new = |attributes: &NamedValues, name: &String| {
+            let is_new = |attributes: &NamedValues, name: &str| {
                 attributes[..existing_count].iter().all(|(existing, _)| existing != name)
             };
-            for &(name, attribute_id) in &self.stored {
-                if is_new(attributes, name)
-                    && let Some(value) = rows[index].get_value(attribute_id)?
+            for (position, attribute) in self.stored.iter().enumerate() {
+                let decode_value = || match columns.get(position) {
+                    Some(column) => column[index].decode_value(),
+                    None => rows[index].get_value(attribute.get_definition()?.id),
+                };
+                if is_new(attributes, attribute.name)
+                    && let Some(value) = decode_value()?
                 {
                     context.count_result_value(&value)?;
-                    attributes.push((name.clone(), value));
+                    attributes.push((attribute.name.into(), value));
                 }
             }
             for (&(label, ref computation), values) in self.computed.iter().zip(&computed) {
@@ -144,12 +151,19 @@ pub(super) async fn read_result_rows(
     has_scores: bool,
     projectors: &[Projector<'_>],
 ) -> Result<Vec<ResultRow>> {
-    let (ids, rows) = match id_source {
-        IdSource::Index => (read_ids(context, hits, id_source).await?, Vec::new()),
+    let (ids, rows, columns) = match id_source {
+        IdSource::Index => {
+            let columns = projectors.iter().map(|projector| {
+                try_join_all(projector.stored.iter().map(|&a| read_stored_values(context, a, hits)))
+            });
+            let (ids, columns) =
+                futures::try_join!(read_ids(context, hits, id_source), try_join_all(columns))?;
+            (ids, Vec::new(), columns)
+        }
         IdSource::Rows => {
             let rows = read_rows(context, hits).await?;
             rows.iter().for_each(Row::prefetch_attributes);
-            (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows)
+            (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows, Vec::new())
         }
     };
     let create_result = |(hit, id): (&Hit, _)| ResultRow {
@@ -159,8 +173,9 @@ pub(super) async fn read_result_rows(
         highlights: Vec::new(),
     };
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
-    for projector in projectors {
-        projector.add_attributes(context, &mut results, hits, &rows)?;
+    for (index, projector) in projectors.iter().enumerate() {
+        let columns = columns.get(index).map_or(&[][..], Vec::as_slice);
+        projector.add_attributes(context, &mut results, hits, &rows, columns)?;
     }
     Ok(results)
 }

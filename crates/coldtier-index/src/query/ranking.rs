@@ -19,6 +19,9 @@ use crate::model::{LimitPerKey, Ranking, Result, RowQuery};
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
 
+/// Above this many candidates, `limit.per` reads fields instead of their rows.
+const CANDIDATE_ROW_COUNT_MAX: usize = 256;
+
 /// This many requests for each result cost less than a further round.
 const TIE_REQUESTS_PER_RESULT_MAX: usize = 6;
 
@@ -167,8 +170,13 @@ async fn find_capped_hits(
     let mut candidate_count = count;
     loop {
         candidate_count = max_candidate_count.min(candidate_count * CANDIDATE_GROWTH_FACTOR);
+        // One round for rows replaces those for the ranks and keys of large fields.
+        let reads_rows =
+            hits::has_large_id_column(context) && candidate_count <= CANDIDATE_ROW_COUNT_MAX;
+        let (id_source, prefetch_count) =
+            if reads_rows { (IdSource::Rows, candidate_count) } else { (IdSource::Index, 0) };
         let candidates =
-            find_first_hits(context, query, candidate_count, IdSource::Index, 0..0).await?;
+            find_first_hits(context, query, candidate_count, id_source, 0..prefetch_count).await?;
         let is_last = candidates.len() < candidate_count || candidate_count == max_candidate_count;
         let keys = read_key_tuples(context, &attributes, &candidates).await?;
         let mut counts_by_key = FxHashMap::default();

@@ -1,4 +1,4 @@
-//! Attribute values from the dictionary and the column, without reading rows.
+//! Attribute values as keys, which order and group rows across segments.
 
 use std::cmp::Ordering;
 
@@ -6,7 +6,7 @@ use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
 use crate::model::Result;
 use crate::plan::try_join_all;
-use crate::segment::Field;
+use crate::segment::{Field, Row, encode_key};
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
@@ -38,7 +38,15 @@ pub(super) async fn read_key_tuples<'a>(
 ) -> Result<Vec<KeyTuple>> {
     let read_column = |attribute: AttributeRef<'a>| {
         read_by_segment(context, hits, move |segment, ordinals| async move {
-            read_keys(attribute.open_value_field(segment, context.reader)?, &ordinals).await
+            let field = attribute.open_value_field(segment, context.reader)?;
+            if segment.request_cheaper_field(field, ordinals.len()) {
+                return read_keys(field, &ordinals).await;
+            }
+            let decode_key = |row: &Row| {
+                let document = row.decode_document(|id| attribute.get_id() == Some(id))?;
+                Ok(attribute.visit_value(&document, encode_key))
+            };
+            segment.read_rows(context.reader, &ordinals).await?.iter().map(decode_key).collect()
         })
     };
     let mut tuples = vec![KeyTuple::new(); hits.len()];

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use super::encoding::{Decoder, create_corruption_error};
-use crate::model::{Id, Result, ScalarType, Value};
+use crate::model::{Id, Result, ScalarType, Value, ValueType};
 
 const SIGN_BIT: u64 = 1 << 63;
 
@@ -29,6 +29,14 @@ pub(super) fn encode_id_key(id: &Id) -> Vec<u8> {
         Id::Uint(value) => value.to_be_bytes().to_vec(),
         Id::String(value) => value.as_bytes().to_vec(),
         Id::Uuid(value) => value.to_be_bytes().to_vec(),
+    }
+}
+
+/// Returns the type with which [`decode_key`] restores every value of `value_type`, if there is one.
+pub(crate) fn get_lossless_key_type(value_type: ValueType) -> Option<ScalarType> {
+    match value_type {
+        ValueType::Scalar(scalar_type) if scalar_type != ScalarType::Float => Some(scalar_type),
+        _ => None,
     }
 }
 

@@ -30,6 +30,7 @@ mod snapshot;
 mod term_block;
 #[cfg(test)]
 mod tests;
+mod token_pairs;
 mod unpack;
 mod version;
 
@@ -40,7 +41,7 @@ pub(crate) use compression::SymbolTable;
 pub(crate) use dictionary::Dictionary;
 pub use field::Field;
 pub(crate) use field::FieldTotals;
-pub(crate) use key::{KeyRange, decode_key, encode_key};
+pub(crate) use key::{KeyRange, decode_key, encode_key, get_lossless_key_type};
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
 pub(crate) use postings::{BLOCK_LENGTH, SuspendedCursor};
@@ -51,4 +52,5 @@ pub(crate) use row::StoredString;
 pub(crate) use row_block::RowSection;
 pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
+pub(crate) use token_pairs::CommonTokens;
 pub use version::FormatVersion;

@@ -15,12 +15,16 @@ use super::root::{AttributeLayout, Root};
 use super::row::Row;
 use super::row_block::{BlockOffsets, RowSection};
 use super::term_block::Term;
+use super::token_pairs::CommonTokens;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::vector::VectorIndex;
 
 /// An id field up to this size transfers in less time than a round trip takes.
 const SMALL_ID_FIELD_SIZE: u64 = 4 << 20;
+
+/// A row costs a request, or the gap to the previous row of a merged request.
+const SCATTERED_ROW_COST: u64 = 32 << 10;
 
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
@@ -147,6 +151,11 @@ impl Segment {
         Ok(self.open_field(reader, layout))
     }
 
+    /// Returns the tokens whose pairs are terms of the text field of `attribute_id`.
+    pub(crate) fn get_common_tokens(&self, attribute_id: AttributeId) -> Option<&CommonTokens> {
+        Some(&self.root.attributes.get(&attribute_id)?.extensions.common_tokens)
+    }
+
     /// Returns the index of a vector column, or `None` if no row has the attribute.
     pub(crate) fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
         self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)
@@ -182,13 +191,26 @@ impl Segment {
         terms.into_iter().map(|term| term.map(get_ordinal).transpose()).collect()
     }
 
+    /// Returns the cost of reading `row_count` scattered rows, in bytes of a sequential read.
+    pub(crate) fn estimate_row_cost(&self, row_count: usize) -> u64 {
+        (row_count as u64 * SCATTERED_ROW_COST.max(self.get_mean_row_size()))
+            .min(self.root.rows.size)
+    }
+
+    /// Reports whether `field` is a cheaper source of `value_count` values than their rows. If so,
+    /// it is cached or in the next round.
+    pub(crate) fn request_cheaper_field(&self, field: Field<'_>, value_count: usize) -> bool {
+        let is_smaller = field.get_size() <= self.estimate_row_cost(value_count);
+        if is_smaller {
+            field.request_all();
+        }
+        is_smaller || field.is_probably_cached()
+    }
+
     /// Returns the id of each ordinal, from the id field or the rows, whichever reads less.
     pub async fn read_ids(&self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Id>> {
         let (field, rows) = (self.open_id_field(reader), &self.root.rows);
-        let block_size = rows.size / u64::from(rows.get_block_count().max(1));
-        if ordinals.len() as u64 * block_size >= field.get_size() {
-            field.request_all();
-        } else if !field.is_probably_cached() {
+        if !self.request_cheaper_field(field, ordinals.len()) {
             return self.read_rows(reader, ordinals).await?.iter().map(Row::get_id).collect();
         }
         rows.check_ordinals(ordinals)?;

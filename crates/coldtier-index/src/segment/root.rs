@@ -11,6 +11,7 @@ use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
 use super::patterns::PatternLayout;
 use super::row_block::RowLayout;
+use super::token_pairs::CommonTokens;
 use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
 
 /// The root is stored as the format version, a checksum and this structure in postcard encoding.
@@ -41,6 +42,7 @@ pub(super) struct AttributeLayout {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct AttributeExtensions {
     pub(super) patterns: Option<Box<PatternLayout>>,
+    pub(super) common_tokens: CommonTokens,
 }
 
 /// The index of a vector column.

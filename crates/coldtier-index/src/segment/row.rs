@@ -17,8 +17,6 @@ use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
 use crate::vector::prefetch_bytes;
 
-const PREFETCHED_BYTES_MAX: usize = 384;
-
 mod tag {
     pub(super) const NULL: u8 = 0;
     pub(super) const BOOL: u8 = 1;
@@ -144,10 +142,6 @@ pub(crate) struct StoredString<'a> {
 }
 
 impl StoredString<'_> {
-    pub(crate) fn prefetch_start(&self) {
-        prefetch_bytes(&self.bytes[..self.bytes.len().min(PREFETCHED_BYTES_MAX)]);
-    }
-
     pub(crate) fn decompress(&self, symbols: &SymbolTable) -> Result<Cow<'_, [u8]>> {
         match self.decompressed_length {
             Some(length) => symbols.decompress(self.bytes, length as usize).map(Cow::Owned),
@@ -166,6 +160,7 @@ pub struct Row<'a> {
 impl Row<'_> {
     /// Starts loading the id and the end of the row, where the attributes other than vectors are.
     pub(crate) fn prefetch_attributes(&self) {
+        const PREFETCHED_BYTES_MAX: usize = 384;
         prefetch_bytes(self.bytes.get(..1).unwrap_or_default());
         prefetch_bytes(&self.bytes[self.bytes.len().saturating_sub(PREFETCHED_BYTES_MAX)..]);
     }

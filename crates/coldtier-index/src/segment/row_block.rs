@@ -11,6 +11,7 @@ use super::column::StoredArray;
 use super::compression::SymbolTable;
 use super::encoding::{PackedArray, create_corruption_error, read_offset};
 use super::interpolated_array::InterpolatedArray;
+use super::prefetch::request_uncached_range;
 use super::row::Row;
 use crate::model::Result;
 use crate::plan::{DataLocation, Reader, SegmentReader};
@@ -52,6 +53,19 @@ pub(crate) struct RowSection<'a> {
 impl<'a> RowSection<'a> {
     pub(crate) fn get_size(self) -> u64 {
         self.layout.size
+    }
+
+    /// Reports whether one round can read the whole section.
+    pub(crate) fn fits_one_round(self) -> bool {
+        self.layout.size <= SCAN_BATCH_SIZE
+    }
+
+    /// Adds the whole section to the next round.
+    pub(crate) fn request_all(self, reader: &Reader) {
+        request_uncached_range(
+            reader.open(self.location),
+            self.start..self.start + self.layout.size,
+        );
     }
 
     pub(crate) fn split_scan(self, ordinals: &[u32]) -> impl Iterator<Item = &[u32]> {

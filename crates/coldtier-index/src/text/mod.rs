@@ -14,8 +14,7 @@ use std::ops::Range;
 
 use rust_stemmers::Stemmer;
 
-pub(crate) use self::search::find_token_candidate;
-use crate::model::{FullTextOptions, TokenizerKind, Value};
+use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
 
 /// Converts text to the tokens that are indexed and searched. Construction does not allocate.
 pub struct Tokenizer {
@@ -23,6 +22,7 @@ pub struct Tokenizer {
     case_sensitive: bool,
     stopwords: Option<&'static language::Stopwords>,
     stemmer: Option<Stemmer>,
+    language: Language,
     ascii_folding: bool,
     max_token_length: usize,
 }
@@ -35,6 +35,7 @@ impl Tokenizer {
             case_sensitive: options.case_sensitive,
             stopwords: options.remove_stopwords.then(|| language::get_stopwords(options.language)),
             stemmer: options.stemming.then(|| language::create_stemmer(options.language)),
+            language: options.language,
             ascii_folding: options.ascii_folding,
             max_token_length: options.max_token_length.into(),
         }

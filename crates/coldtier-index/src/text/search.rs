@@ -1,7 +1,7 @@
 //! Finds where a token may occur in a text, many times faster than tokenizing it.
 
 use super::Tokenizer;
-use crate::model::TokenizerKind;
+use crate::model::{Language, TokenizerKind};
 use crate::vector::{Simd, iterate_set_bits};
 
 /// The number of offsets that are tested at once.
@@ -12,20 +12,39 @@ const WINDOW_LENGTH: usize = CHUNK_LENGTH + u8::MAX as usize + 1;
 /// The bit by which the two cases of an ASCII letter differ.
 const CASE_BIT: u8 = 0x20;
 
+/// The English stemmer removes a suffix, and writes at most this many bytes: `dying` gives `die`.
+const STEM_ENDING_LENGTH_MAX: usize = 2;
+
 impl Tokenizer {
-    /// Reports whether each token of `text` is a substring of it, up to case, and whether the
+    /// Reports whether [`Self::find_token_candidate`] finds each token of `text`, and whether the
     /// pieces between its whitespace can be tokenized separately.
     pub(crate) fn is_searchable(&self, text: &str) -> bool {
-        self.stemmer.is_none() && self.kind != TokenizerKind::PreTokenizedArray && text.is_ascii()
+        (self.stemmer.is_none() || self.language == Language::English)
+            && self.kind != TokenizerKind::PreTokenizedArray
+            && text.is_ascii()
+    }
+
+    /// Returns the first offset from `start` on at which a searchable `text` may have the source of
+    /// the non-empty `token`.
+    pub(crate) fn find_token_candidate(
+        &self,
+        text: &[u8],
+        token: &[u8],
+        start: usize,
+    ) -> Option<usize> {
+        if self.stemmer.is_some() {
+            let prefix = &token[..token.len().saturating_sub(STEM_ENDING_LENGTH_MAX).max(1)];
+            return find_word(text, prefix, true, start);
+        }
+        // No tokenizer splits between an alphanumeric character and a lowercase letter or digit.
+        find_word(text, token, !token[token.len() - 1].is_ascii_alphanumeric(), start)
     }
 }
 
-/// Returns the first offset from `start` on at which a searchable `text` may have the non-empty
-/// `token`. No tokenizer splits between an alphanumeric character and a lowercase letter or digit.
-pub(crate) fn find_token_candidate(text: &[u8], token: &[u8], start: usize) -> Option<usize> {
+/// Finds `token` in any case. Unless it `may_continue`, no lowercase letter or digit follows it.
+fn find_word(text: &[u8], token: &[u8], may_continue: bool, start: usize) -> Option<usize> {
     let last_index = token.len() - 1;
     let [first, last] = [token[0] | CASE_BIT, token[last_index] | CASE_BIT];
-    let may_continue = !token[last_index].is_ascii_alphanumeric();
     Simd::detect().vectorize(
         #[inline(always)]
         || {

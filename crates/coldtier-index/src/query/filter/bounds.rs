@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::pattern::Expression;
 use super::tokens::TokenCondition;
 use crate::model::{AttributeId, Result};
+use crate::plan::Reader;
 use crate::query::row_set::RowSet;
 use crate::segment::Row;
 
@@ -37,6 +38,7 @@ pub(super) enum Check {
 /// Stored rows and their ordinals.
 #[derive(Clone, Copy)]
 pub(super) struct RowBatch<'a> {
+    pub(super) reader: &'a Reader,
     pub(super) ordinals: &'a [u32],
     pub(super) rows: &'a [Row<'a>],
 }
@@ -104,13 +106,18 @@ impl Check {
             }
             Self::Pattern(attribute_id, expression) => {
                 let rows = batch.select_rows(&candidates);
-                matches.insert_rows(&expression.find_matches(*attribute_id, &rows)?);
+                matches.insert_rows(&expression.find_matches(
+                    batch.reader,
+                    *attribute_id,
+                    &rows,
+                )?);
             }
             Self::Sequence(attribute_id, condition) => {
                 let rows = batch.select_rows(&candidates);
                 let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
                 for &(ordinal, row) in &rows {
                     upcoming_rows.next().into_iter().for_each(|(_, row)| row.prefetch_attributes());
+                    batch.reader.check_cancellation()?;
                     if row.get_value(*attribute_id)?.is_some_and(|v| condition.matches_value(&v)) {
                         matches.insert_rows(&[ordinal]);
                     }

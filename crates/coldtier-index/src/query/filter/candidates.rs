@@ -37,6 +37,8 @@ struct UndecidedRows<'a> {
     segment: &'a Segment,
     rows: RowSet,
     check: Check,
+    /// The section of [`Self::open_scan`] is read whole, so further attempts need no round.
+    is_scan_requested: bool,
 }
 
 impl<'a> Candidates<'a> {
@@ -80,7 +82,7 @@ impl<'a> Candidates<'a> {
         let is_precise = self.iter_undecided().all(|rows| rows.check.is_likely_to_pass());
         let mut depth = if is_precise { count + count / 2 + 2 } else { 4 * count + 8 };
         let mut is_first = true;
-        while self.is_attempt_worthwhile(depth, is_first) {
+        while self.count_undecided_rows() > 2 * depth && (is_first || self.prepare_attempt(depth)) {
             let mut hits = rank_rows(&self.rows, depth)?;
             hits.retain(|hit| self.is_undecided(hit));
             self.verify_rows(|segment_index, _| {
@@ -93,12 +95,8 @@ impl<'a> Candidates<'a> {
                 return Ok(first_hits);
             }
             hits.retain(|hit| self.rows[hit.segment_index].contains(hit.ordinal));
-            let growth = DEPTH_GROWTH_MIN * count / hits.len().max(1);
-            depth *= if hits.is_empty() {
-                DEPTH_GROWTH_MAX
-            } else {
-                growth.clamp(DEPTH_GROWTH_MIN, DEPTH_GROWTH_MAX)
-            };
+            let growth = (DEPTH_GROWTH_MIN * count).checked_div(hits.len()).unwrap_or(usize::MAX);
+            depth *= growth.clamp(DEPTH_GROWTH_MIN, DEPTH_GROWTH_MAX);
             is_first = false;
         }
         let reader = self.reader;
@@ -107,17 +105,25 @@ impl<'a> Candidates<'a> {
         rank_rows(&matches, count)
     }
 
-    /// Reports whether verifying `depth` rows costs much less than verifying all undecided ones.
-    fn is_attempt_worthwhile(&self, depth: usize, is_first: bool) -> bool {
-        let row_count: usize = self.iter_undecided().map(|rows| rows.rows.count_rows()).sum();
+    /// Reports whether a further attempt on `depth` rows is better than verifying all of them. If a
+    /// scan reads about as much and takes one round, it requests that, and attempts only save CPU time.
+    fn prepare_attempt(&mut self, depth: usize) -> bool {
         let scan_size: u64 = self.iter_undecided().map(|rows| rows.open_scan().get_size()).sum();
-        match is_first {
-            true => row_count > 2 * depth,
-            false => {
-                row_count > 4 * depth
-                    && scan_size > LONG_SCAN_SIZE.min(2 * depth as u64 * ROW_READ_COST)
-            }
+        if scan_size > LONG_SCAN_SIZE.min(2 * depth as u64 * ROW_READ_COST) {
+            return self.count_undecided_rows() > 4 * depth;
         }
+        if !self.iter_undecided().all(|rows| rows.open_scan().fits_one_round()) {
+            return false;
+        }
+        for undecided in self.undecided.iter_mut().flatten() {
+            undecided.open_scan().request_all(self.reader);
+            undecided.is_scan_requested = true;
+        }
+        true
+    }
+
+    fn count_undecided_rows(&self) -> usize {
+        self.iter_undecided().map(|undecided| undecided.rows.count_rows()).sum()
     }
 
     fn iter_undecided(&self) -> impl Iterator<Item = &UndecidedRows<'a>> {
@@ -154,7 +160,7 @@ async fn read_segment<'a>(
         IndexResult::Bounded(Bounds { subset, superset, check }) => {
             let candidates = superset.without_deleted_rows(live);
             let rows = candidates.clone().into_difference(&subset);
-            (candidates, Some(UndecidedRows { segment, rows, check }))
+            (candidates, Some(UndecidedRows { segment, rows, check, is_scan_requested: false }))
         }
     })
 }
@@ -175,15 +181,16 @@ impl<'a> UndecidedRows<'a> {
     ) -> Result<()> {
         ordinals.sort_unstable();
         let mut section = self.open_scan();
-        if ordinals.len() as u64 <= WHOLE_ROW_COUNT_MIN.max(section.get_size() / ROW_READ_COST / 2)
-        {
+        let whole_row_count_max = WHOLE_ROW_COUNT_MIN.max(section.get_size() / ROW_READ_COST / 2);
+        if !self.is_scan_requested && ordinals.len() as u64 <= whole_row_count_max {
             section = self.segment.open_rows();
         }
         for ordinals in section.split_scan(&ordinals) {
             let rows = &section.read_rows(reader, ordinals).await?;
             let mut batch_rows = RowSet::create_empty(candidates.get_capacity());
             batch_rows.insert_rows(ordinals);
-            let matches = self.check.find_matches(RowBatch { ordinals, rows }, batch_rows)?;
+            let matches =
+                self.check.find_matches(RowBatch { reader, ordinals, rows }, batch_rows)?;
             for &ordinal in ordinals {
                 self.rows.remove(ordinal);
                 if !matches.contains(ordinal) {

@@ -9,8 +9,8 @@ use crate::plan::Reader;
 use crate::query::context::AttributeRef;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange, Segment};
-use crate::text::{Tokenizer, find_token_candidate};
+use crate::segment::{CommonTokens, Field, KeyRange, Segment};
+use crate::text::Tokenizer;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -76,7 +76,10 @@ impl TokenCondition {
         let mut start = 0;
         while start < bytes.len() && !matcher.is_match {
             if matcher.matched_lengths.is_empty() {
-                let Some(offset) = find_token_candidate(bytes, first_token, start) else { return };
+                let Some(offset) = self.tokenizer.find_token_candidate(bytes, first_token, start)
+                else {
+                    return;
+                };
                 let preceding = bytes[start..offset].iter().rposition(u8::is_ascii_whitespace);
                 start += preceding.map_or(0, |index| index + 1);
             }
@@ -87,36 +90,60 @@ impl TokenCondition {
         }
     }
 
-    /// Takes at most one round. The index has no positions, so it only bounds a sequence.
+    /// Takes at most one round. The index has no positions, so it only bounds a sequence, unless
+    /// that is one pair of common tokens.
     pub(super) async fn read_index(
         self: &Arc<Self>,
         attribute: AttributeRef<'_>,
         reader: &Reader,
         segment: &Segment,
     ) -> Result<IndexResult> {
-        let rows =
-            self.read_rows(attribute.open_text_field(segment, reader)?, segment.get_row_count());
-        if !self.needs_positions() {
+        let (field, attribute_id) =
+            (attribute.open_text_field(segment, reader)?, attribute.get_definition()?.id);
+        let (keys, pair_count) = self.list_keys(segment.get_common_tokens(attribute_id));
+        let rows = self.read_rows(field, &keys, segment.get_row_count());
+        if !self.needs_positions() || (pair_count, self.query.count_tokens()) == (1, 2) {
             return rows.await.map(IndexResult::Exact);
         }
         segment.request_row_index(reader);
-        let check = Check::Sequence(attribute.get_definition()?.id, self.clone());
-        Ok(IndexResult::from_candidates(rows.await?, check))
+        Ok(IndexResult::from_candidates(rows.await?, Check::Sequence(attribute_id, self.clone())))
     }
 
-    /// Returns the matching rows in at most one round. It ignores the order of a sequence.
-    async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
-        let QueryTokens { exact, prefix } = &self.query;
+    /// Returns the keys of a sequence's common pairs and of the other tokens, and the pair count.
+    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, usize) {
+        let tokens = &self.query.exact;
+        let common_tokens = common_tokens.filter(|_| self.mode == TokenMode::Sequence);
+        let (mut keys, mut is_paired) = (Vec::new(), vec![false; tokens.len()]);
+        for (index, [first, second]) in tokens.array_windows().enumerate() {
+            if let Some(key) = common_tokens.and_then(|common| common.find_pair_key(first, second))
+            {
+                keys.push(key.to_vec());
+                is_paired[index..index + 2].fill(true);
+            }
+        }
+        let pair_count = keys.len();
+        let unpaired = tokens.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
+        keys.extend(unpaired.map(|(token, _)| token.as_bytes().to_vec()));
+        (keys, pair_count)
+    }
+
+    /// Returns the rows that have all or any of `keys` and the prefix, in at most one round.
+    async fn read_rows(
+        &self,
+        field: Field<'_>,
+        keys: &[Vec<u8>],
+        row_count: u32,
+    ) -> Result<RowSet> {
         let exact_rows = async {
             match self.mode {
-                TokenMode::Any => read_key_rows(field, exact, row_count).await,
+                TokenMode::Any => read_key_rows(field, keys, row_count).await,
                 _ if self.query.count_tokens() == 0 => {
                     Ok(read_missing_rows(field, row_count).await?.into_complement())
                 }
-                _ => read_intersection(field, exact, row_count).await,
+                _ => read_intersection(field, keys, row_count).await,
             }
         };
-        let Some(prefix) = prefix else { return exact_rows.await };
+        let Some(prefix) = &self.query.prefix else { return exact_rows.await };
         let (exact_rows, prefix_rows) =
             futures::try_join!(exact_rows, read_prefix_rows(field, prefix, row_count))?;
         Ok(match self.mode {
@@ -160,8 +187,8 @@ pub(in crate::query) async fn read_prefix_rows(
     scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), None, row_count).await
 }
 
-async fn read_intersection(field: Field<'_>, tokens: &[String], row_count: u32) -> Result<RowSet> {
-    let terms: Option<Vec<_>> = field.find_terms(tokens).await?.into_iter().collect();
+async fn read_intersection(field: Field<'_>, keys: &[Vec<u8>], row_count: u32) -> Result<RowSet> {
+    let terms: Option<Vec<_>> = field.find_terms(keys).await?.into_iter().collect();
     let Some(terms) = terms else { return Ok(RowSet::create_empty(row_count)) };
     terms.iter().try_fold(RowSet::create_full(row_count), |intersection, term| {
         let mut rows = RowSet::create_empty(row_count);
@@ -189,13 +216,13 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(4096))]
         #[test]
         fn searching_equals_tokenizing_the_whole_text(
-            text in "([aAtT1]{1,3}[ _.'\n\x0b]{0,2}){0,60}",
-            (kind, flags) in (select(&KINDS), any::<[bool; 3]>()),
+            text in "([aAtT1]{1,3}(y|ying|ies|bility|ization|ed|ively)?[ _.'\n\x0b]{0,2}){0,60}",
+            (kind, flags) in (select(&KINDS), any::<[bool; 4]>()),
             (start, length) in (any::<Index>(), 2..12usize),
         ) {
-            let [case_sensitive, remove_stopwords, last_as_prefix] = flags;
+            let [case_sensitive, remove_stopwords, stemming, last_as_prefix] = flags;
             let options =
-                FullTextOptions { case_sensitive, remove_stopwords, ..FullTextOptions::new(kind) };
+                FullTextOptions { case_sensitive, remove_stopwords, stemming, ..FullTextOptions::new(kind) };
             let phrase = text.chars().skip(start.index(text.len() + 1)).take(length).collect();
             let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix };
             let condition = TokenCondition::new(&options, &query, TokenMode::Sequence);

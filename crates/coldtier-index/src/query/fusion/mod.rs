@@ -24,8 +24,7 @@ pub(super) async fn execute_fusion(
 ) -> Result<Vec<ResultRow>> {
     let limit = fusion.limit.or_else(|| queries.iter().map(|query| query.limit).max());
     let count = fusion.offset + limit.unwrap_or(1);
-    let schema = &context.snapshot.schema;
-    let needs_rows = queries.iter().any(|query| select_id_source(schema, query) == IdSource::Rows);
+    let needs_rows = queries.iter().any(|query| select_id_source(context, query) == IdSource::Rows);
     let id_source = if needs_rows { IdSource::Rows } else { IdSource::Index };
 
     let prefetch = &RowPrefetch { context, queries, fusion, count };

@@ -56,7 +56,7 @@ pub(super) fn write_terms(
         encoded_postings.clear();
         write_postings(&mut encoded_postings, postings, version);
         let rank = dictionary.add_term(key, postings.len() as u32, &encoded_postings)?;
-        if matches!(source, FieldSource::Id | FieldSource::Scalar(_)) {
+        if matches!(source, FieldSource::Id | FieldSource::Scalar(_) | FieldSource::Optional(_)) {
             postings.iter().for_each(|posting| column[posting.ordinal as usize] = rank + 1);
         }
         Ok(())

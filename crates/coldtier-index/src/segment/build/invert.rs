@@ -8,11 +8,12 @@ use std::ops::Range;
 
 use super::spill::{RecordReader, SpillBuffer};
 use super::term_table::TermTable;
-use crate::model::{AttributeId, Document, FullTextOptions, Result, Value};
+use crate::model::{AttributeId, Document, FullTextOptions, Result, TokenizerKind, Value};
 use crate::segment::encoding::{Decoder, write_offset, write_slice};
 use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::{Posting, read_varint_posting, write_varint_postings};
+use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
 use crate::text::Tokenizer;
 
 /// A merge holds one buffer per run: about 40 MB for ten million rows.
@@ -23,8 +24,10 @@ const RUN_BUFFER_SIZE: u64 = 16 << 10;
 pub(super) enum FieldSource<'a> {
     Id,
     Scalar(AttributeId),
+    /// A scalar whose field is written only if it is small.
+    Optional(AttributeId),
     Array(AttributeId),
-    Text(AttributeId, &'a FullTextOptions),
+    Text(AttributeId, &'a FullTextOptions, &'a CommonTokens),
     Trigrams(AttributeId),
 }
 
@@ -52,7 +55,15 @@ pub(super) struct Inverter<'a> {
 impl<'a> Inverter<'a> {
     pub(super) fn new(source: FieldSource<'a>) -> Self {
         let (lengths, table, terms, postings) = Default::default();
-        Self { source, lengths, table, terms, postings, row_start: 0 }
+        let mut inverter = Self { source, lengths, table, terms, postings, row_start: 0 };
+        if let FieldSource::Text(.., CommonTokens(tokens)) = source {
+            // The term number of a common token is then its index.
+            for token in tokens {
+                inverter.table.insert_key(token.as_bytes());
+                inverter.terms.push(TermState::default());
+            }
+        }
+        inverter
     }
 
     /// Adds a row. Ordinals must ascend.
@@ -61,7 +72,9 @@ impl<'a> Inverter<'a> {
         self.row_start = self.postings.len() as u32;
         match self.source {
             FieldSource::Id => self.add_key(ordinal, &encode_id_key(&document.id), 1),
-            FieldSource::Scalar(attribute_id) | FieldSource::Array(attribute_id) => {
+            FieldSource::Scalar(attribute_id)
+            | FieldSource::Optional(attribute_id)
+            | FieldSource::Array(attribute_id) => {
                 let Some(value) = document.get_value(attribute_id) else { return };
                 let keys = value.get_elements().iter().filter_map(encode_key);
                 keys.for_each(|key| self.add_key(ordinal, &key, 1));
@@ -74,21 +87,49 @@ impl<'a> Inverter<'a> {
                     }
                 }
             }
-            FieldSource::Text(attribute_id, options) => {
+            FieldSource::Text(attribute_id, options, CommonTokens(common_tokens)) => {
                 let Some(value) = document.get_value(attribute_id) else { return };
-                Tokenizer::new(options).for_each_value_token(value, |token| {
-                    token_count += 1;
-                    self.add_key(ordinal, token.as_bytes(), 1);
-                });
+                token_count = self.add_tokens(ordinal, value, options, common_tokens.len());
             }
         }
         self.lengths.push(Posting { ordinal, frequency: token_count });
     }
 
-    /// Each repetition of `key` in a row raises its frequency by `increment`.
+    /// Adds the tokens of `value` and the pairs of common ones. Returns the number of tokens.
+    fn add_tokens(
+        &mut self,
+        ordinal: u32,
+        value: &Value,
+        options: &FullTextOptions,
+        common_count: usize,
+    ) -> u32 {
+        let (tokenizer, mut token_count, mut previous_index) = (Tokenizer::new(options), 0, None);
+        for element in value.get_elements() {
+            if options.tokenizer != TokenizerKind::PreTokenizedArray {
+                previous_index = None;
+            }
+            tokenizer.for_each_value_token(element, |token| {
+                let term_number = self.table.insert_key(token.as_bytes());
+                self.add_posting(ordinal, term_number, 1);
+                let index = ((term_number as usize) < common_count).then_some(term_number as u8);
+                if let (Some(first), Some(second)) = (previous_index, index) {
+                    self.add_key(ordinal, &encode_pair_key(first, second), 0);
+                }
+                (token_count, previous_index) = (token_count + 1, index);
+            });
+        }
+        token_count
+    }
+
     #[inline]
     fn add_key(&mut self, ordinal: u32, key: &[u8], increment: u32) {
         let term_number = self.table.insert_key(key);
+        self.add_posting(ordinal, term_number, increment);
+    }
+
+    /// Each repetition of a term in a row raises its frequency by `increment`.
+    #[inline]
+    fn add_posting(&mut self, ordinal: u32, term_number: u32, increment: u32) {
         if term_number as usize == self.terms.len() {
             self.terms.push(TermState::default());
         }
@@ -127,7 +168,9 @@ impl<'a> Inverter<'a> {
         for term_number in self.table.list_sorted_terms() {
             let TermState { posting_count, postings_end } = self.terms[term_number as usize];
             let range = (postings_end - posting_count) as usize..postings_end as usize;
-            write_entry(self.table.get_key(term_number), &sorted[range])?;
+            if !range.is_empty() {
+                write_entry(self.table.get_key(term_number), &sorted[range])?;
+            }
         }
         Ok(run)
     }

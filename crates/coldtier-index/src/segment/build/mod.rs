@@ -9,6 +9,7 @@ mod buckets;
 mod dictionary;
 mod fields;
 mod invert;
+mod optional_indexes;
 mod output;
 mod patterns;
 mod rows;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 
 use self::fields::write_terms;
 use self::invert::FieldSource;
+use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
 use self::rows::RowWriter;
 use self::scratch_file::ScratchFile;
@@ -41,6 +43,7 @@ use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::root::{Root, VectorSection, needs_value_field};
 use super::row::{Row, RowEncoder};
+use super::token_pairs::CommonTokens;
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
 };
@@ -252,7 +255,10 @@ impl SegmentBuilder {
 
     /// Returns the fields in stored order. The value fields are last, so that a filter shares a
     /// request with the vector codes that follow them.
-    fn list_fields(&self) -> Vec<FieldSource<'_>> {
+    fn list_fields<'a>(
+        &'a self,
+        common_tokens: &'a BTreeMap<AttributeId, CommonTokens>,
+    ) -> Vec<FieldSource<'a>> {
         let attributes = self.iter_stored_attributes();
         let has_dictionary =
             |a: &&Attribute| needs_value_field(a) && (a.filterable || !self.needs_pattern_index(a));
@@ -260,12 +266,19 @@ impl SegmentBuilder {
             ValueType::Array(_) => FieldSource::Array(a.id),
             _ => FieldSource::Scalar(a.id),
         });
-        let texts = attributes.filter_map(|a| Some(FieldSource::Text(a.id, a.full_text.as_ref()?)));
-        texts.chain([FieldSource::Id]).chain(values).collect()
+        let optional = attributes
+            .clone()
+            .filter(|a| self.has_optional_field(a))
+            .map(|a| FieldSource::Optional(a.id));
+        let texts = attributes.filter_map(|a| {
+            Some(FieldSource::Text(a.id, a.full_text.as_ref()?, &common_tokens[&a.id]))
+        });
+        optional.chain(texts).chain([FieldSource::Id]).chain(values).collect()
     }
 
     fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
-        let fields = self.list_fields();
+        let common_tokens = self.select_common_tokens()?;
+        let fields = self.list_fields(&common_tokens);
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let (rows, runs_by_field) =
             RowWriter::new(self.version, &self.rows, order, &fields)?.write(output, &mut spill)?;
@@ -292,17 +305,29 @@ impl SegmentBuilder {
         let id_index = fields.iter().position(|source| matches!(source, FieldSource::Id));
         let id_index = id_index.filter(|_| self.version >= FormatVersion::V2);
         let mut id_terms = id_index.map(|index| write_blocks(output, index)).transpose()?;
+        let mut optional_size = root.rows.size / OPTIONAL_FIELD_SIZE_DIVISOR;
         for (index, &source) in fields.iter().enumerate() {
+            if let FieldSource::Optional(_) = source {
+                let mut sink = std::io::sink();
+                let mut counter = DataWriter::new(&mut sink);
+                write_blocks(&mut counter, index)?.write_column(&mut counter)?;
+                let Some(remainder) = optional_size.checked_sub(counter.get_offset()) else {
+                    continue;
+                };
+                optional_size = remainder;
+            }
             let terms = id_terms.take_if(|_| id_index == Some(index));
             let field =
                 terms.map_or_else(|| write_blocks(output, index), Ok)?.write_column(output)?;
             match source {
                 FieldSource::Id => root.ids = field,
-                FieldSource::Scalar(id) | FieldSource::Array(id) => {
+                FieldSource::Scalar(id) | FieldSource::Optional(id) | FieldSource::Array(id) => {
                     root.attributes.entry(id).or_default().values = Some(field);
                 }
-                FieldSource::Text(id, options) => {
-                    root.attributes.entry(id).or_default().text = Some((options.clone(), field));
+                FieldSource::Text(id, options, common_tokens) => {
+                    let layout = root.attributes.entry(id).or_default();
+                    layout.text = Some((options.clone(), field));
+                    layout.extensions.common_tokens = common_tokens.clone();
                 }
                 FieldSource::Trigrams(_) => unreachable!("a pattern index has its own pass"),
             }

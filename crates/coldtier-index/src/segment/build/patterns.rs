@@ -34,7 +34,7 @@ impl SegmentBuilder {
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let source = FieldSource::Trigrams(attribute_id);
         let (rows, runs) = RowWriter::new(self.version, &self.rows, order, &[source])?
-            .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)
+            .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)?
             .write(&mut DataWriter::new(output), &mut spill)?;
         let trigrams = write_terms(output, self.version, source, &spill, &runs[0], row_count)?
             .write_column(output)?;

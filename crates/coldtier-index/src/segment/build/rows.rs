@@ -92,7 +92,7 @@ impl<'a> RowWriter<'a> {
         let rows_per_block = (block_size * u64::from(staged.get_row_count()))
             .div_ceil(total_size)
             .clamp(rows_per_block_min, ROWS_PER_BLOCK_MAX) as u32;
-        let compressor = staged.train_compressor()?;
+        let compressor = staged.train_compressor(None)?;
         Ok(Self {
             version,
             staged,
@@ -105,10 +105,15 @@ impl<'a> RowWriter<'a> {
     }
 
     /// Makes the output a copy of one attribute, whose values have `byte_count` bytes.
-    pub(super) fn select_attribute(self, attribute_id: AttributeId, byte_count: u64) -> Self {
+    pub(super) fn select_attribute(
+        self,
+        attribute_id: AttributeId,
+        byte_count: u64,
+    ) -> Result<Self> {
         let rows_per_block = (COPY_BLOCK_SIZE * self.order.len() as u64).div_ceil(byte_count);
         let rows_per_block = rows_per_block.min(ROWS_PER_BLOCK_MAX) as u32;
-        Self { rows_per_block, selected_attribute: Some(attribute_id), ..self }
+        let compressor = self.staged.train_compressor(Some(attribute_id))?;
+        Ok(Self { compressor, rows_per_block, selected_attribute: Some(attribute_id), ..self })
     }
 
     /// Writes the blocks to `output` and the runs to `spill`. Returns the layout, and for each

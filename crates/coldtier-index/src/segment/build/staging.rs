@@ -8,7 +8,7 @@ use fsst::Compressor;
 use rayon::prelude::*;
 
 use super::spill::SpillBuffer;
-use crate::model::{Document, Result, Value};
+use crate::model::{AttributeId, Document, Result, Value};
 use crate::segment::compression::SymbolTable;
 use crate::segment::row::Row;
 
@@ -114,16 +114,21 @@ impl StagedRows {
         indexes.iter().try_for_each(|&index| visit(&Row { bytes: self.read_row(index)?, symbols }))
     }
 
-    /// Returns a compressor for the strings of the rows, or `None` if there are too few.
-    pub(super) fn train_compressor(&self) -> Result<Option<Compressor>> {
+    /// Returns a compressor for the strings of one attribute or of all, or `None` if there are too few.
+    pub(super) fn train_compressor(
+        &self,
+        selected: Option<AttributeId>,
+    ) -> Result<Option<Compressor>> {
         if self.get_total_size() <= self.uncompressed_size_max.max(SAMPLE_SIZE_MIN as u64) {
             return Ok(None);
         }
         let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
         let mut sample = Vec::new();
         for index in (0..self.get_row_count()).step_by(stride) {
-            for (_, value) in self.read_document(index)?.attributes {
-                collect_strings(&value, &mut sample);
+            for (id, value) in self.read_document(index)?.attributes {
+                if selected.is_none_or(|selected| selected == id) {
+                    collect_strings(&value, &mut sample);
+                }
             }
         }
         let sample_size: usize = sample.iter().map(Vec::len).sum();

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod generator;
+mod optional_indexes;
 mod ordered_copy;
 mod paging;
 mod patterns;

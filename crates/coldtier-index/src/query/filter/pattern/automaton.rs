@@ -77,10 +77,6 @@ impl<'a> CodeAutomaton<'a> {
                 results[string_index] = self.finish_string(state);
                 continue;
             }
-            strings
-                .get(string_index + LANE_COUNT)
-                .into_iter()
-                .for_each(StoredString::prefetch_start);
             lanes.push(Lane { string_index, state: self.start, remaining_codes: string.bytes });
             while let Some(all_lanes) = lanes.first_chunk_mut() {
                 self.advance_lanes(all_lanes);
