@@ -138,6 +138,54 @@ An incarnation records the epoch of its creation and can join for 64 epochs. The
 incarnation for that long, so members that lived longer leave none. One predicate, `is_retired`, makes an editor ignore
 the join and makes the node choose a new incarnation. Only the first and the last option were built. All 100,000 seeds then passed.
 
+## No join at epoch 64
+
+A new process has an incarnation from epoch 0. At epoch 64 it judged that incarnation on the map that it saw, where it was still valid,
+and the editor judged it on the next version, where it had expired. Nothing else edited the map, so the node stayed unready, and silently.
+Both now evaluate one predicate on the same version. The joiner's side moved, so a new node also gets past a coordinator of release 0.1.
+
+100,000 seeds missed it because a run has 9 map edits on average, and the fault needs the map to rest at exactly 64. Shrinking the limit would
+have made it a parameter of every map. Instead, a tenth of the faults first advance the epoch to within three of an expiry. The old code then
+failed 35 of 1,500 seeds, first seed 2. The limits on swap ids and receipts became settings, which most seeds shrink to between 1 and 8.
+
+| Also found | Change |
+|---|---|
+| A jump of zero epochs rewrote the map with a new ETag. Nodes adopted an ETag only with a newer epoch, so every later swap was rejected. A copy in place can do that to a real bucket. | Adopt the ETag of the current epoch too. |
+| By reading: in a full log, the receipts of one group displaced each other. | Only receipts of earlier commits are displaced. |
+
+## Healthy nodes were evicted
+
+The simulation checked only that the cluster recovers, which it does after any eviction. Some seeds now inject one fault alone, and check who
+remains. The first version of those faults reproduced nothing in 129 checks:
+
+- An isolated member that requests a takeover is evicted by the majority first, which voids its request. It must be evicted *before* it asks.
+- One node with a working map bucket makes one report about each other member, and an eviction needs two.
+
+With both corrected, the old code failed 66 of 93 checks.
+
+| Cause | Failed checks | Change |
+|---|--:|---|
+| A member checked each takeover request once, even if its own links were down at that moment. | 44 | It repeats the check while the request stays. |
+| Members without a lease counted toward the majority that evicted them. | 22 | The table below. |
+| Found after those two changes: the 100 ms probe of a suspect ran beside the 500 ms probe of the majority. When the coordinator's links returned between the two timeouts, it evicted the member that had just given it the majority. | over 10 of 81 | Suspects are probed after the majority has answered. |
+
+| Members that answer but have no lease | Evicted at a lease age of |
+|---|---|
+| One, or up to a tenth | 2 s, as before |
+| A larger minority, or any within 10 s after a wider fault | 10 s |
+| Half or more, and for 2 s afterwards | Never |
+
+Requiring only a healthy majority would still let a slow bucket evict 49% at once, and then 49% of the rest. Never evicting more than a
+tenth would leave a third of the namespaces unwritable while one zone of three is cut off from storage. The price of the last row is that
+such a majority keeps its slots, and refuses their writes, until it recovers or is stopped.
+
+## Readiness in a storage outage
+
+Every node fails `/readyz` in an outage, so a load balancer dropped all of them, and the promised eventual reads with them. `/readyz` is
+documented as "takes reads and writes" and deploy scripts wait for it, so it stays. Probing `/healthz` would keep starting and draining nodes.
+`/readyz/reads` fails for lack of storage only if half of the node's observed peers have kept their leases for 2 s since its own expired.
+It uses the existing heartbeats.
+
 ## Known limits
 
 - A cluster of two has no majority after one failure, so it fails over by takeover in about 11 s.

@@ -204,7 +204,7 @@ impl World {
         if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));
         }
-        if head.segment_format_version > self.read_format_version() {
+        if head.format_version > self.read_format_version() {
             return ViolationKind::IncompatibleFormat
                 .fail(format!("{head:?} precedes the upgrade"));
         }

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Contents, Head, HeadSegment, Log, ObjectName};
 use crate::NamespaceName;
 
-const MAGIC: &[u8] = b"CTHD";
+pub(super) const MAGIC: &[u8] = b"CTHD";
 
 type DecodeResult<T> = Result<T, Box<dyn Error>>;
 

@@ -1,6 +1,7 @@
 //! Describes a stored head to code that audits a store without running an engine.
 
 use super::Head;
+use super::codec::MAGIC;
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The counters, objects and latest writes of one head.
@@ -23,8 +24,8 @@ pub struct HeadSummary {
     pub latest_writes: Vec<(u128, RowCounts)>,
     /// The keys of all receipts.
     pub receipt_keys: Vec<u128>,
-    /// The newest format version of a segment, or 0 if there is none.
-    pub segment_format_version: u8,
+    /// The format version of the head, which none of its segments exceeds.
+    pub format_version: u8,
 }
 
 impl HeadSummary {
@@ -45,9 +46,7 @@ impl HeadSummary {
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
             receipt_keys: log.receipts.iter().map(|receipt| receipt.key).collect(),
-            segment_format_version: (head.get_segments().iter())
-                .map(|segment| segment.live.segment.get_format_version().get_number())
-                .fold(0, u8::max),
+            format_version: bytes[MAGIC.len()],
         })
     }
 }

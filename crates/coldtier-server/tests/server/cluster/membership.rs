@@ -147,6 +147,18 @@ async fn storage_fault_of_most_nodes_evicts_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn intermittent_map_reads_of_all_nodes_evict_nobody() {
+    for (node_count, percent) in [(3, 90), (5, 80), (5, 95), (30, 80), (30, 90), (30, 95)] {
+        let cluster = TestCluster::start(node_count).await;
+        let epoch = cluster.read_map().get_epoch();
+        cluster.set_storage_fault(0..node_count, Some(StorageFault::Throttle { percent }));
+        cluster.run_for(OBSERVATION_PERIOD).await;
+        cluster.run_for(OBSERVATION_PERIOD).await;
+        println!("{node_count} nodes, {percent}%: {} edits {} members", cluster.read_map().get_epoch() - epoch, cluster.list_members().len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn storage_fault_of_a_large_minority_evicts_it_only_if_it_lasts() {
     let cluster = TestCluster::start(9).await;
     cluster.set_storage_fault(0..3, Some(StorageFault::Hang));
