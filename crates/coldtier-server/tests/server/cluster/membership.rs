@@ -147,14 +147,15 @@ async fn storage_fault_of_most_nodes_evicts_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn intermittent_map_reads_of_all_nodes_evict_nobody() {
+async fn intermittent_map_reads_of_all_nodes_evict_at_most_a_tenth() {
     for (node_count, percent) in [(3, 90), (5, 80), (5, 95), (30, 80), (30, 90), (30, 95)] {
         let cluster = TestCluster::start(node_count).await;
-        let epoch = cluster.read_map().get_epoch();
         cluster.set_storage_fault(0..node_count, Some(StorageFault::Throttle { percent }));
-        cluster.run_for(OBSERVATION_PERIOD).await;
-        cluster.run_for(OBSERVATION_PERIOD).await;
-        println!("{node_count} nodes, {percent}%: {} edits {} members", cluster.read_map().get_epoch() - epoch, cluster.list_members().len());
+        for _ in 0..200 {
+            cluster.run_for(Duration::from_millis(250)).await;
+            let evicted_count = node_count - cluster.list_members().len();
+            assert!(evicted_count <= node_count / 10, "{evicted_count} of {node_count} nodes");
+        }
     }
 }
 
