@@ -35,7 +35,8 @@ async fn start_with_tenants() -> SecureCluster {
 async fn read_peer_secret(cluster: &SecureCluster) -> String {
     let response = create_http_client().get(format_object_url(&cluster.store, MAP_KEY)).send();
     let map = response.await.unwrap().bytes().await.unwrap();
-    let (_epoch, secret): (u64, u128) = postcard::from_bytes(&map[1..]).unwrap();
+    type Prefix = (u64, u64, Vec<Vec<u8>>);
+    let (_prefix, _epoch, secret): (Prefix, u64, u128) = postcard::from_bytes(&map[1..]).unwrap();
     format!("{secret:032x}")
 }
 
@@ -116,7 +117,8 @@ async fn no_route_reveals_another_tenant() {
         let ((status, existing), (_, absent)) =
             (send_for("other-code").await, send_for("other-none").await);
         assert_eq!(existing, absent.replace("other-none", "other-code"), "{route}");
-        let is_permitted = ["/healthz", "/readyz", "/openapi.json", "/v1/namespaces"];
+        let is_permitted =
+            ["/healthz", "/readyz", "/readyz/reads", "/openapi.json", "/v1/namespaces"];
         let is_permitted = is_permitted.iter().any(|path| route.ends_with(path));
         assert_eq!(status, if is_permitted { 200 } else { 403 }, "{route}: {existing}");
         assert!(!is_permitted || !existing.contains("other-"), "{route}: {existing}");
