@@ -1,6 +1,6 @@
 //! Keys, dictionaries and columns against a map built from the documents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};
 
 use proptest::prelude::{any, prop_assert_eq, proptest};
@@ -98,7 +98,16 @@ pub(super) fn assert_text_field(fixture: &Fixture) {
         let Value::String(text) = value else { panic!("{value:?} is not a string") };
         text.split_whitespace().map(Vec::from).collect()
     };
-    let reference = &build_reference(fixture, attribute, list_tokens);
+    let list_keys = |value: &Value| {
+        let common_tokens = fixture.segment.get_common_tokens(attribute.id).unwrap();
+        let tokens = list_tokens(value);
+        let pairs = tokens.array_windows().filter_map(|pair: &[_; 2]| {
+            let [first, second] = pair.each_ref().map(|token| str::from_utf8(token).unwrap());
+            common_tokens.find_pair_key(first, second).map(Vec::from)
+        });
+        BTreeSet::from_iter(pairs).into_iter().chain(tokens).collect()
+    };
+    let reference = &build_reference(fixture, attribute, list_keys);
     let get_length =
         |document: &Document| Some(list_tokens(document.get_value(attribute.id)?).len() as u32);
     let lengths: &Vec<_> = &fixture.documents.iter().map(get_length).collect();

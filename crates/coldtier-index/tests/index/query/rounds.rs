@@ -150,22 +150,22 @@ fn token_sequence_with_few_candidates_adds_one_round() {
 fn ranking_verifies_only_the_best_candidates_of_a_common_sequence() {
     let [settled, edited] = &*NAMESPACES;
     let reference = Reference { schema: &settled.snapshot.schema, documents: &settled.documents };
-    let count_read_ranges = |text, sequence, limit| {
+    let count_read_ranges = |text, sequence, limit, round_count| {
         let predicate = Predicate::ContainsTokenSequence(create_text_query(sequence));
         let filter = Some(create_filter("text", predicate));
         let query = RowQuery { limit, ..create_query(Ranking::Score(create_bm25(text)), filter) };
         let request = create_request(vec![query]);
         let (actual, rounds) = edited.run_request(&request);
         assert_results_match(actual.unwrap(), reference.execute_request(&request), sequence);
-        assert!(rounds.len() <= 3, "{} rounds for {sequence:?}", rounds.len());
+        assert_eq!(rounds.len(), round_count, "{sequence:?}");
         rounds[1..].iter().flat_map(Round::values).map(Vec::len).sum::<usize>()
     };
     // Almost no candidate has this sequence, so all of them are verified.
-    let exhaustive_count = count_read_ranges("w5 w9", "w1 w2 w1 w2 w1", 1);
-    assert!(count_read_ranges("w5 w9", "w1 w2", 1) < exhaustive_count / 2);
-    assert!(count_read_ranges("w9000", "w1 w2", 10) < exhaustive_count / 2);
+    let exhaustive_count = count_read_ranges("w5 w9", "w1 w2 w1 w2 w1", 1, 3);
+    assert!(count_read_ranges("w5 w9", "w1 w2", 1, 2) < exhaustive_count / 2);
+    assert!(count_read_ranges("w9000", "w1 w2", 10, 1) < exhaustive_count / 2);
     // About 1,500 rows have both tokens.
-    assert!(count_read_ranges("w5", "w100 w1", 10) < 800);
+    assert!(count_read_ranges("w5", "w100 w1", 10, 3) < 800);
 }
 
 #[test]
