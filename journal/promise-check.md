@@ -184,6 +184,19 @@ a head update that omits deletions at seed 10, and the two weakened replica chec
 This came from reading the code. A replica that is not loaded sends its clients' queries to a listed server, and after a failure to the owner.
 If that server was the owner, the query waited 750 ms for it twice. A test in virtual time took 1,598 ms. The second attempt now skips that node.
 
+## Figures of release 0.1.0
+
+These are runs 9, 6 and 7, and then H and I. Each recorded 3,000 events/s; the first three also had 335 corpus queries/s.
+Their mean recall, on 64 dimensions, was 0.997, 0.996 and 0.997. H and I had 2,200 queries/s and 110 writes/s.
+
+| Run | One node, for 10 s | Failed queries through the others | Slowest query | Recorded writes resume after |
+|---|---|---|---|---|
+| H | The owner of the busier namespace is killed | 0 of 83,472 | 413 ms | 3.91 s |
+| H | Its replica and interim successor is paused | 0 of 80,962 | 885 ms | 4.04 s |
+| I | The owner of the other namespace is killed | **420 of 83,371** | **over 4,500 ms** | 3.88 s |
+| I | The busiest replica is paused | 0 of 80,147 | 1,038 ms | 3.90 s |
+| | Target | 0 | 1,500 ms | 5 s |
+
 ## Two test changes, reviewed
 
 - The conformance suite resent a swap after an unknown outcome, because MinIO closes a connection after a 412. That could hide a second

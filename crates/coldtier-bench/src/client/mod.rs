@@ -212,17 +212,18 @@ impl Client {
         Ok(serde_json::from_slice::<WriteResponse>(&body)?.snapshot_version)
     }
 
-    /// Sends a POST once, and closes its connection after `timeout`.
-    pub async fn send_post(
+    /// Sends a request once, and closes its connection after `timeout`.
+    pub async fn send_once(
         &self,
         node_index: usize,
+        method: Method,
         route: &str,
         body: Bytes,
         idempotency_key: Option<&str>,
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
         let _permit = self.reserve_connection(node_index)?;
-        let mut request = self.build_request(node_index, Method::POST, route, body);
+        let mut request = self.build_request(node_index, method, route, body);
         if let Some(key) = idempotency_key {
             request = request.header("Idempotency-Key", key);
         }

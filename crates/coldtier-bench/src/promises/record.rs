@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::lifecycle::RoundEntry;
 use crate::model::{Query, ResultRow};
 
 /// Microseconds on the recorder's monotonic clock.
@@ -25,6 +26,7 @@ pub enum Entry {
     Write(WriteEntry),
     Query(QueryEntry),
     WriteLog(WriteLogEntry),
+    Round(RoundEntry),
     Fault(FaultEntry),
 }
 

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use reqwest::Method;
 use serde::Deserialize;
 use tokio_util::task::TaskTracker;
 
@@ -29,18 +30,20 @@ const NAMESPACE_COUNT: usize = 64;
 const WRITE_EVENT_PROBABILITY: f64 = 0.02;
 const WRITER_COUNT_MAX: usize = 3;
 const ATTEMPT_COUNT_MAX: usize = 10;
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first abandons writes that wait for a failover. The last outlasts the server's deadline.
-const WRITE_TIMEOUTS: [Duration; 3] =
+pub(super) const WRITE_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(1), Duration::from_secs(5), Duration::from_secs(30)];
 /// The time in which the set-up and each step of the read-back must succeed.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_ROWS: usize = 1000;
 
 /// The clients of one record. They share the clock and connections of a `Driver`.
 pub struct Recorder {
-    driver: Arc<Driver>,
+    pub(super) driver: Arc<Driver>,
+    /// Starts the name of each namespace, and differs from that of any earlier record.
+    pub(super) name_prefix: String,
     namespaces: Vec<Namespace>,
     /// The node that answered last. Retries go there, as they would behind a load balancer.
     responsive_node: AtomicUsize,
@@ -67,15 +70,16 @@ struct ErrorResponse {
 impl Recorder {
     /// Creates and fills namespaces with new names.
     pub async fn start(driver: Arc<Driver>) -> Result<Arc<Self>> {
-        let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
+        let name_prefix = format!("bench-record{}-", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
         let create_namespace = |index| Namespace {
-            name: format!("bench-record{start_time_ms}-{index}"),
+            name: format!("{name_prefix}{index}"),
             write_count: AtomicU64::new(0),
             observed_version: AtomicU64::new(0),
         };
         let recorder = Self {
             driver,
             namespaces: (0..NAMESPACE_COUNT).map(create_namespace).collect(),
+            name_prefix,
             responsive_node: AtomicUsize::new(0),
             entries: Mutex::default(),
         };
@@ -206,7 +210,9 @@ impl Recorder {
         let route = format!("/v2/namespaces/{}", namespace.name);
         let request = async {
             let client = &self.driver.client;
-            let body = client.send_post(node_index, &route, body?, key.as_deref(), timeout).await?;
+            let body = client
+                .send_once(node_index, Method::POST, &route, body?, key.as_deref(), timeout)
+                .await?;
             namespace.observe_version(&body)
         };
         write.attempts.push(self.record_exchange(node_index, request).await);
@@ -236,7 +242,9 @@ impl Recorder {
         let (node_index, mut rows) = (client.choose_node(), None);
         let route = format!("/v2/namespaces/{}/query", namespace.name);
         let request = async {
-            let body = client.send_post(node_index, &route, body?, None, QUERY_TIMEOUT).await?;
+            let body = client
+                .send_once(node_index, Method::POST, &route, body?, None, QUERY_TIMEOUT)
+                .await?;
             Ok(Answer::new(namespace.observe_version(&body)?, rows.insert(decode_rows(&body)?)))
         };
         let exchange = self.record_exchange(node_index, request).await;
@@ -244,7 +252,7 @@ impl Recorder {
         rows
     }
 
-    async fn record_exchange<T>(
+    pub(super) async fn record_exchange<T>(
         &self,
         node_index: usize,
         request: impl Future<Output = Result<T, RequestError>>,

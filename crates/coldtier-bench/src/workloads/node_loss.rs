@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use serde_json::json;
 
@@ -16,6 +17,7 @@ use crate::cli::parse_positive;
 use crate::promises::check::check_record;
 use crate::promises::failover::measure_failovers;
 use crate::promises::faults::{Injector, SINGLE_FAULTS_DURATION};
+use crate::promises::lifecycle::rounds::Group;
 use crate::promises::monitor::monitor_processes;
 use crate::promises::record::write_record;
 use crate::promises::recorder::Recorder;
@@ -32,6 +34,10 @@ pub(crate) struct NodeLossArgs {
     #[arg(long, default_value_t = 1000.0)]
     #[arg(value_parser = parse_positive)]
     record_rate: f64,
+    /// Groups of 6 namespaces that get recorded conditional writes, schema changes, copies,
+    /// branches, purges and deletions, from two clients each.
+    #[arg(long, default_value_t = 8)]
+    lifecycle_groups: usize,
     /// Length of the traffic after the faults. In its last third, writes must succeed as in --warmup.
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     recovery: Duration,
@@ -47,10 +53,14 @@ pub(super) async fn measure_node_loss(
 ) -> Result<Measurement> {
     run.prepare_corpus(&arguments.common).await?;
     let recorder = Recorder::start(Arc::clone(&run.driver)).await?;
-    let outcome = match run_traffic_with_faults(run, &recorder, arguments).await {
-        Ok(window) => recorder.read_back().await.map(|()| window),
-        error => error,
-    };
+    let create_group = |index| Group::new(&recorder, index, arguments.traffic.queries.traffic_seed);
+    let mut groups: Vec<_> = (0..arguments.lifecycle_groups).map(create_group).collect();
+    let outcome = async {
+        let window = run_traffic_with_faults(run, &recorder, &mut groups, arguments).await?;
+        recorder.read_back().await?;
+        try_join_all(groups.iter_mut().map(Group::read_back)).await.map(|_| window)
+    }
+    .await;
     // The record is also the evidence of a cluster that did not recover.
     let entries = recorder.take_entries();
     write_record(&arguments.record, &entries)?;
@@ -67,6 +77,7 @@ pub(super) async fn measure_node_loss(
         arguments.record.display()
     );
     recorder.delete_namespaces().await?;
+    try_join_all(groups.iter().map(Group::delete_namespaces)).await?;
 
     run.headline_details = failovers.iter().map(ToString::to_string).collect();
     let (before, after) = (
@@ -96,6 +107,7 @@ pub(super) async fn measure_node_loss(
 async fn run_traffic_with_faults(
     run: &mut Run,
     recorder: &Arc<Recorder>,
+    groups: &mut [Group<'_>],
     arguments: &NodeLossArgs,
 ) -> Result<Range<Duration>> {
     let traffic = run.prepare_traffic(&arguments.traffic).await?;
@@ -124,12 +136,13 @@ async fn run_traffic_with_faults(
         injector.inject_random_faults(end).await
     };
     let traffic_end = end + arguments.recovery;
-    let ((), (), outcome) = tokio::join!(
+    let ((), (), group_outcomes, outcome) = tokio::join!(
         traffic.run_open_loop(start..traffic_end),
         recorder.run_traffic(arguments.record_rate, seed, traffic_end),
+        join_all(groups.iter_mut().map(|group| group.run_rounds(traffic_end))),
         faults,
     );
-    outcome.map(|()| start..traffic_end)
+    outcome.and(group_outcomes.into_iter().collect()).map(|()| start..traffic_end)
 }
 
 async fn find_owner(run: &Run) -> Result<usize> {

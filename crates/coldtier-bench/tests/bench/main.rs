@@ -3,6 +3,7 @@
 mod checker;
 mod corpus;
 mod oracle;
+mod promise_rounds;
 mod promises;
 mod traffic;
 

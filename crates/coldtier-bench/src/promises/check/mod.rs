@@ -1,7 +1,9 @@
 //! Verifies a record against each promise.
 
 mod freshness;
+mod linearization;
 mod report;
+mod rounds;
 mod snapshots;
 mod writes;
 
@@ -26,6 +28,7 @@ struct NamespaceRecord<'a> {
 pub fn check_record(entries: &[Entry]) -> Report {
     let mut report = Report::default();
     let mut namespaces = BTreeMap::<usize, NamespaceRecord>::new();
+    let mut groups = BTreeMap::<usize, Vec<_>>::new();
     let mut faults: Vec<&FaultEntry> = Vec::new();
     for entry in entries {
         match entry {
@@ -45,13 +48,22 @@ pub fn check_record(entries: &[Entry]) -> Report {
             Entry::WriteLog(log) => {
                 namespaces.entry(log.namespace_index).or_default().write_log = Some(log);
             }
+            Entry::Round(round) => {
+                groups.entry(round.group_index).or_default().push(round);
+                for call in &round.calls {
+                    for failure in call.attempts.iter().filter_map(|a| a.result.as_ref().err()) {
+                        check_failure("call", call.namespace_index, failure, &mut report);
+                    }
+                }
+            }
             Entry::Fault(fault) => faults.push(fault),
         }
     }
     report.add_count("faults", faults.len());
 
     let check_namespace = |(index, namespace)| check_namespace(index, namespace, &faults);
-    let reports: Vec<_> = namespaces.into_par_iter().map(check_namespace).collect();
+    let groups = groups.par_iter().map(|(&index, rounds)| rounds::check_rounds(index, rounds));
+    let reports: Vec<_> = namespaces.into_par_iter().map(check_namespace).chain(groups).collect();
     reports.into_iter().for_each(|other| report.merge_report(other));
     if report.get_recall() < RECALL_MIN {
         let message =

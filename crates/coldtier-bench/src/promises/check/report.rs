@@ -24,6 +24,9 @@ pub enum Promise {
     Refusal,
     /// An abandoned write is not applied after a newer acknowledged one.
     NoReplay,
+    /// One order of the conditional writes, schema changes, clones and namespace deletions agrees
+    /// with real time, and explains their responses and the reads that follow them.
+    Linearizability,
     /// A strong query includes every write that was acknowledged before it began.
     StrongRead,
     /// An eventual query includes every write that was acknowledged its staleness earlier.
@@ -108,7 +111,7 @@ impl Report {
         }
     }
 
-    /// Adds the report of one namespace, which has no failures.
+    /// Adds the report of one namespace or group, which has no failures.
     pub(super) fn merge_report(&mut self, other: Self) {
         self.checked_count += other.checked_count;
         self.recall_sum += other.recall_sum;
