@@ -61,3 +61,6 @@ Virtual time does not model CPU or bandwidth, so no lease expired before the cha
 
 300 processes of a debug build, on 32 cores that already had a load average of 87, starved the store and never became stable. That run
 omitted `--shared-cores`, and measured nothing about the protocol.
+
+70 processes on 8 of those cores (`bench run scenario --nodes 70 --shared-cores 8 --namespaces 200 --rows 2 --rate 200`) went through a kill,
+a restart and a deploy of all nodes, 14 at a time. None of 9,928 queries and 460 writes failed, and no running node was evicted.
