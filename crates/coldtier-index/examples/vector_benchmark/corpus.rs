@@ -20,12 +20,13 @@ pub(crate) struct Corpus {
 }
 
 impl Corpus {
-    /// Loads the first `row_count` rows of `directory`.
-    pub(crate) fn load(directory: &Path, row_count: usize) -> Result<Self> {
+    /// Loads the first `row_count` rows and `query_count` queries of `directory`.
+    pub(crate) fn load(directory: &Path, row_count: usize, query_count: usize) -> Result<Self> {
         let mut vectors = load_matrix(&directory.join("vectors.npy"))?;
         vectors.truncate(row_count);
         vectors.par_iter_mut().for_each(|vector| round_to_stored(vector));
-        let queries = load_matrix(&directory.join("queries.npy"))?;
+        let mut queries = load_matrix(&directory.join("queries.npy"))?;
+        queries.truncate(query_count);
         let (mut paths, mut texts) = (Vec::new(), Vec::new());
         for line in fs::read_to_string(directory.join("chunks.jsonl"))?.lines().take(row_count) {
             let chunk: serde_json::Value = serde_json::from_str(line)?;

@@ -10,10 +10,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use coldtier_index::model::*;
 use coldtier_index::plan::EmptyCache;
+use coldtier_index::segment::FormatVersion;
 use rayon::prelude::*;
 use regex::Regex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,6 +34,12 @@ struct Arguments {
     /// Uses only this many rows.
     #[arg(long, default_value_t = usize::MAX)]
     row_count: usize,
+    /// Uses only this many queries.
+    #[arg(long, default_value_t = 1000)]
+    query_count: usize,
+    /// The format version of the segments.
+    #[arg(long, default_value_t = FormatVersion::LATEST.get_number())]
+    format_version: u8,
     /// The row counts of further segments, taken from the end of the corpus.
     #[arg(long, value_delimiter = ',')]
     small_segments: Vec<usize>,
@@ -52,14 +59,17 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let corpus = Corpus::load(&arguments.corpus_directory, arguments.row_count)?;
+    let corpus =
+        Corpus::load(&arguments.corpus_directory, arguments.row_count, arguments.query_count)?;
     let row_count = corpus.vectors.len();
     let base_count = row_count - arguments.small_segments.iter().sum::<usize>();
     let sizes = [base_count].into_iter().chain(arguments.small_segments.iter().copied());
     let ranges = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end));
 
+    let version =
+        FormatVersion::from_number(arguments.format_version).context("unknown format version")?;
     let start = Instant::now();
-    let mut namespace = Namespace::build(&corpus, &ranges.collect::<Vec<_>>())?;
+    let mut namespace = Namespace::build(&corpus, version, &ranges.collect::<Vec<_>>())?;
     let row_microseconds = start.elapsed().as_secs_f64() * 1e6 / row_count as f64;
     let base = &namespace.snapshot.segments[0].segment;
     println!(
@@ -78,8 +88,17 @@ fn main() -> Result<()> {
         "Pairs are prose and code. Reads omit the head. \"slow\" queries take over two rounds."
     );
     println!(
-        "{:<19}{:>13}{:>13}{:>13}{:>13}{:>13}{:>13}{:>9}",
-        "class", "recall", "gets", "mb", "row_gets", "row_mb", "slow_percent", "query_us"
+        "{:<19}{:>13}{:>13}{:>13}{:>13}{:>13}{:>13}{:>8}{:>8}{:>9}",
+        "class",
+        "recall",
+        "gets",
+        "mb",
+        "row_gets",
+        "row_mb",
+        "slow_percent",
+        "p99_mb",
+        "max_mb",
+        "query_us"
     );
     for (name, class) in list_classes().iter().filter(|(name, _)| arguments.class.is_match(name)) {
         print!("{name:<19}");
@@ -134,6 +153,10 @@ fn measure_class(
         });
         print!("  {prose:5.precision$} {code:5.precision$}");
     }
+    let mut megabytes: Vec<_> = figures.iter().map(|query| query[2]).collect();
+    megabytes.sort_by(f64::total_cmp);
+    let get_percentile = |percent: usize| megabytes[(megabytes.len() - 1) * percent / 100];
+    print!("{:8.1}{:8.1}", get_percentile(99), get_percentile(100));
     let run_request =
         |request: &_| namespace.run_request(namespace.data.clone(), request).map(drop);
     println!("{:9.1}", time_calls(&requests, arguments.pass_count, run_request)?);

@@ -34,6 +34,7 @@ mod token_pairs;
 mod unpack;
 mod version;
 
+pub(crate) use build::invert_permutation;
 pub use build::{BuiltSegment, SegmentBuilder};
 pub use column::Column;
 pub(crate) use column::ColumnValues;

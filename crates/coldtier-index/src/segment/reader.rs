@@ -51,7 +51,10 @@ impl Segment {
         let mut vector_indexes = Vec::new();
         for (&id, attribute) in &root.attributes {
             if let Some(section) = &attribute.vector {
-                vector_indexes.push((id, VectorIndex::open(section.root.clone(), section.start)?));
+                vector_indexes.push((
+                    id,
+                    VectorIndex::open(section.root.clone(), root.version, section.start)?,
+                ));
             }
         }
         let segment = Self { encoded_root, root, vector_indexes, location };

@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! directory = (first position: u32, first block: u32) * (cluster_count + 1), centroid blocks,
-//!             projection
-//! cluster   = centroid step: f32, centroid: i8 * dimension_count, row blocks
+//!             projection, first replica block: u32 * (cluster_count + 1) if there are any
+//! cluster   = centroid step: f32, centroid: i8 * dimension_count, row blocks, replica blocks
+//! replica block = position: u32 * 16, row block
 //! ```
 //!
 //! The stored centroid is the one from which residuals are taken, so its rounding adds no error.
@@ -19,20 +20,37 @@ use crate::model::{IndexError, Result};
 
 const BOUNDARY_LENGTH: usize = 8;
 
+/// The length of the positions of a replica block.
+pub(super) const POSITIONS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
+
+/// A replica counts as this share of a row, since its own cluster often ranks higher.
+const REPLICA_WEIGHT: f32 = 0.5;
+
 /// The number of centroid blocks by which prefetching precedes the ranking.
 const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns the number of bytes of a directory.
-pub(super) fn get_directory_length(cluster_count: usize, size: CodeSize) -> usize {
-    (cluster_count + 1) * BOUNDARY_LENGTH
+pub(super) fn get_directory_length(
+    cluster_count: usize,
+    has_replicas: bool,
+    size: CodeSize,
+) -> usize {
+    (cluster_count + 1) * (BOUNDARY_LENGTH + if has_replicas { 4 } else { 0 })
         + cluster_count.div_ceil(BLOCK_ROW_COUNT) * get_block_length(size.bit_count)
         + size.get_projection_length()
 }
 
-/// Returns the number of bytes of `cluster_count` clusters with `block_count` blocks in total.
-pub(super) fn get_clusters_length(cluster_count: u32, block_count: u32, size: CodeSize) -> u64 {
+/// Returns the number of bytes of `cluster_count` clusters with the given numbers of blocks in total.
+pub(super) fn get_clusters_length(
+    cluster_count: u32,
+    block_count: u32,
+    replica_block_count: u32,
+    size: CodeSize,
+) -> u64 {
+    let block_length = get_block_length(size.bit_count);
     u64::from(cluster_count) * (4 + size.dimension_count as u64)
-        + u64::from(block_count) * get_block_length(size.bit_count) as u64
+        + u64::from(block_count) * block_length as u64
+        + u64::from(replica_block_count) * (POSITIONS_LENGTH + block_length) as u64
 }
 
 /// Serializes a cluster.
@@ -74,6 +92,8 @@ pub(super) struct DirectoryWriter {
     centroids: BlockWriter,
     position_count: u32,
     block_count: u32,
+    /// The number of replica blocks up to the end of each cluster.
+    replica_ends: Vec<u32>,
 }
 
 impl DirectoryWriter {
@@ -91,17 +111,28 @@ impl DirectoryWriter {
         self.centroids.add_residual(centroid, code, &vec![0.0; centroid.len()], penalty);
     }
 
+    /// Records the number of replicas of the last cluster.
+    pub(super) fn add_replicas(&mut self, replica_count: usize) {
+        let start = self.replica_ends.last().unwrap_or(&0);
+        self.replica_ends.push(start + replica_count.div_ceil(BLOCK_ROW_COUNT) as u32);
+    }
+
     fn add_boundary(&mut self) {
         self.boundaries.extend(self.position_count.to_le_bytes());
         self.boundaries.extend(self.block_count.to_le_bytes());
     }
 
-    /// Returns the directory and the number of row blocks of its clusters.
-    pub(super) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32) {
+    /// Returns the directory and the numbers of row blocks and of replica blocks.
+    pub(super) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32, u32) {
         self.add_boundary();
         self.boundaries.extend(self.centroids.into_bytes());
         self.boundaries.extend(projection);
-        (self.boundaries, self.block_count)
+        let replica_block_count = self.replica_ends.last().copied().unwrap_or(0);
+        if replica_block_count > 0 {
+            self.boundaries
+                .extend([0].into_iter().chain(self.replica_ends).flat_map(u32::to_le_bytes));
+        }
+        (self.boundaries, self.block_count, replica_block_count)
     }
 }
 
@@ -110,16 +141,24 @@ pub(super) struct Directory<'a> {
     boundaries: &'a [[[u8; 4]; 2]],
     centroid_blocks: &'a [u8],
     projection: &'a [u8],
+    replica_boundaries: &'a [[u8; 4]],
     size: CodeSize,
 }
 
 impl<'a> Directory<'a> {
     /// Wraps `bytes`, whose length is [`get_directory_length`].
     pub(super) fn new(bytes: &'a [u8], cluster_count: usize, size: CodeSize) -> Self {
+        let (bytes, replicas) = bytes.split_at(get_directory_length(cluster_count, false, size));
         let (bytes, projection) = bytes.split_at(bytes.len() - size.get_projection_length());
         let (boundaries, centroid_blocks) = bytes.split_at((cluster_count + 1) * BOUNDARY_LENGTH);
         let boundaries = boundaries.as_chunks().0.as_chunks().0;
-        Self { boundaries, centroid_blocks, projection, size }
+        Self {
+            boundaries,
+            centroid_blocks,
+            projection,
+            replica_boundaries: replicas.as_chunks().0,
+            size,
+        }
     }
 
     /// Returns the tables with which the codes of centroids and rows are scored for a rotated `query`.
@@ -143,6 +182,9 @@ impl<'a> Directory<'a> {
         let is_valid = start < end
             && end <= position_count
             && end_block <= block_count
+            && [cluster_index, cluster_index + 1, self.boundaries.len() as u32 - 1]
+                .map(|index| self.get_first_replica_block(index))
+                .is_sorted()
             && end_block.checked_sub(first_block)
                 == Some((end - start).div_ceil(BLOCK_ROW_COUNT as u32));
         is_valid.then_some(start..end).ok_or_else(|| {
@@ -158,10 +200,27 @@ impl<'a> Directory<'a> {
         self.boundaries[1..].partition_point(|boundary| u32::from_le_bytes(boundary[0]) <= position)
     }
 
+    fn get_first_replica_block(&self, cluster_index: u32) -> u32 {
+        self.replica_boundaries.get(cluster_index as usize).map_or(0, |&x| u32::from_le_bytes(x))
+    }
+
+    /// Returns the number of rows that would hold as many neighbors as the replicas of a cluster.
+    pub(super) fn weigh_replicas(&self, cluster_index: u32) -> f32 {
+        let [start, end] =
+            [0, 1].map(|offset| self.get_first_replica_block(cluster_index + offset));
+        REPLICA_WEIGHT * BLOCK_ROW_COUNT as f32 * end.saturating_sub(start) as f32
+    }
+
     /// Returns the bytes of a cluster, given the offset of the first cluster.
     pub(super) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
         let get_offset = |index| {
-            data_offset + get_clusters_length(index, self.get_boundary(index)[1], self.size)
+            data_offset
+                + get_clusters_length(
+                    index,
+                    self.get_boundary(index)[1],
+                    self.get_first_replica_block(index),
+                    self.size,
+                )
         };
         get_offset(cluster_index)..get_offset(cluster_index + 1)
     }

@@ -1,7 +1,7 @@
 //! The stored form of a vector index.
 //!
 //! ```text
-//! root = header, directory if it is small, layout of the ordered copies if there are any
+//! root = header, its extensions (from version 2 on), directory if it is small
 //! data = clusters, ordinal of each position (u32) if it differs, directory if it is large,
 //!        ordered copies
 //! ```
@@ -20,6 +20,7 @@ use super::projection::CodeSize;
 use super::space::get_padded_dimension_count;
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
+use crate::segment::FormatVersion;
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,37 @@ pub(super) struct Header {
     pub(super) center: Vec<f32>,
     /// Empty unless the codes are noise-shaped.
     pub(super) error_sample: ErrorSample,
+    #[serde(skip)]
+    pub(super) extensions: HeaderExtensions,
+}
+
+/// What version 2 adds to a header. Version 1 implies the defaults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct HeaderExtensions {
+    pub(super) replica_block_count: u32,
+    /// The temperature of the neighbor model for a search that finds rows by their replicas too.
+    pub(super) replica_temperature: Option<f32>,
+    pub(super) copy_layout: Option<CopyLayout>,
+}
+
+impl Header {
+    pub(super) fn encode(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
+        let bytes = postcard::to_stdvec(self)?;
+        if version < FormatVersion::V2 {
+            Ok(bytes)
+        } else {
+            postcard::to_extend(&self.extensions, bytes)
+        }
+    }
+
+    /// Returns the header at the start of `bytes`, and the remainder.
+    fn decode(bytes: &[u8], version: FormatVersion) -> postcard::Result<(Self, &[u8])> {
+        let (mut header, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if version >= FormatVersion::V2 {
+            (header.extensions, rest) = postcard::take_from_bytes(rest)?;
+        }
+        Ok((header, rest))
+    }
 }
 
 /// The index of one vector column of a segment.
@@ -52,29 +84,16 @@ pub(crate) struct VectorIndex {
     pub(super) header: Header,
     pub(super) data_offset: u64,
     root_directory: Bytes,
-    /// From format version 2 on.
-    pub(super) copy: Option<CopyLayout>,
 }
 
 impl VectorIndex {
     /// Opens the index with `root`, whose data starts at `data_offset` in the segment's data.
-    pub(crate) fn open(root: Bytes, data_offset: u64) -> Result<Self> {
+    pub(crate) fn open(root: Bytes, version: FormatVersion, data_offset: u64) -> Result<Self> {
         let create_error = |reason: String| IndexError::Corrupt(format!("vector index: {reason}"));
-        let (header, rest): (Header, _) =
-            postcard::take_from_bytes(&root).map_err(|error| create_error(error.to_string()))?;
-        let root_directory = root.slice_ref(rest);
-        let mut index = Self { header, data_offset, root_directory, copy: None };
+        let (header, rest) =
+            Header::decode(&root, version).map_err(|error| create_error(error.to_string()))?;
+        let index = Self { header, data_offset, root_directory: root.slice_ref(rest) };
         index.validate_header().map_err(create_error)?;
-        let length =
-            if index.header.is_directory_in_root { index.get_directory_length() } else { 0 };
-        let layout = index.root_directory.split_off(length);
-        if !layout.is_empty() {
-            let layout: CopyLayout =
-                postcard::from_bytes(&layout).map_err(|error| create_error(error.to_string()))?;
-            let Header { clustered_count, cluster_count, .. } = index.header;
-            layout.validate(clustered_count, cluster_count).map_err(create_error)?;
-            index.copy = Some(layout);
-        }
         Ok(index)
     }
 
@@ -101,13 +120,14 @@ impl VectorIndex {
             return Err(format!("center has {center_length} elements, expected {dimension_count}"));
         }
         let length = self.root_directory.len();
-        if self.header.is_directory_in_root && length < self.get_directory_length() {
+        if self.header.is_directory_in_root && length != self.get_directory_length() {
             return Err(format!("directory of {cluster_count} clusters has {length} bytes"));
         }
         if self.data_offset > u64::MAX / 2 {
             return Err(format!("data offset {} is out of range", self.data_offset));
         }
-        Ok(())
+        let copy_layout = self.header.extensions.copy_layout.as_ref();
+        copy_layout.map_or(Ok(()), |layout| layout.validate(clustered_count, cluster_count))
     }
 
     /// Returns the number of rows that have a vector.
@@ -122,12 +142,28 @@ impl VectorIndex {
     }
 
     fn get_directory_length(&self) -> usize {
-        get_directory_length(self.header.cluster_count as usize, self.get_code_size())
+        let has_replicas = self.header.extensions.replica_block_count > 0;
+        get_directory_length(self.header.cluster_count as usize, has_replicas, self.get_code_size())
+    }
+
+    /// Returns the length of the clusters without their replicas, from which prices are derived.
+    pub(super) fn get_codes_length(&self) -> u64 {
+        get_clusters_length(
+            self.header.cluster_count,
+            self.header.block_count,
+            0,
+            self.get_code_size(),
+        )
     }
 
     pub(super) fn get_clusters_length(&self) -> u64 {
         let Header { cluster_count, block_count, .. } = self.header;
-        get_clusters_length(cluster_count, block_count, self.get_code_size())
+        get_clusters_length(
+            cluster_count,
+            block_count,
+            self.header.extensions.replica_block_count,
+            self.get_code_size(),
+        )
     }
 
     pub(super) fn get_clusters_range(&self) -> Range<u64> {
@@ -157,7 +193,12 @@ impl VectorIndex {
 
     /// Iterates over the attributes that order the copies of the codes.
     pub(crate) fn iterate_ordered_attributes(&self) -> impl Iterator<Item = AttributeId> {
-        self.copy.iter().flat_map(|copy| &copy.attributes).map(|attribute| attribute.attribute_id)
+        self.header
+            .extensions
+            .copy_layout
+            .iter()
+            .flat_map(|copy| &copy.attributes)
+            .map(|attribute| attribute.attribute_id)
     }
 
     /// Wraps the result of [`Self::read_directory`].

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::depth::NEIGHBOR_COUNTS;
+use super::depth::{NEIGHBOR_COUNTS, ProbeDepths};
 
 /// The number of neighbors for which a model is fitted.
 pub(super) const FITTED_NEIGHBOR_COUNT: usize = NEIGHBOR_COUNTS[0];
@@ -17,6 +17,10 @@ const TYPICAL_NORM_RATIO_MAX: f32 = 1.15;
 /// predictable.
 const FILTERED_TEMPERATURE_FACTOR: f32 = 0.9;
 
+/// Between an eighth of the calibrated depth and that depth, the score grows by about this many
+/// temperatures.
+const TEMPERATURES_PER_DEPTH: f32 = 2.5;
+
 /// The parameters that were fitted to a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct NeighborModel {
@@ -27,6 +31,25 @@ pub(super) struct NeighborModel {
 }
 
 impl NeighborModel {
+    /// Returns a model for one query, in a segment of `row_count` rows that release 0.1.0 built without
+    /// one. It returns `None` if the segment has no cluster structure.
+    pub(super) fn derive(
+        depths: ProbeDepths,
+        row_count: u32,
+        cluster_scores: &[f32],
+        query_norm: f32,
+    ) -> Option<Self> {
+        if !depths.has_structure(row_count) {
+            return None;
+        }
+        let rank = depths.0[0] as usize * cluster_scores.len() / row_count as usize;
+        let mut scores = cluster_scores.to_vec();
+        let far_score = *scores.select_nth_unstable_by(rank, f32::total_cmp).1;
+        let near_score = *scores[..=rank].select_nth_unstable_by(rank / 8, f32::total_cmp).1;
+        let temperature = (far_score - near_score) / TEMPERATURES_PER_DEPTH;
+        (temperature > 0.0).then_some(Self { temperature, query_norm })
+    }
+
     /// Returns the temperature of a query at `query_norm` from the center, whose neighbors are one
     /// in `matches_per_neighbor` of its matches, in a segment of `row_count` rows.
     pub(super) fn compute_temperature(

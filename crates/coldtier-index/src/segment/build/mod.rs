@@ -189,7 +189,8 @@ impl SegmentBuilder {
 
     fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
-        let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
+        let clustered =
+            first_column.map(|column| column.cluster(&self.rows, self.version)).transpose()?;
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
@@ -221,11 +222,14 @@ impl SegmentBuilder {
         mut first_clustered: Option<ClusteredColumn>,
         ordinals: &[u32],
     ) -> Result<Vec<(AttributeId, VectorSection)>> {
-        let schema = (self.version >= FormatVersion::V2).then_some(&*self.schema);
         let write_index = |column: &VectorColumn| {
             let section = match first_clustered.take() {
-                Some(clustered) => clustered.write(output, None, schema)?,
-                None => column.cluster(&self.rows)?.write(output, Some(ordinals), schema)?,
+                Some(clustered) => clustered.write(output, None, &self.schema)?,
+                None => column.cluster(&self.rows, self.version)?.write(
+                    output,
+                    Some(ordinals),
+                    &self.schema,
+                )?,
             };
             Ok((column.attribute_id, section))
         };
@@ -337,7 +341,7 @@ impl SegmentBuilder {
     }
 }
 
-fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
+pub(crate) fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
     let mut inverse = vec![0; permutation.len()];
     (0..).zip(permutation).for_each(|(index, &value)| inverse[value as usize] = index);
     inverse

@@ -6,6 +6,7 @@ use super::staging::StagedRows;
 use crate::model::{
     AttributeId, Document, ElementType, IndexError, Result, Schema, Value, Vector, VectorType,
 };
+use crate::segment::FormatVersion;
 use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
 use crate::vector::{
@@ -70,9 +71,16 @@ impl VectorColumn {
         self.classes.extend(&other.classes);
     }
 
-    pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
+    pub(super) fn cluster<'a>(
+        &'a self,
+        rows: &'a StagedRows,
+        version: FormatVersion,
+    ) -> Result<ClusteredColumn<'a>> {
         let source = StagedVectors { column: self, rows };
-        Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
+        Ok(ClusteredColumn {
+            layout: VectorLayout::compute(self.vector_type, version, &source)?,
+            source,
+        })
     }
 }
 
@@ -120,19 +128,19 @@ impl ClusteredColumn<'_> {
     }
 
     /// Writes the index. `ordinals` is by staged row index, or `None` if the rows are in the order
-    /// of [`Self::compute_row_order`]. With a `schema`, its attributes may order a copy of the codes.
+    /// of [`Self::compute_row_order`]. The attributes of `schema` may order copies of the codes.
     pub(super) fn write(
         &self,
         output: &mut SpillBuffer,
         ordinals: Option<&[u32]>,
-        schema: Option<&Schema>,
+        schema: &Schema,
     ) -> Result<VectorSection> {
         let row_indexes = &self.source.column.row_indexes;
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
-        let attributes = match schema.filter(|_| self.layout.is_worth_copying()) {
-            Some(schema) => bucket_attributes(schema, self.source.rows, row_indexes)?,
-            None => OrderingAttributes::default(),
+        let attributes = match self.layout.is_worth_copying() {
+            true => bucket_attributes(schema, self.source.rows, row_indexes)?,
+            false => OrderingAttributes::default(),
         };
         let start = output.get_length();
         let root = self.layout.write(&self.source, ordinals.as_deref(), &attributes, output)?;

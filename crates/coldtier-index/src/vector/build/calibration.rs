@@ -157,22 +157,25 @@ impl Calibrator {
         }
     }
 
-    /// Returns the depths and the model, once every vector was added.
-    pub(super) fn finish(
-        self,
+    /// Returns the depths and the model, once every vector was added. `replica_clusters` is empty, or
+    /// has for each position a further cluster in which a search finds it, or `u32::MAX`.
+    pub(super) fn fit_model(
+        &self,
         directory: &Directory<'_>,
         cluster_sizes: &[u32],
+        replica_clusters: &[u32],
         parallelism: Parallelism,
     ) -> (ProbeDepths, Option<NeighborModel>) {
         if self.queries.is_empty() {
             return (ProbeDepths::UNLIMITED, None);
         }
-        let measure_query = |query: &_| locate_neighbors(query, directory, cluster_sizes);
+        let measure_query =
+            |query: &_| locate_neighbors(query, directory, cluster_sizes, replica_clusters);
         let (depths_by_query, histograms): (Vec<_>, Vec<_>) =
             parallelism.map_items(&self.queries, measure_query).into_iter().unzip();
         let depths = compute_depths(&depths_by_query[..QUERY_COUNT]);
         let (sums, rows) = histograms.split_at(QUERY_COUNT);
-        if rows.is_empty() || !depths.has_structure(cluster_sizes.iter().sum()) {
+        if !depths.has_structure(cluster_sizes.iter().sum()) {
             return (depths, None);
         }
         let temperature = (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
@@ -203,22 +206,31 @@ fn locate_neighbors(
     query: &SampleQuery,
     directory: &Directory<'_>,
     cluster_sizes: &[u32],
+    replica_clusters: &[u32],
 ) -> (Vec<u32>, ScoreHistogram) {
     let mut keys = query.neighbor_keys.clone();
     keys.sort_unstable();
     keys.truncate(NEIGHBOR_COUNT_MAX);
-    let clusters: Vec<_> = keys.iter().map(|&key| directory.find_cluster(key as u32)).collect();
+    let scores = directory.score_clusters(&directory.create_tables(&query.vector));
+    let find_nearer_cluster = |&key: &u64| {
+        let own = directory.find_cluster(key as u32);
+        let replica = replica_clusters.get(key as u32 as usize).map(|&index| index as usize);
+        replica
+            .filter(|&index| scores.get(index).is_some_and(|&score| score < scores[own]))
+            .unwrap_or(own)
+    };
+    let clusters: Vec<_> = keys.iter().map(find_nearer_cluster).collect();
     let mut neighbor_counts = vec![0; cluster_sizes.len()];
     clusters.iter().take(FITTED_NEIGHBOR_COUNT).for_each(|&index| neighbor_counts[index] += 1);
 
     let mut cluster_depths = vec![0; cluster_sizes.len()];
     let (mut depth, mut histogram) = (0, ScoreHistogram::default());
-    let scores = directory.score_clusters(&directory.create_tables(&query.vector));
     for (index, score) in ClusterRanking::new(&scores) {
         let index = index as usize;
         depth += cluster_sizes[index];
         cluster_depths[index] = depth;
-        histogram.add_cluster(score, cluster_sizes[index], neighbor_counts[index]);
+        let row_count = cluster_sizes[index] as f32 + directory.weigh_replicas(index as u32);
+        histogram.add_cluster(score, row_count, neighbor_counts[index]);
     }
     (clusters.into_iter().map(|index| cluster_depths[index]).collect(), histogram)
 }

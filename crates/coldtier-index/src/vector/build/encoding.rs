@@ -8,7 +8,7 @@ use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::encode_cluster;
 use crate::vector::projection::{CodeSize, project_vector};
-use crate::vector::simd::Simd;
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::space::add_scaled;
 
 /// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
@@ -94,13 +94,21 @@ pub(super) struct EncodedCluster {
     pub(super) error: Option<Vec<u8>>,
 }
 
-/// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place.
-pub(super) fn encode_vectors(vectors: &mut [f32], encoder: &Encoder) -> EncodedCluster {
+/// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place. The last of
+/// them are replicas, of `replica_positions`.
+pub(super) fn encode_vectors(
+    vectors: &mut [f32],
+    replica_positions: &[u32],
+    encoder: &Encoder,
+) -> EncodedCluster {
     let dimension_count = encoder.size.dimension_count;
-    let row_count = vectors.len() / dimension_count;
+    let row_count = vectors.len() / dimension_count - replica_positions.len();
     let weight = (row_count as f32).recip();
     let mut mean = vec![0.0; dimension_count];
-    vectors.chunks_exact(dimension_count).for_each(|vector| add_scaled(&mut mean, weight, vector));
+    vectors
+        .chunks_exact(dimension_count)
+        .take(row_count)
+        .for_each(|vector| add_scaled(&mut mean, weight, vector));
     let mut elements = vec![0; dimension_count];
     let step = quantize_to_bytes(&mean, &mut elements);
     let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
@@ -112,13 +120,24 @@ pub(super) fn encode_vectors(vectors: &mut [f32], encoder: &Encoder) -> EncodedC
     let projected_centroid = project_vector(&encoder.projection, &centroid);
     let mut blocks = BlockWriter::default();
     let (mut variance, mut error) = (0.0, None);
-    for (vector, shaped) in vectors.chunks_exact(dimension_count).zip(codes) {
+    let mut rows = vectors.chunks_exact(dimension_count).zip(codes);
+    for (vector, shaped) in rows.by_ref().take(row_count) {
         variance += weight * Simd::detect().compute_dot_product(vector, vector);
         error = error.or_else(|| Some(encoder.encode_error(vector, shaped.as_ref()?)));
         blocks.add_residual(vector, shaped.as_ref(), &projected_centroid, 0.0);
     }
+    let mut bytes = encode_cluster(step, &elements, &blocks.into_bytes());
+    for positions in replica_positions.chunks(BLOCK_ROW_COUNT) {
+        let mut block = BlockWriter::default();
+        for (vector, shaped) in rows.by_ref().take(BLOCK_ROW_COUNT) {
+            block.add_residual(vector, shaped.as_ref(), &projected_centroid, 0.0);
+        }
+        let padded = (0..BLOCK_ROW_COUNT).map(|index| positions.get(index).unwrap_or(&u32::MAX));
+        bytes.extend(padded.flat_map(|position| position.to_le_bytes()));
+        bytes.extend(block.into_bytes());
+    }
     EncodedCluster {
-        bytes: encode_cluster(step, &elements, &blocks.into_bytes()),
+        bytes,
         row_count: row_count as u32,
         centroid_code: encoder.encode_residuals(&centroid).pop().flatten(),
         centroid,

@@ -22,18 +22,18 @@ const TRIMMED_COUNT_MAX: usize = 12;
 const TRIMMED_DISTANCE_INCREASE_MAX: f32 = 0.15;
 
 /// The number of clusters of one parallel task.
-const TASK_CLUSTER_COUNT: usize = 16;
+pub(super) const TASK_CLUSTER_COUNT: usize = 16;
 
 /// The means of groups of points.
 pub(super) struct Centroids {
-    points: Points,
+    pub(super) points: Points,
     /// Added to each distance. Without it, a diffuse group, whose mean is near everything, grows.
     penalties: Vec<f32>,
 }
 
 impl Centroids {
     /// Computes the centroid of each of the non-empty `groups`.
-    fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
+    pub(super) fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
         let dimension_count = points.get_dimension_count();
         let mut centroids = Points::with_capacity(dimension_count, groups.len());
         let mut penalties = Vec::with_capacity(groups.len());
@@ -58,10 +58,14 @@ impl Centroids {
         let tasks: Vec<_> = groups.chunks(TASK_CLUSTER_COUNT).collect();
         let mut centroids = Self::compute(points, &[]);
         for part in parallelism.map_items(&tasks, |groups| Self::compute(points, groups)) {
-            centroids.points.append(&part.points);
-            centroids.penalties.extend(part.penalties);
+            centroids.append(part);
         }
         centroids
+    }
+
+    pub(super) fn append(&mut self, other: Self) {
+        self.points.append(&other.points);
+        self.penalties.extend(other.penalties);
     }
 
     /// Runs k-means on a sample of `indexes`. The result has at most `centroid_count` centroids.
@@ -120,20 +124,30 @@ impl Centroids {
         let matrix = PointMatrix::new(&self.points, &labels);
         let tasks: Vec<_> = labels.chunks(TASK_CLUSTER_COUNT).collect();
         let parts = parallelism.map_items(&tasks, |task| {
-            let (mut neighbors, mut keys) = (Vec::<Vec<u32>>::new(), vec![0; labels.len()]);
-            matrix.visit_distances(&self.points, task, |distances| {
-                for ((key, &distance), &other) in keys.iter_mut().zip(distances).zip(&labels) {
-                    *key = pack_key(distance, other);
-                }
-                let label = task[neighbors.len()];
-                keys[label as usize] = pack_key(f32::MIN, label);
-                let count = REFINEMENT_NEIGHBOR_COUNT.min(keys.len());
-                keys.select_nth_unstable(count - 1);
-                neighbors.push(keys[..count].iter().map(|&key| key as u32).collect());
-            });
-            neighbors
+            self.find_neighbors(&matrix, task, REFINEMENT_NEIGHBOR_COUNT)
         });
         parts.into_iter().flatten().collect()
+    }
+
+    /// Returns the `count` nearest centroids of each of `labels`, itself included. `matrix` has all.
+    pub(super) fn find_neighbors(
+        &self,
+        matrix: &PointMatrix,
+        labels: &[u32],
+        count: usize,
+    ) -> Vec<Vec<u32>> {
+        let (mut neighbors, mut keys) = (Vec::<Vec<u32>>::new(), vec![0; self.penalties.len()]);
+        let count = count.min(keys.len());
+        matrix.visit_distances(&self.points, labels, |distances| {
+            for ((key, &distance), other) in keys.iter_mut().zip(distances).zip(0..) {
+                *key = pack_key(distance, other);
+            }
+            let label = labels[neighbors.len()];
+            keys[label as usize] = pack_key(f32::MIN, label);
+            keys.select_nth_unstable(count - 1);
+            neighbors.push(keys[..count].iter().map(|&key| key as u32).collect());
+        });
+        neighbors
     }
 
     /// Orders the centroids along a short open path, by 2-opt moves.

@@ -8,6 +8,7 @@ mod loader;
 mod matrix;
 mod ordered_copy;
 mod points;
+mod replicas;
 mod shaping;
 mod subspace;
 mod temperature;
@@ -23,9 +24,10 @@ pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use super::codes::ErrorSample;
 use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
-use super::index::Header;
+use super::index::{Header, HeaderExtensions};
 use super::space::VectorClass;
 use crate::model::{IndexError, Result, VectorType};
+use crate::segment::{FormatVersion, invert_permutation};
 use crate::size_threshold::resolve_threshold;
 
 /// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.
@@ -41,6 +43,9 @@ const ENCODING_BATCH_LENGTH: usize = 128;
 /// Shorter codes cost less than three requests, so they get no ordered copy.
 const COPIED_CODES_LENGTH_MIN: usize = 256 << 10;
 
+/// Shorter codes are read in about one request, so they get no replicas.
+const REPLICATED_CODES_LENGTH_MIN: usize = 1 << 20;
+
 /// The destination of an index.
 pub(crate) trait IndexOutput: Write {
     /// Returns the number of bytes written.
@@ -53,7 +58,7 @@ pub(crate) trait IndexOutput: Write {
 /// A cluster in an [`IndexOutput`].
 struct WrittenCluster {
     positions: Range<u32>,
-    /// The bytes of its blocks.
+    /// The bytes of its blocks, and of the replicas that follow them.
     codes: Range<u64>,
     penalty: f32,
 }
@@ -70,15 +75,22 @@ pub(crate) trait VectorSource: Sync {
 /// The vectors of a column, grouped into clusters, with near clusters adjacent.
 pub(crate) struct VectorLayout {
     vector_type: VectorType,
+    version: FormatVersion,
     order: Vec<u32>,
     cluster_sizes: Vec<u32>,
+    /// The source indexes of the replicas of each cluster.
+    replicas: Vec<Vec<u32>>,
     unclustered_count: u32,
     zero_count: u32,
 }
 
 impl VectorLayout {
     /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
-    pub(crate) fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
+    pub(crate) fn compute(
+        vector_type: VectorType,
+        version: FormatVersion,
+        source: &dyn VectorSource,
+    ) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
         let select_class = |selected| -> Vec<u32> {
             let classes = (0..).zip(source.get_classes());
@@ -92,9 +104,18 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
+        let has_replicas = version >= FormatVersion::V2
+            && clustered.len() * loader.bit_count / 8
+                >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN);
         let clusters = clustering::cluster_vectors(&loader, clustered)?;
+        let replicas = match has_replicas && clusters.len() > 1 {
+            true => replicas::assign_replicas(&loader, &clusters)?,
+            false => vec![Vec::new(); clusters.len()],
+        };
         Ok(Self {
             vector_type,
+            version,
+            replicas,
             cluster_sizes: clusters.iter().map(|cluster| cluster.len() as u32).collect(),
             unclustered_count: unclustered.len() as u32,
             zero_count: zero.len() as u32,
@@ -107,10 +128,11 @@ impl VectorLayout {
         &self.order
     }
 
-    /// Reports whether the column has enough codes for an ordered copy.
+    /// Reports whether the column may have ordered copies.
     pub(crate) fn is_worth_copying(&self) -> bool {
         let code_length = self.vector_type.dimension_count.div_ceil(8) as usize;
-        self.cluster_sizes.len() > 1
+        self.version >= FormatVersion::V2
+            && self.cluster_sizes.len() > 1
             && self.order.len() * code_length >= resolve_threshold(COPIED_CODES_LENGTH_MIN)
     }
 
@@ -123,19 +145,15 @@ impl VectorLayout {
         attributes: &OrderingAttributes,
         output: &mut dyn IndexOutput,
     ) -> Result<Vec<u8>> {
-        let convert_error = |error: postcard::Error| IndexError::Io(error.to_string());
         let loader = VectorLoader::new(self.vector_type, source);
-        let (mut header, directory, clusters) = self.write_clusters(&loader, output)?;
+        let (mut header, mut directory, clusters) = self.write_clusters(&loader, output)?;
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
             output.write_all(&self.order.iter().flat_map(encode_ordinal).collect::<Vec<_>>())?;
         }
-        let mut root = postcard::to_stdvec(&header).map_err(convert_error)?;
-        if header.is_directory_in_root {
-            root.extend(directory);
-        } else {
-            output.write_all(&directory)?;
+        if !header.is_directory_in_root {
+            output.write_all(&std::mem::take(&mut directory))?;
         }
         let clustered = &self.order[..header.clustered_count as usize];
         if let Some(mut order) = CopyOrder::compute(attributes, clustered) {
@@ -143,9 +161,11 @@ impl VectorLayout {
                 order.count_rows(&clusters);
             }
             order.write_codes(&clusters, header.bit_count as usize, output)?;
-            root = postcard::to_extend(&order.layout, root).map_err(convert_error)?;
+            header.extensions.copy_layout = Some(order.layout);
         }
-        Ok(root)
+        let header =
+            header.encode(self.version).map_err(|error| IndexError::Io(error.to_string()))?;
+        Ok([header, directory].concat())
     }
 
     /// Writes the clusters, and returns their header, directory and locations.
@@ -165,33 +185,55 @@ impl VectorLayout {
             *end += size;
             Some(*end - size..*end)
         });
-        let positions: Vec<_> = positions.collect();
-        let mut clusters = Vec::with_capacity(positions.len());
-        for batch in positions.chunks(ENCODING_BATCH_LENGTH) {
-            let results = loader.parallelism.map_items(batch, |positions| {
-                let indexes = &clustered[positions.start as usize..positions.end as usize];
-                let mut vectors = loader.load_rotated(indexes, &center)?;
-                let matches = calibrator.find_matches(&vectors, positions.start);
-                let cluster = encode_vectors(&mut vectors, &encoder);
+        let contents: Vec<_> = positions.zip(&self.replicas).collect();
+        let source_positions = invert_permutation(&self.order);
+        let mut clusters = Vec::with_capacity(contents.len());
+        for batch in contents.chunks(ENCODING_BATCH_LENGTH) {
+            let results = loader.parallelism.map_items(batch, |(positions, replicas)| {
+                let members = &clustered[positions.start as usize..positions.end as usize];
+                let mut vectors = loader.load_rotated(&[members, replicas].concat(), &center)?;
+                let member_vectors = &vectors[..members.len() * loader.bit_count];
+                let matches = calibrator.find_matches(member_vectors, positions.start);
+                let replicas: Vec<_> =
+                    replicas.iter().map(|&i| source_positions[i as usize]).collect();
+                let cluster = encode_vectors(&mut vectors, &replicas, &encoder);
                 Ok::<_, IndexError>((cluster, matches))
             });
-            for (result, positions) in results.into_iter().zip(batch.iter().cloned()) {
+            for (result, (positions, replicas)) in results.into_iter().zip(batch) {
                 let (cluster, matches) = result?;
                 output.write_all(&cluster.bytes)?;
                 let length = split_cluster(&cluster.bytes, encoder.size.dimension_count).1.len();
                 let codes = output.get_offset() - length as u64..output.get_offset();
-                clusters.push(WrittenCluster { positions, codes, penalty: cluster.penalty });
+                clusters.push(WrittenCluster {
+                    positions: positions.clone(),
+                    codes,
+                    penalty: cluster.penalty,
+                });
                 let code = cluster.centroid_code.as_ref();
                 directory.add_cluster(cluster.row_count, &cluster.centroid, code, cluster.penalty);
+                directory.add_replicas(replicas.len());
                 calibrator.add_matches(matches);
                 errors.extend(cluster.error);
             }
         }
 
-        let (directory, block_count) = directory.finish(&encoder.projection);
+        let (directory, block_count, replica_block_count) = directory.finish(&encoder.projection);
         let view = Directory::new(&directory, self.cluster_sizes.len(), encoder.size);
-        let (depths, neighbor_model) =
-            calibrator.finish(&view, &self.cluster_sizes, loader.parallelism);
+        let fit_model = |replica_clusters: &[u32]| {
+            calibrator.fit_model(&view, &self.cluster_sizes, replica_clusters, loader.parallelism)
+        };
+        let (depths, neighbor_model) = fit_model(&[]);
+        let mut extensions = HeaderExtensions { replica_block_count, ..Default::default() };
+        if replica_block_count > 0 {
+            let mut replica_clusters = vec![u32::MAX; clustered.len()];
+            for (replicas, cluster_index) in self.replicas.iter().zip(0..) {
+                for &index in replicas {
+                    replica_clusters[source_positions[index as usize] as usize] = cluster_index;
+                }
+            }
+            extensions.replica_temperature =
+                fit_model(&replica_clusters).1.map(|model| model.temperature);
+        }
         let header = Header {
             vector_type: self.vector_type,
             clustered_count,
@@ -206,6 +248,7 @@ impl VectorLayout {
             neighbor_model,
             center,
             error_sample: ErrorSample::new(&errors),
+            extensions,
         };
         Ok((header, directory, clusters))
     }

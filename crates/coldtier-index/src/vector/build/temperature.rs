@@ -30,8 +30,7 @@ pub(super) struct ScoreHistogram {
 
 impl ScoreHistogram {
     /// Records the next cluster of the ranking.
-    pub(super) fn add_cluster(&mut self, score: f32, row_count: u32, neighbor_count: usize) {
-        let row_count = row_count as f32;
+    pub(super) fn add_cluster(&mut self, score: f32, row_count: f32, neighbor_count: usize) {
         match self.buckets.last_mut() {
             Some(bucket) if bucket.row_count < BUCKET_ROW_SHARE * self.row_count => {
                 bucket.row_count += row_count;
@@ -84,7 +83,11 @@ mod tests {
         for expected in [1e-12, 0.04, 1e20] {
             let mut histogram = ScoreHistogram::default();
             for exponent in (1..2000).map(|rank| (rank as f32).sqrt() / 4.0) {
-                histogram.add_cluster(expected * exponent, 100, (1e6 * (-exponent).exp()) as usize);
+                histogram.add_cluster(
+                    expected * exponent,
+                    100.0,
+                    (1e6 * (-exponent).exp()) as usize,
+                );
             }
             let ratio = fit_temperature(&[histogram]) / expected;
             assert!((0.95..1.05).contains(&ratio), "temperature {expected}: ratio {ratio}");

@@ -2,9 +2,9 @@
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::{Column, MatchingRows};
+use super::match_counts::MatchCounts;
 use super::probe::Probe;
 use super::rerank::select_rerank_rows;
-use super::selection::MatchCounts;
 use super::truncation::{EXTRA_DISTANCE_COUNT, are_distances_truncated};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::Result;
@@ -22,7 +22,7 @@ const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 
 /// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
 /// hold neighbors, so the bounds are widened.
-const DENSE_CANDIDATE_RATIO: usize = 6;
+const DENSE_CANDIDATE_RATIO: usize = 10;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
 /// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
@@ -41,11 +41,16 @@ const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
 
 /// From this many rows that tie with the last neighbor, further ones may lie in other clusters or
 /// beyond the bounds. Fewer equal vectors share a cluster and an estimate.
-const SCATTERED_TIE_COUNT_MIN: usize = 20;
+const SCATTERED_TIE_COUNT_MIN: usize = 32;
+
+/// That many equal estimates reveal equal vectors before their rows are read. The first pass then
+/// widens their bounds, which completes a tie of up to this many rows without a further round.
+const EQUAL_VECTOR_ERROR_COUNT: f32 = 3.0;
+const PROBED_TIE_COUNT_MAX: usize = 512;
 
 /// A search for further ties probes for this multiple of the rows found so far.
 const TIE_GROWTH_FACTOR: usize = 8;
-const TIE_ERROR_COUNT: f32 = 5.0;
+const TIE_ERROR_COUNT: f32 = 4.5;
 
 /// The rounding error of an estimated distance, relative to it and to the query's norm.
 const ROUNDING_ERROR_RATIO: f32 = 1e-5;
@@ -87,9 +92,11 @@ impl<'a> ApproximateSearch<'a> {
             let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
             return score_positions(rows, positions.collect(), search).await;
         }
-        let mut neighbors = self.find_nearest(probes).await?;
+        let (mut neighbors, has_equal_vectors) = self.find_nearest(probes).await?;
+        let tie_count_min =
+            if has_equal_vectors { PROBED_TIE_COUNT_MAX } else { SCATTERED_TIE_COUNT_MIN };
         let mut probed_count = 0;
-        while let Some(first_tie) = neighbors.iter().nth_back(SCATTERED_TIE_COUNT_MIN - 1)
+        while let Some(first_tie) = neighbors.iter().nth_back(tie_count_min - 1)
             && neighbors.last().is_some_and(|last| last.distance == first_tie.distance)
             && 2 * neighbors.len() > probed_count
         {
@@ -103,13 +110,13 @@ impl<'a> ApproximateSearch<'a> {
         Ok(neighbors)
     }
 
-    /// Returns the nearest rows, in one pass or two.
+    /// Returns the nearest rows, in one pass or two, and whether many candidates had equal vectors.
     ///
     /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
     /// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
     /// largest errors. The exact distances then refute its threshold, and give a second pass a true
     /// one. Ranges of keys cannot express such a filter, so a search by their bounds takes one pass.
-    async fn find_nearest(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
+    async fn find_nearest(&self, probes: Probes<'a>) -> Result<(Vec<Neighbor>, bool)> {
         let Self { rows, search, .. } = *self;
         let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
         let may_have_cutoff = self.is_filtered && probes.iter().all(Option::is_none);
@@ -127,17 +134,28 @@ impl<'a> ApproximateSearch<'a> {
         };
         let mut scan = scan_codes(FIRST_PASS_ERROR_COUNT);
         let candidate_ratio = scan.candidates.len() / neighbor_count;
+        let mut repeated = list_repeated_estimates(&scan.candidates, SCATTERED_TIE_COUNT_MIN);
+        let has_equal_vectors = !repeated.is_empty();
+        if has_equal_vectors {
+            let collector =
+                CandidateCollector::new(neighbor_count, EQUAL_VECTOR_ERROR_COUNT, scan.threshold);
+            repeated = list_repeated_estimates(&self.scan_probes(&probes, collector).candidates, 2);
+        }
         if candidate_ratio >= DENSE_CANDIDATE_RATIO {
             scan = scan_codes(DENSE_ERROR_COUNT);
         }
-        drop(probes);
-        let has_many_candidates = candidate_ratio >= SECOND_PASS_CANDIDATE_RATIO_MIN;
-        let threshold = scan.threshold;
         scan.candidates = select_rerank_rows(rows, scan.candidates, neighbor_count);
-        if !may_have_cutoff {
-            return score_positions(rows, scan.into_positions(), search).await;
+        scan.candidates.extend(repeated);
+        drop(probes);
+        if !may_have_cutoff || has_equal_vectors {
+            return Ok((
+                score_positions(rows, scan.into_positions(), search).await?,
+                has_equal_vectors,
+            ));
         }
 
+        let has_many_candidates = candidate_ratio >= SECOND_PASS_CANDIDATE_RATIO_MIN;
+        let threshold = scan.threshold;
         let extended_search =
             VectorSearch { top_k: neighbor_count + EXTRA_DISTANCE_COUNT, ..*search };
         let mut neighbors = score_positions(rows, scan.into_positions(), &extended_search).await?;
@@ -159,7 +177,7 @@ impl<'a> ApproximateSearch<'a> {
                 are_distances_truncated(&squared_distances, search.top_k, temperature)
             });
         if !(is_refuted || is_truncated) {
-            return Ok(neighbors);
+            return Ok((neighbors, false));
         }
 
         let probed_count = if is_refuted {
@@ -170,7 +188,7 @@ impl<'a> ApproximateSearch<'a> {
         let (probed_count, threshold) =
             (probed_count.max(neighbor_count), get_squared_distance(last_rank));
         let collector = CandidateCollector::new(probed_count, SECOND_PASS_ERROR_COUNT, threshold);
-        self.extend_neighbors(neighbors, probed_count, collector).await
+        Ok((self.extend_neighbors(neighbors, probed_count, collector).await?, false))
     }
 
     /// Returns the nearest of `neighbors` and of what `collector` finds in a probe for `probed_count`.
@@ -244,6 +262,21 @@ impl Scan {
         for candidate in self.candidates {
             self.unscanned[candidate.column_index as usize].push(candidate.position);
         }
+        for positions in &mut self.unscanned {
+            positions.sort_unstable();
+            positions.dedup();
+        }
         self.unscanned
     }
+}
+
+/// Returns the `candidates` whose estimate occurs at least `count_min` times.
+fn list_repeated_estimates(candidates: &[Candidate], count_min: usize) -> Vec<Candidate> {
+    if candidates.len() < count_min {
+        return Vec::new();
+    }
+    let mut sorted = candidates.to_vec();
+    sorted.sort_unstable_by_key(|candidate| candidate.estimate.to_bits());
+    let runs = sorted.chunk_by(|a, b| a.estimate == b.estimate);
+    runs.filter(|run| run.len() >= count_min).flatten().copied().collect()
 }

@@ -3,12 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
 use super::prepared::PreparedQuery;
-use crate::vector::codes::{get_scale, iterate_blocks};
-use crate::vector::directory::{compute_centroid_distance, split_cluster, subtract_centroid};
+use crate::vector::codes::{get_block_length, get_scale, iterate_blocks, open_block};
+use crate::vector::directory::{
+    POSITIONS_LENGTH, compute_centroid_distance, split_cluster, subtract_centroid,
+};
 use crate::vector::simd::{BLOCK_ROW_COUNT, Block, Simd, iterate_set_bits, prefetch_bytes};
 
 /// The number of blocks by which prefetching precedes the scan. Clusters are scattered and only a
@@ -45,6 +48,9 @@ pub(super) fn scan_clusters(
         .unwrap_or(1.0);
     let blocks = list_matching_blocks(clusters, rows);
     let mut upcoming_blocks = blocks.iter().skip(PREFETCH_DISTANCE);
+    let has_replicas = rows.column.index.header.extensions.replica_block_count > 0;
+    let mut offered = FxHashSet::default();
+    offered.reserve(if has_replicas { 256 } else { 0 });
     let mut lower_bounds = [0.0; BLOCK_ROW_COUNT];
     simd.vectorize(
         #[inline(always)]
@@ -58,7 +64,7 @@ pub(super) fn scan_clusters(
                 let coefficients =
                     query.tables.get_coefficients(centroid_distance, error_count * unit_error);
 
-                for current @ &MatchingBlock { block, start, row_bits, .. } in cluster {
+                for current @ &MatchingBlock { block, positions, row_bits, .. } in cluster {
                     let &MatchingBlock { block: upcoming, centroid, .. } =
                         upcoming_blocks.next().unwrap_or(current);
                     prefetch_bytes(centroid);
@@ -74,10 +80,20 @@ pub(super) fn scan_clusters(
                         &mut lower_bounds,
                     );
                     for row_index in iterate_set_bits((row_bits & near_bits).into()) {
+                        let position = match positions {
+                            Positions::From(start) => start + row_index,
+                            Positions::Listed(all) => {
+                                u32::from_le_bytes(all.as_chunks().0[row_index as usize])
+                            }
+                        };
+                        if has_replicas
+                            && !(rows.is_clustered_match(position) && offered.insert(position))
+                        {
+                            continue;
+                        }
                         let lower_bound = lower_bounds[row_index as usize];
                         let error = unit_error * get_scale(block, row_index as usize);
-                        let (estimate, position) =
-                            (lower_bound + error_count * error, start + row_index);
+                        let estimate = lower_bound + error_count * error;
                         collector.add_candidate(Candidate {
                             lower_bound,
                             estimate,
@@ -98,10 +114,13 @@ fn list_matching_blocks<'a>(
     rows: &MatchingRows<'_>,
 ) -> Vec<MatchingBlock<'a>> {
     let size = rows.column.index.get_code_size();
-    let block_count = clusters.iter().map(|c| c.positions.len().div_ceil(BLOCK_ROW_COUNT)).sum();
+    let block_length = get_block_length(size.bit_count);
+    let block_count = clusters.iter().map(|c| c.bytes.len() / block_length).sum();
     let mut matching = Vec::with_capacity(block_count);
     for ProbedCluster { positions, bytes } in clusters {
         let (mut centroid, blocks) = split_cluster(bytes, size.dimension_count);
+        let (blocks, replicas) =
+            blocks.split_at(positions.len().div_ceil(BLOCK_ROW_COUNT) * block_length);
         let blocks = iterate_blocks(blocks, size.bit_count);
         for (block, start) in blocks.zip(positions.clone().step_by(BLOCK_ROW_COUNT)) {
             let padding_count = BLOCK_ROW_COUNT.saturating_sub((positions.end - start) as usize);
@@ -109,19 +128,41 @@ fn list_matching_blocks<'a>(
                 & rows.mask.as_ref().map_or(u16::MAX, |mask| mask.get_block_bits(start));
             if row_bits != 0 {
                 let centroid = std::mem::take(&mut centroid);
-                matching.push(MatchingBlock { block, centroid, start, row_bits });
+                matching.push(MatchingBlock {
+                    block,
+                    centroid,
+                    positions: Positions::From(start),
+                    row_bits,
+                });
             }
+        }
+        let replicas = replicas.chunks_exact(POSITIONS_LENGTH + block_length);
+        for (positions, block) in replicas.filter_map(<[u8]>::split_first_chunk) {
+            let (block, centroid) = (open_block(block), std::mem::take(&mut centroid));
+            matching.push(MatchingBlock {
+                block,
+                centroid,
+                positions: Positions::Listed(positions),
+                row_bits: u16::MAX,
+            });
         }
     }
     matching
 }
 
-/// A block of codes that has a matching row.
+/// A block of codes that may have a matching row.
 struct MatchingBlock<'a> {
     block: Block<'a>,
     /// The centroid in the first listed block of a cluster, and otherwise empty.
     centroid: &'a [u8],
-    /// The position of the first row.
-    start: u32,
+    positions: Positions<'a>,
+    /// The rows that may match.
     row_bits: u16,
+}
+
+/// The positions of the rows of a block.
+#[derive(Clone, Copy)]
+enum Positions<'a> {
+    From(u32),
+    Listed(&'a [u8; POSITIONS_LENGTH]),
 }

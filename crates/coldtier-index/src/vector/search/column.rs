@@ -17,9 +17,9 @@ use crate::vector::index::VectorIndex;
 use crate::vector::key_filter::KeyFilter;
 use crate::vector::simd::prefetch_bytes;
 
-/// Codes up to this length, about 100,000 rows of 768 dimensions, are requested whole when that
-/// saves a round: over a few connections they take less time than the round would.
-pub(super) const SPECULATIVE_CODES_LENGTH_MAX: u64 = 12 << 20;
+/// Clusters up to this length are requested whole when that saves a round: one connection transfers
+/// them in the time of a round.
+const SPECULATIVE_CODES_LENGTH_MAX: u64 = 7_000_000;
 
 /// In a larger segment, up to this many matches may be scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
@@ -112,7 +112,7 @@ impl<'a> Column<'a> {
 
     /// Returns the unneeded bytes that cost as much as one more request.
     pub(super) fn get_request_cost(&self) -> f32 {
-        let ratio = self.index.get_clusters_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
+        let ratio = self.index.get_codes_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
         REQUEST_COST * ratio.max(1.0).sqrt()
     }
 
@@ -189,8 +189,10 @@ impl MatchingRows<'_> {
         self.column.index.get_vector_count() - self.column.zero_count
     }
 
-    pub(super) fn is_match(&self, position: u32) -> bool {
-        self.mask.as_ref().is_none_or(|mask| mask.get_block_bits(position) & 1 == 1)
+    /// Reports whether `position` matches. That of a block's padding is beyond the clusters.
+    pub(super) fn is_clustered_match(&self, position: u32) -> bool {
+        position < self.column.index.header.clustered_count
+            && self.mask.as_ref().is_none_or(|mask| mask.get_block_bits(position) & 1 == 1)
     }
 
     pub(super) fn count_matches(&self, positions: Range<u32>) -> usize {

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use super::column::SPECULATIVE_CODES_LENGTH_MAX;
 use super::extents::compute_read_cost;
 use crate::vector::index::VectorIndex;
 use crate::vector::key_filter::KeyFilter;
@@ -17,6 +16,9 @@ const CERTAIN_SHARE_MIN: f32 = 0.125;
 /// Otherwise up to this share of all codes is read from the copy. Requesting all clusters instead
 /// reads more bytes, but scans only the near ones.
 const UNCOUNTED_COPY_SHARE_MAX: f32 = 0.6;
+
+/// A costlier copy is compared with the clusters of the exact matches, a round later.
+const UNCOUNTED_COPY_COST_MAX: f32 = 12e6;
 
 pub(super) struct CopyPlan<'a> {
     pub(super) bounds: MatchBounds<'a>,
@@ -36,7 +38,7 @@ impl<'a> CopyPlan<'a> {
         filter: &KeyFilter,
         request_cost: f32,
     ) -> Option<Self> {
-        let layout = index.copy.as_ref()?;
+        let layout = index.header.extensions.copy_layout.as_ref()?;
         let bounds = layout.bound_matches(filter);
         let alternatives = layout.locate_matches(&bounds).into_iter().map(|runs| {
             let ranges: Vec<_> = runs.into_iter().map(|run| index.get_copy_range(run)).collect();
@@ -44,11 +46,10 @@ impl<'a> CopyPlan<'a> {
         });
         let (cost, ranges) =
             alternatives.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f32::INFINITY, Vec::new()));
-        let length = index.get_clusters_length() as f32;
+        let length = index.get_codes_length() as f32;
         let is_counted = bounds.has_counts()
             && bounds.certain_count as f32 >= CERTAIN_SHARE_MIN * bounds.possible_count as f32;
-        let uncounted_cost_max =
-            (UNCOUNTED_COPY_SHARE_MAX * length).min(SPECULATIVE_CODES_LENGTH_MAX as f32);
+        let uncounted_cost_max = (UNCOUNTED_COPY_SHARE_MAX * length).min(UNCOUNTED_COPY_COST_MAX);
         let is_preferred =
             cost <= CHEAP_COPY_SHARE * length || (!is_counted && cost <= uncounted_cost_max);
         Some(Self { bounds, ranges, cost, is_preferred, is_sufficient: is_preferred || is_counted })

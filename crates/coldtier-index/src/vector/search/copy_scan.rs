@@ -68,8 +68,7 @@ pub(super) fn scan_copy(
                 {
                     let lane = lane as usize;
                     let position = u32::from_le_bytes(positions[lane]);
-                    // The padding of the last block has a position beyond the clusters.
-                    if position < header.clustered_count && rows.is_match(position) {
+                    if rows.is_clustered_match(position) {
                         let (estimate, error) = (estimates[lane], errors[lane]);
                         let lower_bound = lower_bounds[lane];
                         collector.add_candidate(Candidate {

@@ -14,6 +14,7 @@ mod copy_plan;
 mod copy_scan;
 mod extents;
 mod mask;
+mod match_counts;
 mod prepared;
 mod probe;
 mod rerank;

@@ -8,8 +8,9 @@ use super::candidates::CandidateCollector;
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::{Column, MatchingRows};
 use super::copy_scan::scan_copy;
+use super::match_counts::MatchCounts;
 use super::prepared::PreparedQuery;
-use super::selection::{MatchCounts, Opposition, select_clusters};
+use super::selection::{Opposition, select_clusters};
 use crate::model::Result;
 
 /// What a query has read from a segment.

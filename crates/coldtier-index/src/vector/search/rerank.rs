@@ -7,10 +7,10 @@ use crate::vector::neighbor_model::compute_decay;
 use crate::vector::simd::Simd;
 
 /// An isolated row is read if its chance exceeds the reciprocal of this.
-const REQUESTS_PER_NEIGHBOR: f32 = 25.0;
+const REQUESTS_PER_NEIGHBOR: f32 = 18.0;
 
 /// Whatever they cost, the dropped candidates hold at most this expected share of the neighbors.
-const MISSED_SHARE_MAX: f32 = 0.015;
+const MISSED_SHARE_MAX: f32 = 0.025;
 
 /// The fall of the logarithm of the odds with each standard error.
 const LOGISTIC_SLOPE: f32 = 1.7;
@@ -47,7 +47,8 @@ pub(super) fn select_rerank_rows(
         bytes_per_weight: REQUESTS_PER_NEIGHBOR * request_cost,
         dropped_weight_max: MISSED_SHARE_MAX * neighbor_count as f32,
     };
-    let selection = select_ranges(&Vec::from_iter(candidates.iter().map(create_range)), prices);
+    let ranges: Vec<_> = candidates.iter().map(create_range).collect();
+    let selection = select_ranges(&ranges, prices);
     // Equal vectors have equal estimates, and only their ids can order them.
     let selected = candidates.iter().zip(selection).filter(|(_, is_selected)| *is_selected);
     let mut estimates: Vec<_> =

@@ -4,20 +4,20 @@
 
 use std::ops::Range;
 
-use super::column::{Column, MatchingRows};
+use super::column::Column;
 use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
-use super::mask::BitMask;
+use super::match_counts::MatchCounts;
 use super::prepared::PreparedQuery;
 use crate::model::Result;
 use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{ClusterRanking, Directory};
-use crate::vector::neighbor_model::compute_decay;
-use crate::vector::ordered_copy::MatchBounds;
-use crate::vector::simd::Simd;
+use crate::vector::index::Header;
+use crate::vector::neighbor_model::{NeighborModel, compute_decay};
 
 /// All neighbors together are worth reading this many times the bytes of the segment's codes.
-/// Beyond about 1M rows, their worth grows only with the square root of those.
-const NEIGHBORS_WORTH_RATIO: f32 = 6.0;
+/// Outside about 50,000 to 1M rows, their worth changes only with the square root of those.
+const NEIGHBORS_WORTH_RATIO: f32 = 4.0;
+const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
 const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
 
 /// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
@@ -49,42 +49,6 @@ const EXTRA_MATCHES_PER_MISSING_MATCH: f32 = 20.0;
 /// The requests that the codes of a few scattered matches take, with their surplus candidates and
 /// a few for the round that they add.
 const SPARSE_CODES_REQUEST_COUNT: usize = 40;
-
-/// Where the number of matches in a cluster comes from.
-#[derive(Clone, Copy)]
-pub(super) enum MatchCounts<'a> {
-    Exact(&'a MatchingRows<'a>),
-    /// The counts in the root, and the live positions if some are known to be deleted.
-    Bounded(&'a MatchBounds<'a>, Option<&'a BitMask>),
-}
-
-impl MatchCounts<'_> {
-    /// Returns the number of certain matches in the segment.
-    fn count_all(self, column: &Column<'_>) -> f32 {
-        match self {
-            Self::Exact(rows) => rows.count_clustered_matches() as f32,
-            Self::Bounded(bounds, _) => bounds.certain_count as f32 * column.get_live_share(),
-        }
-    }
-
-    /// Returns the number of certain matches in a cluster, and that of possible ones.
-    #[inline(always)]
-    fn count_cluster(self, cluster_index: u32, positions: Range<u32>) -> [f32; 2] {
-        match self {
-            Self::Exact(rows) => [rows.count_matches(positions) as f32; 2],
-            Self::Bounded(bounds, live) => {
-                let [certain, possible] = Simd::detect().vectorize(
-                    #[inline(always)]
-                    || bounds.count_matches(cluster_index),
-                );
-                let row_count = positions.len();
-                let live_count = live.map_or(row_count, |mask| mask.count_bits(positions));
-                let certain = certain - (row_count - live_count) as f32;
-                [certain, possible].map(|count| count.clamp(0.0, live_count as f32))
-            }
-        }
-    }
-}
 
 /// The selected clusters of a segment.
 pub(super) struct Selection {
@@ -146,7 +110,8 @@ pub(super) fn select_clusters(
         progress: ProbeProgress::new(depths, neighbor_count, match_count / row_count as f32),
     };
     let is_modeled = may_drop_clusters && !(column.are_rows_free || column.is_speculative);
-    let temperature = header.neighbor_model.filter(|_| is_modeled).map(|model| {
+    let model = is_modeled.then(|| select_model(header, query, counts, match_count)).flatten();
+    let temperature = model.map(|model| {
         let matches_per_neighbor = match_count / neighbor_count as f32;
         model.compute_temperature(query.squared_norm.sqrt(), matches_per_neighbor, row_count)
     });
@@ -160,6 +125,26 @@ pub(super) fn select_clusters(
         temperature: temperature.filter(|_| lacks_matches),
     };
     Ok(selection)
+}
+
+/// Returns the neighbor model for `match_count` matches. A cluster is read only for its own matches,
+/// so replicas help in proportion to their density, which is higher for a range of keys.
+fn select_model(
+    header: &Header,
+    query: &PreparedQuery<'_>,
+    counts: MatchCounts<'_>,
+    match_count: f32,
+) -> Option<NeighborModel> {
+    let (row_count, query_norm) = (header.clustered_count, query.squared_norm.sqrt());
+    let derive_model =
+        || NeighborModel::derive(header.depths, row_count, &query.cluster_scores, query_norm);
+    let mut model = header.neighbor_model.or_else(derive_model)?;
+    if let Some(temperature) = header.extensions.replica_temperature {
+        let concentration = if matches!(counts, MatchCounts::Bounded(..)) { 2.0 } else { 1.0 };
+        let density = (concentration * match_count / row_count as f32).min(1.0);
+        model.temperature += density * (temperature - model.temperature);
+    }
+    Some(model)
 }
 
 /// A walk over the clusters in rank order.
@@ -202,7 +187,12 @@ impl ClusterSelector<'_> {
             if possible_count > 0.0 {
                 let bytes = directory.get_byte_range(cluster_index, index.data_offset);
                 let range = WeightedRange { bytes, weight: f32::INFINITY };
-                return Ok(Some((RankedCluster { positions, range }, score, counts)));
+                let factor = 1.0 + directory.weigh_replicas(cluster_index) / positions.len() as f32;
+                return Ok(Some((
+                    RankedCluster { positions, range },
+                    score,
+                    counts.map(|count| count * factor),
+                )));
             }
         }
         Ok(None)
@@ -258,7 +248,7 @@ impl ClusterSelector<'_> {
                 extra_count =
                     EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2.0 * neighbor_count);
             } else if found_count >= required_count + extra_count {
-                let unranked_weight = (total_count - found_count) * odds;
+                let unranked_weight = total_count * odds;
                 if unranked_weight <= UNRANKED_SHARE_MAX * share_factor * total_weight {
                     break;
                 }
@@ -287,9 +277,10 @@ impl ClusterSelector<'_> {
                 });
             }
         }
-        let length = self.column.index.get_clusters_length() as f32;
-        let worth =
-            NEIGHBORS_WORTH_RATIO * (length * length.min(PROPORTIONAL_CODES_LENGTH_MAX)).sqrt();
+        let length = self.column.index.get_codes_length() as f32;
+        let worth = NEIGHBORS_WORTH_RATIO
+            * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
+                .sqrt();
         let prices = Prices {
             request_cost: self.column.get_request_cost(),
             bytes_per_weight: worth / total_weight.max(1.0),

@@ -71,7 +71,7 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
         (compare("size", Eq, Value::Int(0)), 0.4),
         (Filter::Or(vec![create_glob("1/**"), compare("size", Gt, Value::Int(2))]), 0.5),
         (Filter::And(vec![create_glob("1/**"), compare("weight", Lt, Value::Float(3e3))]), 0.2),
-        (compare("weight", Lt, Value::Float(3e3)), 1.2),
+        (compare("weight", Lt, Value::Float(3e3)), 1.5),
     ];
     for (filter, share_max) in cases {
         let (mut found_count, mut byte_count) = (0, 0);
