@@ -51,8 +51,9 @@ fn many_segments_share_their_candidates() {
         };
         generate_topical(2, 20, 1.0).iter().map(count_reads).sum::<usize>() / 20
     };
-    // Separate candidates would take at least 10 rows from each of the 20 segments.
-    assert!(count_row_reads(&[600; 20]) < 100);
+    let (shared_count, separate_count) =
+        (count_row_reads(&[600; 20]), 20 * count_row_reads(&[600]));
+    assert!(2 * shared_count < separate_count, "{shared_count} of {separate_count} rows");
 }
 
 #[test]
