@@ -103,9 +103,14 @@ pub(super) async fn read_ids(
 
 /// Adds the small id columns to the next round, so that [`order_ties_by_id_rank`] needs none.
 pub(super) fn request_id_ranks(context: Context<'_>) {
+    request_id_ranks_up_to(context, SMALL_ID_COLUMN_SIZE);
+}
+
+/// Adds the id columns of at most `size_max` bytes to the next round.
+pub(super) fn request_id_ranks_up_to(context: Context<'_>, size_max: u64) {
     for segment in context.iter_segments() {
         let column = segment.open_id_field(context.reader).get_column();
-        if column.get_size() <= SMALL_ID_COLUMN_SIZE {
+        if column.get_size() <= size_max {
             column.request_all();
         }
     }
@@ -115,6 +120,12 @@ pub(super) fn request_id_ranks(context: Context<'_>) {
 pub(super) fn has_large_id_column(context: Context<'_>) -> bool {
     let mut fields = context.iter_segments().map(|segment| segment.open_id_field(context.reader));
     fields.any(|field| field.get_column().get_size() > SMALL_ID_COLUMN_SIZE)
+}
+
+/// Reports whether [`order_ties_by_id_rank`] probably needs no round.
+pub(super) fn has_cached_id_ranks(context: Context<'_>) -> bool {
+    let mut fields = context.iter_segments().map(|segment| segment.open_id_field(context.reader));
+    fields.all(|field| field.get_column().is_probably_cached())
 }
 
 /// Orders tied hits by segment and then by id, without reading an id, and drops those that cannot

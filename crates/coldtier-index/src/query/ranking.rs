@@ -97,7 +97,6 @@ async fn find_first_hits(
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }
         Ranking::Score(score) => {
-            hits::request_id_ranks(context);
             let (scorer, candidates) = futures::try_join!(
                 Scorer::read(context, score),
                 Candidates::read(context, filter)
@@ -119,8 +118,11 @@ async fn order_ties(
     id_source: IdSource,
     prefetch_range: Range<usize>,
 ) -> Result<Vec<Hit>> {
+    if hits.windows(2).all(|pair| pair[0].score != pair[1].score) {
+        return Ok(hits.to_vec());
+    }
     let requests = hits.iter().map(|hit| (hit.segment_index, hit.ordinal / ROWS_PER_REQUEST));
-    let skips_ranks = hits::has_large_id_column(context)
+    let skips_ranks = !hits::has_cached_id_ranks(context)
         && FxHashSet::from_iter(requests).len()
             <= TIE_REQUESTS_PER_RESULT_MAX * prefetch_range.len();
     let hits = match skips_ranks {

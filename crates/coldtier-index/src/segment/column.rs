@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::{PackedArray, create_corruption_error, read_bits};
-use super::prefetch::request_uncached_range;
+use super::prefetch::{is_probably_cached, request_uncached_range};
 use crate::model::Result;
 use crate::plan::SegmentReader;
 
@@ -91,6 +91,11 @@ impl Column<'_> {
     pub fn get_size(&self) -> u64 {
         let range = self.array.get_byte_range();
         range.end - range.start
+    }
+
+    /// Reports whether the whole column is probably cached.
+    pub(crate) fn is_probably_cached(&self) -> bool {
+        is_probably_cached(self.data, &self.array.get_byte_range())
     }
 
     /// Adds the whole column to the next round.

@@ -6,10 +6,18 @@ use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
 use crate::model::{Result, TextQuery};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::filter::read_prefix_rows;
+use crate::query::hits::request_id_ranks_up_to;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
 use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Term};
 use crate::text::Tokenizer;
+
+/// A query of one token reads id columns up to this size, in case that many rows tie. The limit
+/// falls with the square of the token count, since only near-duplicates tie on many tokens.
+const ID_COLUMN_SIZE_MAX: u64 = 4 << 20;
+
+/// A row is expected to have at most one query token among this many of its own.
+const TOKENS_PER_MATCH: u64 = 4;
 
 /// What a BM25 query reads from one segment.
 struct SegmentTerms {
@@ -30,6 +38,7 @@ pub(super) async fn read_terms(
     exact.sort_unstable();
     let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
         exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
+    request_id_ranks(context, attribute, tokens.len())?;
     let segments = context
         .join_segments(|live| read_segment(context, live, attribute, &tokens, prefix.as_deref()))
         .await?;
@@ -64,6 +73,22 @@ pub(super) async fn read_terms(
         clauses.push(Clause::from_matches(prefix_matches));
     }
     Ok(WeightedSum::new(clauses))
+}
+
+fn request_id_ranks(
+    context: Context<'_>,
+    attribute: AttributeRef<'_>,
+    token_count: usize,
+) -> Result<()> {
+    let Some(largest) = context.iter_segments().max_by_key(|segment| segment.get_row_count())
+    else {
+        return Ok(());
+    };
+    let totals = attribute.open_text_field(largest, context.reader)?.get_totals();
+    let mean_length = totals.token_count / u64::from(totals.document_count.max(1));
+    let match_count = (mean_length / TOKENS_PER_MATCH).min(token_count as u64).max(1);
+    request_id_ranks_up_to(context, ID_COLUMN_SIZE_MAX / match_count.pow(2));
+    Ok(())
 }
 
 async fn read_segment(

@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use self::weighted_sum::WeightedSum;
 use super::context::Context;
 use super::filter::read_matches;
-use super::hits::{Hit, SegmentBatches, retain_best_hits};
+use super::hits::{Hit, SegmentBatches, request_id_ranks, retain_best_hits};
 use super::row_set::RowSet;
 use super::value_column::{Number, ValueColumn};
 use crate::model::{Curve, Result, Score};
@@ -57,6 +57,7 @@ impl Scorer {
                     return Ok(Self::Weighted(bm25::read_terms(context, attribute, query).await?));
                 }
                 Score::Filter(filter) => {
+                    request_id_ranks(context);
                     let matches = read_matches(context, Some(filter)).await?;
                     return Ok(Self::Weighted(WeightedSum::from_matches(matches)));
                 }
@@ -81,6 +82,7 @@ impl Scorer {
     }
 
     async fn read_attribute(context: Context<'_>, name: &str) -> Result<Self> {
+        request_id_ranks(context);
         let attribute = context.find_attribute(name)?;
         let columns = context.join_segments(|live| async move {
             let field = attribute.open_value_field(&live.segment, context.reader)?;
