@@ -42,9 +42,11 @@ impl FieldLayout {
         self.column.validate(row_count, data_length)
     }
 
-    /// Returns the ranges of the term blocks and of the column.
-    fn get_byte_ranges(&self) -> [Range<u64>; 2] {
-        [self.blocks.get_byte_range(0..self.blocks.block_count), self.column.get_byte_range()]
+    /// Returns the range of the term blocks and the column, which are adjacent in either order.
+    fn get_byte_range(&self) -> Range<u64> {
+        let blocks = self.blocks.get_byte_range(0..self.blocks.block_count);
+        let column = self.column.get_byte_range();
+        blocks.start.min(column.start)..blocks.end.max(column.end)
     }
 }
 
@@ -82,7 +84,8 @@ impl<'a> Field<'a> {
 
     /// Returns the size in bytes of the term blocks and the column.
     pub fn get_size(&self) -> u64 {
-        self.layout.get_byte_ranges().iter().map(|range| range.end - range.start).sum()
+        let range = self.layout.get_byte_range();
+        range.end - range.start
     }
 
     /// Returns the size in bytes of the blocks that [`Self::scan_terms`] reads for `range`.
@@ -93,14 +96,12 @@ impl<'a> Field<'a> {
 
     /// Adds all term blocks and the column to the next round.
     pub(crate) fn request_all(&self) {
-        for range in self.layout.get_byte_ranges() {
-            request_uncached_range(self.data, range);
-        }
+        request_uncached_range(self.data, self.layout.get_byte_range());
     }
 
     /// Reports whether the term blocks and the column are probably cached.
     pub(super) fn is_probably_cached(&self) -> bool {
-        self.layout.get_byte_ranges().iter().all(|range| is_probably_cached(self.data, range))
+        is_probably_cached(self.data, &self.layout.get_byte_range())
     }
 
     /// Returns the term of each key.

@@ -14,35 +14,30 @@ use crate::model::{IndexError, Result};
 use crate::segment::FormatVersion;
 use crate::segment::field::{FieldLayout, FieldTotals};
 use crate::segment::postings::{Posting, write_postings};
-use crate::segment::term_block::BlockIndex;
 
-/// A field whose term blocks are written.
-pub(super) struct WrittenTerms {
-    blocks: BlockIndex,
-    column: Vec<u32>,
-    totals: FieldTotals,
-}
+/// A keyword query reads many term blocks of a text field, so version 2 sizes them as for a
+/// dictionary that is this many times smaller.
+const TEXT_SIZE_DIVISOR: u64 = 4;
 
-impl WrittenTerms {
-    pub(super) fn write_column(self, output: &mut DataWriter) -> Result<FieldLayout> {
-        let Self { blocks, column, totals } = self;
-        Ok(FieldLayout { blocks, column: output.write_array(&column)?, totals })
-    }
-}
-
-/// Writes the term blocks of the field whose runs are at `runs` of `spill`, in ordinal order.
-pub(super) fn write_terms(
+/// Writes the field whose runs are at `runs` of `spill`, in ordinal order.
+pub(super) fn write_field(
     output: &mut DataWriter,
     version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
     runs: &[Range<u64>],
     row_count: u32,
-) -> Result<WrittenTerms> {
+) -> Result<FieldLayout> {
     let readers = runs.iter().map(|range| RunReader::open(spill, range.clone()));
     let readers: Vec<_> = readers.collect::<Result<_>>()?;
     let (mut column, totals) = read_lengths(&readers, row_count)?;
-    let estimated_size = runs.iter().map(|range| range.end - range.start).sum();
+    let mut estimated_size = runs.iter().map(|range| range.end - range.start).sum();
+    let mut leading_column = None;
+    if version >= FormatVersion::V2 && matches!(source, FieldSource::Text(..)) {
+        // The lengths then share a request with the id column that precedes them.
+        leading_column = Some(output.write_array(&column)?);
+        estimated_size /= TEXT_SIZE_DIVISOR;
+    }
     let mut dictionary = DictionaryWriter::new(output, estimated_size);
     let mut encoded_postings = Vec::new();
     merge_runs(readers, |key, postings| {
@@ -61,7 +56,9 @@ pub(super) fn write_terms(
         }
         Ok(())
     })?;
-    Ok(WrittenTerms { blocks: dictionary.finish()?, column, totals })
+    let blocks = dictionary.finish()?;
+    let column = leading_column.map_or_else(|| output.write_array(&column), Ok)?;
+    Ok(FieldLayout { blocks, column, totals })
 }
 
 /// Returns the column elements for the token counts in the first entry of each run.

@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::fields::write_terms;
+use self::fields::write_field;
 use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
@@ -277,7 +277,10 @@ impl SegmentBuilder {
         let texts = attributes.filter_map(|a| {
             Some(FieldSource::Text(a.id, a.full_text.as_ref()?, &common_tokens[&a.id]))
         });
-        optional.chain(texts).chain([FieldSource::Id]).chain(values).collect()
+        match self.version {
+            FormatVersion::V1 => texts.chain([FieldSource::Id]).chain(values).collect(),
+            _ => optional.chain([FieldSource::Id]).chain(texts).chain(values).collect(),
+        }
     }
 
     fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
@@ -301,28 +304,22 @@ impl SegmentBuilder {
                 layout.extensions.patterns = Some(Box::new(patterns));
             }
         }
-        let write_blocks = |output: &mut DataWriter, index: usize| {
+        let write_source = |output: &mut DataWriter, index: usize| {
             let (runs, row_count) = (&runs_by_field[index], self.rows.get_row_count());
-            write_terms(output, self.version, fields[index], &spill, runs, row_count)
+            write_field(output, self.version, fields[index], &spill, runs, row_count)
         };
-        // A keyword query reads the id column with the lengths, so the id terms go elsewhere.
-        let id_index = fields.iter().position(|source| matches!(source, FieldSource::Id));
-        let id_index = id_index.filter(|_| self.version >= FormatVersion::V2);
-        let mut id_terms = id_index.map(|index| write_blocks(output, index)).transpose()?;
         let mut optional_size = root.rows.size / OPTIONAL_FIELD_SIZE_DIVISOR;
         for (index, &source) in fields.iter().enumerate() {
             if let FieldSource::Optional(_) = source {
                 let mut sink = std::io::sink();
                 let mut counter = DataWriter::new(&mut sink);
-                write_blocks(&mut counter, index)?.write_column(&mut counter)?;
+                write_source(&mut counter, index)?;
                 let Some(remainder) = optional_size.checked_sub(counter.get_offset()) else {
                     continue;
                 };
                 optional_size = remainder;
             }
-            let terms = id_terms.take_if(|_| id_index == Some(index));
-            let field =
-                terms.map_or_else(|| write_blocks(output, index), Ok)?.write_column(output)?;
+            let field = write_source(output, index)?;
             match source {
                 FieldSource::Id => root.ids = field,
                 FieldSource::Scalar(id) | FieldSource::Optional(id) | FieldSource::Array(id) => {

@@ -1,7 +1,7 @@
 //! Writes the pattern indexes, in a pass of their own over the rows.
 
 use super::SegmentBuilder;
-use super::fields::write_terms;
+use super::fields::write_field;
 use super::invert::FieldSource;
 use super::output::DataWriter;
 use super::rows::RowWriter;
@@ -36,8 +36,7 @@ impl SegmentBuilder {
         let (rows, runs) = RowWriter::new(self.version, &self.rows, order, &[source])?
             .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)?
             .write(&mut DataWriter::new(output), &mut spill)?;
-        let trigrams = write_terms(output, self.version, source, &spill, &runs[0], row_count)?
-            .write_column(output)?;
+        let trigrams = write_field(output, self.version, source, &spill, &runs[0], row_count)?;
         spill.verify_checksum()?;
         Ok(PatternLayout { rows_start, rows, trigrams })
     }

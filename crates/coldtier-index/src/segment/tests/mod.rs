@@ -57,6 +57,12 @@ impl Fixture {
         Self::build(create_schema(), generate_documents(seed, row_count))
     }
 
+    fn generate_versions(seed: u64, row_count: u32) -> [Self; FormatVersion::ALL.len()] {
+        let documents = generate_documents(seed, row_count);
+        FormatVersion::ALL
+            .map(|version| Self::build_version(version, create_schema(), documents.clone()))
+    }
+
     fn get_attribute(&self, name: &str) -> &Attribute {
         &self.schema.attributes[name]
     }

@@ -4,6 +4,7 @@
 use std::ops::RangeInclusive;
 
 use coldtier_index::model::*;
+use coldtier_index::segment::FormatVersion;
 use rand::prelude::*;
 
 use super::fixture::{DIMENSION_COUNT, Namespace, create_document, create_filter};
@@ -117,6 +118,7 @@ impl Generator {
             let numbers = 0..self.choose_item(&[0, 3, 150]);
             let mut deleted: Vec<_> = numbers.map(|n| self.generate_document(n)).collect();
             deleted.retain(|document| live.iter().all(|other| other.id != document.id));
+            namespace.version = FormatVersion::ALL[live.len() % FormatVersion::ALL.len()];
             namespace.add_segment(&live, &deleted, self.random.random());
         }
         namespace

@@ -222,3 +222,23 @@ fn few_or_adjacent_ties_take_no_round_for_the_ranks_of_a_large_id_column() {
     assert!(ids.eq((0..10).map(|index| Id::Uint(20_000 * index))));
     assert_eq!(namespace.run_request(&create_request(vec![query])).1.len(), 2);
 }
+
+#[test]
+fn duplicates_that_tie_on_many_tokens_take_no_further_round() {
+    let mut generator = create_generator(7);
+    let text = Vec::from_iter((0..40).map(|index| format!("license{index}"))).join(" ");
+    let mut duplicate = generator.generate_document(0);
+    duplicate.set_value(generator.schema.attributes["text"].id, Value::String(text.clone()));
+    let mut documents: Vec<_> = (0..30_000).map(|n| generator.generate_document(n)).collect();
+    for document in documents.iter_mut().step_by(30) {
+        document.attributes.clone_from(&duplicate.attributes);
+    }
+    let mut namespace = Namespace::new(generator.schema.clone());
+    namespace.add_segment(&documents, &[], false);
+    let query = add_attributes(create_query(Ranking::Score(create_bm25(&text)), None));
+    let request = create_request(vec![query]);
+    let (actual, rounds) = namespace.run_request(&request);
+    let reference = Reference { schema: &generator.schema, documents: &documents };
+    assert_results_match(actual.unwrap(), reference.execute_request(&request), "duplicates");
+    assert_eq!(rounds.len(), 2);
+}
