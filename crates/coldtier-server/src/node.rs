@@ -15,7 +15,7 @@ use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig}
 use futures::future::RemoteHandle;
 use serde_json::json;
 
-use crate::api::{self, ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
 use crate::memory_governor::read_resident_bytes;
 use crate::replication::Replicas;
 use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
@@ -110,7 +110,6 @@ impl Node {
                 metrics: metrics.clone(),
             }),
         });
-        let handlers = api::build_router(api_state.clone());
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
             admission,
@@ -122,13 +121,13 @@ impl Node {
             engine,
             transport,
             metrics,
-            handlers,
+            api_state,
         });
         Self {
             _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
             _announcement_task: runtime
                 .spawn_scoped(TaskClass::Normal, routing.clone().announce_lost_namespaces()),
-            router: routing::build_router(routing.clone(), api_state),
+            router: routing::build_router(routing.clone()),
             routing,
         }
     }

@@ -24,6 +24,10 @@ pub use ticket::{Overloaded, Ticket};
 /// node with a large cache allows a quarter of its size, since the cache holds the same buffers.
 const QUERY_MEMORY_BYTES_MIN: u64 = 256 << 20;
 
+/// The retries of reads that a node invites, per core and second. Refusing them again takes about 2%
+/// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
+const RETRY_RATE_MAX: f64 = 500.0;
+
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -74,6 +78,7 @@ pub struct Admission {
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
+    retry_rate: Mutex<MovingRate<1>>,
     ticket_count: AtomicU64,
 }
 
@@ -97,6 +102,7 @@ impl Admission {
             write_functions: create_queue("a write thread", 2),
             query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
             loads: Mutex::default(),
+            retry_rate: Mutex::default(),
             ticket_count: AtomicU64::new(0),
         })
     }
@@ -110,6 +116,16 @@ impl Admission {
     ) -> Arc<Ticket> {
         let number = self.ticket_count.fetch_add(1, Ordering::Relaxed);
         Arc::new(Ticket::new(self.clone(), number, tenant, kind, self.runtime.now() + timeout))
+    }
+
+    /// Returns whether the client of a refused read should retry it.
+    pub fn allow_retry(&self) -> bool {
+        let (mut rate, now) = (self.retry_rate.lock(), self.runtime.now());
+        let is_allowed = rate.get_rate(now) < RETRY_RATE_MAX * self.config.core_count as f64;
+        if is_allowed {
+            rate.add_amount(1.0, now);
+        }
+        is_allowed
     }
 
     /// Returns the settings.

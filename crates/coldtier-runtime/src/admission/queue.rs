@@ -17,11 +17,19 @@ pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_millis(750);
 /// at least once in a storage round trip.
 pub(super) const STANDING_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A queue is standing for at most this long, and then tries the long timeout again. A fixed number
+/// of clients, which that timeout would all serve, could otherwise keep it standing for ever.
+const STANDING_DURATION_MAX: Duration = Duration::from_secs(4);
+
+/// A request is refused on arrival if its predicted wait is too long. A refusal after a wait costs
+/// three times the CPU time, which matters only in a queue of this length.
+const LONG_QUEUE_LENGTH: usize = 512;
+
 /// A resource that tenants share, and the requests that wait for it.
 ///
 /// Requests that have started go first, the oldest first, and are never refused. New requests take
-/// turns by tenant, starting with the one that holds the least. When one times out, the queue is
-/// *standing* until it is empty: it serves each tenant's newest request, and has a short timeout.
+/// turns by tenant, starting with the one that holds the least. When one is refused, the queue is
+/// *standing* until it is empty: it stays short, and serves each tenant's newest request.
 pub struct FairQueue {
     pub(super) resource_name: &'static str,
     state: Mutex<State>,
@@ -36,8 +44,12 @@ struct State {
     ranking: BTreeSet<(Rank, u64)>,
     /// Counts arrivals and grants.
     sequence: u64,
-    is_standing: bool,
-    timed_out_at: Option<Instant>,
+    waiter_count: usize,
+    /// The grants since `measured_from`, during which there has always been a waiter.
+    grant_count: u32,
+    measured_from: Instant,
+    standing_since: Option<Instant>,
+    refused_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -90,8 +102,11 @@ impl FairQueue {
             tenants: BTreeMap::new(),
             ranking: BTreeSet::new(),
             sequence: 0,
-            is_standing: false,
-            timed_out_at: None,
+            waiter_count: 0,
+            grant_count: 0,
+            measured_from: Instant::default(),
+            standing_since: None,
+            refused_at: None,
         };
         Arc::new(Self { resource_name, state: Mutex::new(state) })
     }
@@ -124,6 +139,9 @@ impl FairQueue {
             state.update_tenant(tenant, |tenant| tenant.held_amount += amount);
             return Permit { queue: self.clone(), tenant, amount, waiter: None };
         }
+        if state.ranking.is_empty() {
+            (state.grant_count, state.measured_from) = (0, runtime.now());
+        }
         state.sequence += 1;
         let (key, (sender, receiver)) = ((phase, state.sequence), oneshot::channel());
         let waiter = Waiter { amount, queued_at: runtime.now(), _sender: sender };
@@ -154,19 +172,36 @@ impl State {
             self.ranking.remove(&(rank, id));
         }
         self.free_amount += tenant.held_amount;
+        self.waiter_count -= tenant.waiters.len();
         update(tenant);
+        self.waiter_count += tenant.waiters.len();
         self.free_amount -= tenant.held_amount;
         if let Some(rank) = tenant.get_rank() {
             self.ranking.insert((rank, id));
         } else if tenant.held_amount == 0 {
             self.tenants.remove(&id);
         }
-        self.is_standing &= !self.ranking.is_empty();
+        self.standing_since.take_if(|_| self.ranking.is_empty());
+    }
+
+    /// Returns the time in which the waiters of tenant `id` will be served at the recent rate.
+    fn predict_delay(&mut self, id: u64, now: Instant) -> Duration {
+        if now - self.measured_from > QUEUE_TIMEOUT {
+            self.measured_from = self.measured_from + (now - self.measured_from) / 2;
+            self.grant_count /= 2;
+        }
+        let own_count = self.tenants.get(&id).map_or(0, |tenant| tenant.waiters.len());
+        let turn_count = (own_count * self.ranking.len()).min(self.waiter_count).saturating_sub(1);
+        match now - self.measured_from {
+            period if period < STANDING_QUEUE_TIMEOUT => Duration::ZERO,
+            period => period * turn_count as u32 / self.grant_count.max(1),
+        }
     }
 
     fn grant_requests(&mut self) {
         while let Some((id, key)) = self.find_next_waiter() {
             self.sequence += 1;
+            self.grant_count = self.grant_count.saturating_add(1);
             let turn = self.sequence;
             self.update_tenant(id, |tenant| {
                 tenant.held_amount += tenant.waiters.remove(&key).map_or(0, |waiter| waiter.amount);
@@ -179,7 +214,7 @@ impl State {
         for &(rank, id) in &self.ranking {
             let Tenant { held_amount, waiters, .. } = &self.tenants[&id];
             let (&key, waiter) = match rank {
-                Rank::New { .. } if self.is_standing => waiters.last_key_value()?,
+                Rank::New { .. } if self.standing_since.is_some() => waiters.last_key_value()?,
                 _ => waiters.first_key_value()?,
             };
             if self.has_room(*held_amount, waiter.amount) {
@@ -223,26 +258,44 @@ impl Permit {
     }
 
     /// Waits for `timeout`, and returns whether the permit was granted. The wait is renewed up to
-    /// `burst_timeout`, unless another request has timed out within that time.
+    /// `burst_timeout`, unless another request has been refused within that time.
     pub(super) async fn wait_with_timeout(
         &mut self,
         runtime: &Runtime,
         timeout: Duration,
         burst_timeout: Duration,
     ) -> bool {
-        let is_standing = self.queue.state.lock().is_standing;
-        let timeout = if is_standing { STANDING_QUEUE_TIMEOUT } else { timeout };
         let queued_at = runtime.now();
-        while runtime.run_until(runtime.now() + timeout, self.wait_for_grant()).await.is_err() {
-            let (mut state, now) = (self.queue.state.lock(), runtime.now());
-            if now >= queued_at + burst_timeout
-                || state.timed_out_at.is_some_and(|time| now < time + burst_timeout)
-            {
-                (state.is_standing, state.timed_out_at) = (true, Some(now));
-                return false;
+        let (is_standing, mut is_refused) = {
+            let mut state = self.queue.state.lock();
+            state.standing_since.take_if(|since| queued_at > *since + STANDING_DURATION_MAX);
+            let delay = state.predict_delay(self.tenant, queued_at);
+            match state.standing_since {
+                // Most of a longer queue would time out, since the newest request goes first.
+                Some(_) => (true, delay > STANDING_QUEUE_TIMEOUT / 4),
+                None => (
+                    false,
+                    state.waiter_count > LONG_QUEUE_LENGTH
+                        && delay > timeout
+                        && burst_timeout.is_zero(),
+                ),
             }
+        };
+        let timeout = if is_standing { STANDING_QUEUE_TIMEOUT } else { timeout };
+        while !is_refused {
+            if runtime.run_until(runtime.now() + timeout, self.wait_for_grant()).await.is_ok() {
+                return true;
+            }
+            let (refused_at, now) = (self.queue.state.lock().refused_at, runtime.now());
+            is_refused = now >= queued_at + burst_timeout
+                || refused_at.is_some_and(|time| now < time + burst_timeout);
         }
-        true
+        let (mut state, now) = (self.queue.state.lock(), runtime.now());
+        state.refused_at = Some(now);
+        if !is_standing {
+            state.standing_since.get_or_insert(now);
+        }
+        false
     }
 }
 

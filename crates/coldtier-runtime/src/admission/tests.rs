@@ -61,13 +61,21 @@ async fn overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant() {
         granted.sort();
         assert!(granted[granted.len() / 2] <= 10 * MILLISECOND, "the newest is not served first");
         assert!(refused.iter().all(|&wait| wait < Duration::from_secs(1)));
-        assert!(refused.last().is_some_and(|&wait| wait <= 101 * MILLISECOND));
+        assert!(refused.iter().filter(|wait| wait.is_zero()).count() > refused.len() / 3);
         assert!(light.1.is_empty() && light.0.iter().all(|&wait| wait <= 20 * MILLISECOND));
 
         // The queue is no longer standing, so a burst is served in order.
         let (granted, refused) = send_requests(&admission, &queue, 0, (70, Duration::ZERO)).await;
         assert!(granted.is_sorted() && refused.is_empty());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_are_allowed_up_to_a_rate() {
+    let admission = start_virtual_node();
+    assert_eq!((0..2000).filter(|_| admission.allow_retry()).count(), 500);
+    sleep(10 * MILLISECOND).await;
+    assert!(admission.allow_retry());
 }
 
 /// Returns the tickets of `tenant` that get `byte_count` without waiting.

@@ -27,9 +27,9 @@ tokio::task_local! {
     static CURRENT_TICKET: Arc<Ticket>;
 }
 
-/// A request has waited too long for a resource, and is refused.
+/// A request would wait too long for a resource, and is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the node is overloaded: the request timed out in the queue for {resource_name}")]
+#[error("the node is overloaded: the queue for {resource_name} is too long")]
 pub struct Overloaded {
     resource_name: &'static str,
 }

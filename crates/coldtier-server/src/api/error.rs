@@ -9,15 +9,14 @@ use coldtier_engine::{EngineError, OwnershipError};
 use coldtier_index::model::IndexError;
 use coldtier_runtime::Overloaded;
 use coldtier_storage::StorageError;
-use http::{HeaderValue, StatusCode, header};
-use serde_json::json;
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use serde::Serialize;
 
 pub(super) type Result<T, E = ApiError> = std::result::Result<T, E>;
 
 const RETRY_AFTER_SECONDS: u16 = 1;
 
-/// The class of an error, which tells the client what to do. An error response also carries it as
-/// an extension.
+/// The class of an error, which tells the client what to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ErrorKind {
     /// A value is invalid or a feature is unsupported.
@@ -78,7 +77,7 @@ impl ErrorKind {
     }
 }
 
-/// An error that a client receives.
+/// An error that a client receives. Its response also carries it as an extension.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub(crate) struct ApiError {
@@ -155,10 +154,25 @@ impl From<Overloaded> for ApiError {
     }
 }
 
+#[derive(Serialize)]
+struct ErrorBody<'a> {
+    code: &'static str,
+    error: &'a str,
+    status: &'static str,
+}
+
+/// Tells the SDKs not to retry the request whose response has `headers`.
+pub(super) fn forbid_retry(headers: &mut HeaderMap) {
+    headers.insert(
+        const { HeaderName::from_static("x-should-retry") },
+        HeaderValue::from_static("false"),
+    );
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let (status, code) = self.kind.get_status_and_code();
-        let body = json!({"status": "error", "error": self.message, "code": code});
+        let body = ErrorBody { code, error: &self.message, status: "error" };
         let mut response = (status, Json(body)).into_response();
         let headers = response.headers_mut();
         match status {
@@ -173,9 +187,8 @@ impl IntoResponse for ApiError {
             _ => {}
         }
         if self.kind == ErrorKind::AmbiguousRetry {
-            headers.insert("x-should-retry", HeaderValue::from_static("false"));
+            forbid_retry(headers);
         }
-        response.extensions_mut().insert(self.kind);
         response.extensions_mut().insert(self);
         response
     }

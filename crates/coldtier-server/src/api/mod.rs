@@ -1,7 +1,7 @@
 //! The HTTP API of one node.
 //!
-//! A request passes through `add_request_layer` (request id, API key, body buffering, metrics),
-//! then through the routing layer, and reaches the handlers of `build_router` on the node that
+//! A request passes through `process_request` (request id, API key, ticket, body, metrics),
+//! then through the routing layer, and reaches `handle_request` on the node that
 //! answers it.
 
 mod auth;
@@ -17,7 +17,6 @@ mod wire;
 
 use std::sync::Arc;
 
-use axum::Router;
 use coldtier_cluster::ReadinessError;
 use coldtier_engine::Engine;
 use coldtier_runtime::{Admission, Runtime};
@@ -28,9 +27,10 @@ pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
 pub(crate) use body::is_clone_request;
 pub(crate) use error::{ApiError, ErrorKind};
+pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
-pub(crate) use request_layer::{Forwarded, add_request_layer};
+pub(crate) use request_layer::{Forwarded, process_request};
 pub(crate) use retry::WriteAttempt;
 pub(crate) use route::{NamespaceOperation, Route};
 
@@ -117,10 +117,4 @@ struct Api {
     bodies: body::BodyReader,
     metrics: metrics::RequestMetrics,
     slow_query_log: handlers::SlowQueryLog,
-}
-
-/// Returns the handlers of every public route. They answer on this node, and need the extensions
-/// of [`add_request_layer`] and, for a write, a [`coldtier_engine::WriteOptions`] extension.
-pub(crate) fn build_router(state: ApiState) -> Router {
-    Router::new().fallback(handlers::handle_request).with_state(state)
 }

@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use coldtier_engine::NamespaceName;
 use coldtier_runtime::RequestKind;
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, StatusCode};
 
 use super::auth::Grant;
-use super::body::BodyStage;
-use super::error::{ApiError, Result};
+use super::body::{BodyStage, BufferedBody};
+use super::error::{ApiError, Result, forbid_retry};
 use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
@@ -30,29 +29,35 @@ pub(crate) struct Forwarded {
     pub(crate) read_timeout: Option<Duration>,
 }
 
-/// Wraps `router` in the layer that assigns the request id, checks the API key, issues the ticket,
-/// buffers the body and records metrics. Requests reach `router` with their [`Route`] and ticket as
-/// extensions.
-pub(crate) fn add_request_layer(router: Router, state: ApiState) -> Router {
-    router.layer(from_fn_with_state(state, process_request))
-}
-
-async fn process_request(
-    State(ApiState(api)): State<ApiState>,
+/// Assigns the request id, checks the API key, issues the ticket, buffers the body and records
+/// metrics. `next` gets the body, and the [`Route`] and the ticket as extensions.
+pub(crate) async fn process_request<F: Future<Output = Response>>(
+    ApiState(api): &ApiState,
     mut request: Request,
-    next: Next,
+    next: impl FnOnce(Parts, Bytes) -> F,
 ) -> Response {
     let started_at = api.runtime.now();
-    let request_id = assign_request_id(&api, request.headers_mut());
+    let request_id = assign_request_id(api, request.headers_mut());
     let is_forwarded = request.extensions().get::<Forwarded>().is_some();
     let route = Route::parse(request.method(), request.uri().path());
     let label = route.as_ref().map_or("unknown", Route::get_label);
+    let is_read = route.as_ref().is_ok_and(|route| !route.is_write());
 
-    let (parts, mut body) = request.into_parts();
-    let result = async { admit_request(&api, route?, parts, &mut body, next).await }.await;
+    let (mut parts, mut body) = request.into_parts();
+    let result = async { admit_request(api, route?, &mut parts, &mut body).await }.await;
     api.bodies.discard_body(body);
-    let mut response = result.into_response();
+    let mut response = match result {
+        Ok(BufferedBody { bytes, _reservation }) => next(parts, bytes).await,
+        Err(error) => error.into_response(),
+    };
     let status = response.status();
+    if status == StatusCode::TOO_MANY_REQUESTS
+        && is_read
+        && !is_forwarded
+        && !api.admission.allow_retry()
+    {
+        forbid_retry(response.headers_mut());
+    }
     api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
     if let Some(error) = response.extensions().get::<ApiError>() {
         let (route, status) = (label, status.as_u16());
@@ -88,10 +93,9 @@ fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
 async fn admit_request(
     api: &Api,
     route: Route,
-    mut parts: Parts,
+    parts: &mut Parts,
     body: &mut Body,
-    next: Next,
-) -> Result<Response> {
+) -> Result<BufferedBody> {
     let body = match route.get_required_permission() {
         // A request without a key must not take memory from the budgets.
         None => &mut Body::empty(),
@@ -112,5 +116,5 @@ async fn admit_request(
     let buffered = api.bodies.receive_body(body, stage, &route, &ticket).await?;
     parts.extensions.insert(ticket);
     parts.extensions.insert(route);
-    Ok(next.run(Request::from_parts(parts, Body::from(buffered.bytes))).await)
+    Ok(buffered)
 }

@@ -1,42 +1,74 @@
-//! Counts the forwarded reads that have no answer yet, by slot and peer.
+//! Counts the forwarded reads that have no answer yet, by namespace and peer.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
 
-use coldtier_cluster::Member;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use coldtier_cluster::{Incarnation, Member};
+use coldtier_engine::NamespaceName;
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
 
-/// Pairs of a slot and a peer are hashed to this many counters. A collision only biases a choice.
-const COUNTER_COUNT: usize = 4096;
+/// After a peer's 429, the count cannot grow for this long, which is the timeout of its queue.
+/// Refusing a read here costs a fifth of the CPU time of forwarding it to be refused.
+const WINDOW_DURATION: Duration = Duration::from_millis(100);
 
-pub(crate) struct PendingReads(Vec<AtomicUsize>);
+/// The least window, which keeps a peer busy while replies are in transit.
+const WINDOW_SIZE_MIN: usize = 8;
+
+type Key = (u64, Incarnation);
+
+#[derive(Default)]
+pub(crate) struct PendingReads(Mutex<BTreeMap<Key, Window>>);
+
+#[derive(Default)]
+struct Window {
+    count: usize,
+    size: usize,
+    expires_at: Instant,
+}
 
 /// One of the [`PendingReads`], until it is dropped.
-pub(crate) struct PendingRead<'a>(&'a AtomicUsize);
+pub(crate) struct PendingRead<'a>(&'a PendingReads, Key);
 
-impl Default for PendingReads {
-    fn default() -> Self {
-        Self((0..COUNTER_COUNT).map(|_| AtomicUsize::new(0)).collect())
+impl PendingReads {
+    /// Returns `None` if `peer` has just refused a read at the current count.
+    pub(crate) fn add_read(
+        &self,
+        name: &NamespaceName,
+        peer: &Member,
+        now: Instant,
+    ) -> Option<PendingRead<'_>> {
+        let (key, mut windows) = ((name.compute_tenant(), peer.incarnation), self.0.lock());
+        let window = windows.entry(key).or_default();
+        (now >= window.expires_at || window.count < window.size).then(|| {
+            window.count += 1;
+            PendingRead(self, key)
+        })
+    }
+
+    pub(crate) fn count_reads(&self, name: &NamespaceName, peer: &Member) -> usize {
+        let key = (name.compute_tenant(), peer.incarnation);
+        self.0.lock().get(&key).map_or(0, |window| window.count)
     }
 }
 
-impl PendingReads {
-    pub(crate) fn add_read(&self, key_slot: u16, peer: &Member) -> PendingRead<'_> {
-        let counter = self.get_counter(key_slot, peer);
-        counter.fetch_add(1, Ordering::Relaxed);
-        PendingRead(counter)
-    }
-
-    pub(crate) fn count_reads(&self, key_slot: u16, peer: &Member) -> usize {
-        self.get_counter(key_slot, peer).load(Ordering::Relaxed)
-    }
-
-    fn get_counter(&self, key_slot: u16, peer: &Member) -> &AtomicUsize {
-        &self.0[xxh3_64_with_seed(peer.name.as_bytes(), key_slot.into()) as usize % COUNTER_COUNT]
+impl PendingRead<'_> {
+    pub(crate) fn record_overload(self, now: Instant) {
+        self.0.0.lock().entry(self.1).and_modify(|window| {
+            window.size = (window.count - 1).max(WINDOW_SIZE_MIN);
+            window.expires_at = now + WINDOW_DURATION;
+        });
     }
 }
 
 impl Drop for PendingRead<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+        let mut windows = self.0.0.lock();
+        if let Entry::Occupied(entry) = windows.entry(self.1).and_modify(|window| window.count -= 1)
+            && entry.get().count == 0
+        {
+            entry.remove();
+        }
     }
 }

@@ -56,7 +56,7 @@ impl ReplayGuard {
         forwarded: Option<ForwardedWrite>,
     ) -> Result<Self, OwnershipError> {
         let admission = request.extensions.get::<ArrivalState>();
-        let ArrivalState(admission) = admission.expect("`inspect_arrival` wraps every route");
+        let ArrivalState(admission) = admission.expect("`receive_request` wraps every route");
         Ok(Self {
             cluster: cluster.clone(),
             incarnation: check_admission(*admission)?,

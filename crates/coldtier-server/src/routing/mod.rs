@@ -1,6 +1,6 @@
 //! Sends each request to the owner of its namespace, or a query to one of its replicas.
 //!
-//! A request passes [`inspect_arrival`] before its body is read, then the API's request layer,
+//! A request passes [`receive_request`] before its body is read, then the API's request layer,
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
 mod forward;
@@ -16,21 +16,18 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::to_bytes;
 use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
+use futures::FutureExt;
 use http::request::Parts;
-use tower::ServiceExt;
 
-use crate::api::{
-    self, ApiError, ApiState, BODY_BYTES_MAX, ErrorKind, Forwarded, Route, WriteAttempt,
-};
+use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
 use crate::replication::{PendingReads, Replicas};
 use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
 use guard::ArrivalState;
@@ -65,16 +62,15 @@ pub(crate) struct Routing {
     pub(crate) handover_timeout: Duration,
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,
-    /// The API's handlers, which answer on this node.
-    pub(crate) handlers: Router,
+    pub(crate) api_state: ApiState,
 }
 
 /// Returns the router of every route of a node.
-pub(crate) fn build_router(routing: Arc<Routing>, api_state: ApiState) -> Router {
+pub(crate) fn build_router(routing: Arc<Routing>) -> Router {
     let cluster = routing.cluster.clone();
-    let router = Router::new().fallback(route_request).with_state(routing.clone());
-    api::add_request_layer(router, api_state)
-        .layer(from_fn_with_state(cluster.clone(), inspect_arrival))
+    Router::new()
+        .fallback(receive_request)
+        .with_state(routing.clone())
         .merge(build_control_router(cluster))
         .route(PEER_PATH, post(handle_peer_message).with_state(routing))
 }
@@ -111,11 +107,8 @@ fn create_peer_error() -> ApiError {
 }
 
 /// Authenticates a peer, and records the node's state at the time when the request arrived.
-async fn inspect_arrival(
-    State(cluster): State<Cluster>,
-    mut request: Request,
-    next: Next,
-) -> Response {
+async fn receive_request(State(routing): State<Arc<Routing>>, mut request: Request) -> Response {
+    let cluster = &routing.cluster;
     let headers = request.headers();
     if headers.contains_key(FORWARD_HEADER) || headers.contains_key(SECRET_HEADER) {
         let header = cluster.is_peer_request(headers).then(|| ForwardHeader::decode(headers));
@@ -125,7 +118,8 @@ async fn inspect_arrival(
         request.extensions_mut().insert(Forwarded { read_timeout: header.read_timeout });
     }
     request.extensions_mut().insert(ArrivalState(cluster.admit_write()));
-    next.run(request).await
+    let route = |parts, body| route_request(&routing, parts, body);
+    api::process_request(&routing.api_state, request, route).await
 }
 
 /// A request on one namespace. It is buffered, so it can be attempted more than once.
@@ -142,36 +136,25 @@ impl NamespaceRequest {
     }
 }
 
-async fn route_request(State(routing): State<Arc<Routing>>, request: Request) -> Response {
-    let target = (request.extensions().get::<Route>())
+async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Response {
+    let target = (parts.extensions.get::<Route>())
         .and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
-    let Some((name, is_write)) = target else { return routing.call_handlers(request).await };
-    let (parts, body) = request.into_parts();
-    let body = match to_bytes(body, BODY_BYTES_MAX).await {
-        Ok(body) => body,
-        Err(error) => {
-            return ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response();
-        }
-    };
+    let Some((name, is_write)) = target else { return routing.serve_locally(&parts, &body).await };
     let header = parts.extensions.get::<ForwardHeader>().copied();
     let request = NamespaceRequest { parts, body, key_slot: name.compute_slot(), name };
     match (is_write, header) {
         (false, _) => routing.route_read(request, header).await,
         (true, None) => {
             let attempt = WriteAttempt::from_headers(&request.parts.headers);
-            attempt.qualify_refusal(routing.route_write(request).await.into_response())
+            attempt.qualify_refusal(routing.route_write(request).boxed().await.into_response())
         }
-        (true, Some(header)) => routing.serve_forwarded_write(request, header).await,
+        (true, Some(header)) => routing.serve_forwarded_write(request, header).boxed().await,
     }
 }
 
 impl Routing {
-    async fn call_handlers(&self, request: Request) -> Response {
-        let Ok(response) = self.handlers.clone().oneshot(request).await;
-        response
-    }
-
-    async fn serve_locally(&self, parts: Parts, body: Bytes) -> Response {
-        self.call_handlers(Request::from_parts(parts, Body::from(body))).await
+    /// The handler is boxed when it starts, so that a request which waits or is refused stays small.
+    async fn serve_locally(&self, parts: &Parts, body: &Bytes) -> Response {
+        api::handle_request(&self.api_state, parts, body.clone()).boxed().await.into_response()
     }
 }

@@ -3,6 +3,7 @@
 //! A read tries a list of [`Target`]s in order. It leaves a node that has failed, but never one that
 //! is only slow. See `journal/failover.md`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -147,10 +148,20 @@ impl Routing {
         peer: Member,
         header: ForwardHeader,
     ) -> Option<Response> {
-        let _pending_read = self.pending_reads.add_read(request.key_slot, &peer);
+        let Some(pending_read) =
+            self.pending_reads.add_read(&request.name, &peer, self.runtime.now())
+        else {
+            let message = "the node is overloaded: the namespace's server has just refused a query";
+            return Some(ApiError::new(ErrorKind::Overloaded, message).into_response());
+        };
         for _ in 0..CONNECTION_ATTEMPT_COUNT {
             match self.forward_request(request, &peer, header).await {
-                ForwardOutcome::Answered(response) => return Some(response),
+                ForwardOutcome::Answered(response) => {
+                    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+                        pending_read.record_overload(self.runtime.now());
+                    }
+                    return Some(response);
+                }
                 ForwardOutcome::Refused { map_epoch: map_epoch @ 1.. } => {
                     self.cluster.refresh_map(map_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
                     break;
@@ -308,11 +319,11 @@ impl<'a> Read<'a> {
     /// Without a lease or a `confirmed_sequence`, a strong read uses storage.
     async fn run_handler(&mut self, confirmed_sequence: Option<u64>) -> Response {
         let Self { routing, request, received, .. } = *self;
-        let mut parts = request.parts.clone();
+        let mut parts = Cow::Borrowed(&request.parts);
         if let Some(sequence) = confirmed_sequence {
-            parts.extensions.insert(ConfirmedSequence(sequence));
+            parts.to_mut().extensions.insert(ConfirmedSequence(sequence));
         }
-        let handler = routing.serve_locally(parts, request.body.clone());
+        let handler = routing.serve_locally(&parts, &request.body);
         let result = request.get_ticket().run_handler(handler).await;
         let mut response = result.map_err(ApiError::from).into_response();
         if routing.is_namespace_hot(&request.name) {
@@ -356,9 +367,8 @@ impl<'a> Read<'a> {
     /// has a queue that another server lacks.
     fn should_offload(&self) -> bool {
         let Some(list) = self.get_server_list() else { return false };
-        let (routing, NamespaceRequest { name, key_slot, .. }) = (self.routing, self.request);
-        let is_idle =
-            |server| routing.pending_reads.count_reads(*key_slot, server) < SHORT_QUEUE_LENGTH;
+        let (routing, name) = (self.routing, &self.request.name);
+        let is_idle = |server| routing.pending_reads.count_reads(name, server) < SHORT_QUEUE_LENGTH;
         (self.is_owner() || routing.is_follower(name))
             && (!list.has_capacity(routing.cluster.get_incarnation(), routing.get_read_load(name))
                 || routing.has_read_backlog(name) && self.choose_server().is_some_and(is_idle))
@@ -369,7 +379,7 @@ impl<'a> Read<'a> {
         (self.get_server_list()?.iter_members(&self.map))
             .filter(|member| !self.excluded_nodes.contains(&member.incarnation))
             .min_by_key(|member| {
-                let pending_count = routing.pending_reads.count_reads(request.key_slot, member);
+                let pending_count = routing.pending_reads.count_reads(&request.name, member);
                 (pending_count, routing.runtime.generate_u64())
             })
     }

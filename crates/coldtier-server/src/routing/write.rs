@@ -147,10 +147,11 @@ impl Routing {
     ) -> Option<Response> {
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
-        let handler = self.serve_locally(parts, request.body.clone());
+        let handler = self.serve_locally(&parts, &request.body);
         let response =
             request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
-        (response.extensions().get() != Some(&ErrorKind::NotOwner)).then_some(response)
+        (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))
+            .then_some(response)
     }
 
     pub(super) async fn serve_forwarded_write(

@@ -7,8 +7,6 @@ mod write;
 
 use std::sync::Arc;
 
-use axum::body::to_bytes;
-use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::NamespaceName;
@@ -24,7 +22,7 @@ use super::body::{
     COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
 };
 use super::error::{ApiError, ErrorKind, Result};
-use super::{Api, ApiState, BODY_BYTES_MAX, NamespaceOperation, Route};
+use super::{Api, ApiState, NamespaceOperation, Route};
 
 pub(super) use query::SlowQueryLog;
 
@@ -41,26 +39,26 @@ struct RequestScope<'a> {
     started_at: Instant,
 }
 
-pub(super) async fn handle_request(
-    State(ApiState(api)): State<ApiState>,
-    request: Request,
+/// Answers a request on this node. It needs the extensions of [`super::process_request`] and, for a
+/// write, [`coldtier_engine::WriteOptions`].
+pub(crate) async fn handle_request(
+    ApiState(api): &ApiState,
+    parts: &Parts,
+    body: Bytes,
 ) -> Result<Response> {
     let started_at = api.runtime.now();
-    let (parts, body) = request.into_parts();
-    let body = to_bytes(body, BODY_BYTES_MAX).await.map_err(report_internal_error)?;
-    let route: &Route = get_extension(&parts)?;
-    let ticket: &Arc<Ticket> = get_extension(&parts)?;
+    let route: &Route = get_extension(parts)?;
+    let ticket: &Arc<Ticket> = get_extension(parts)?;
     let body = api.bodies.decode_body(&parts.headers, body, route, ticket).await?;
-    let scope =
-        RequestScope { api: &api, parts: &parts, route, ticket, body: body.bytes, started_at };
+    let scope = RequestScope { api, parts, route, ticket, body: body.bytes, started_at };
     let json = match route {
-        Route::GetMetrics => return node::get_metrics(&api),
+        Route::GetMetrics => return node::get_metrics(api),
         Route::GetHealth => node::get_health(),
         Route::GetReadiness => node::encode_readiness(api.node.check_readiness()),
         Route::GetReadReadiness => node::encode_readiness(api.node.check_read_readiness()),
         Route::GetOpenApi => encode_json(&super::build_openapi_document()),
-        Route::GetStatus => node::get_status(&api),
-        Route::DropCaches => node::drop_caches(&api).boxed().await,
+        Route::GetStatus => node::get_status(api),
+        Route::DropCaches => node::drop_caches(api).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
         Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
     };
