@@ -36,29 +36,33 @@ def find_nearest_ids(namespace: Namespace, column: str, vector: list[float]) -> 
 
 
 def test_branch_diverges_and_restores_its_deleted_source(
-    cluster: Cluster, source: Namespace
+    cluster: Cluster, source: Namespace, namespace_name: str
 ) -> None:
-    branch = cluster.create_client(1).namespace(f"{source.id}-branch")
-    assert branch.branch_from(source_namespace=source.id).rows_affected == ROW_COUNT
-    assert cluster.list_object_names(branch.id) == ["head"]
+    branch_name = f"{namespace_name}-branch"
+    branch = cluster.create_client(1).namespace(branch_name)
+    assert branch.branch_from(source_namespace=namespace_name).rows_affected == ROW_COUNT
+    assert cluster.list_object_names(branch_name) == ["head"]
 
     branch.write(deletes=[7])
     assert find_nearest_ids(source, "vector", generate_vector(7, 128))[0] == 7
     assert 7 not in find_nearest_ids(branch, "vector", generate_vector(7, 128))
     with pytest.raises(turbopuffer.BadRequestError, match="already exists"):
-        source.branch_from(source_namespace=branch.id)
+        source.branch_from(source_namespace=branch_name)
 
     source.delete_all()
-    assert source.branch_from(source_namespace=branch.id).rows_affected == ROW_COUNT - 1
+    assert source.branch_from(source_namespace=branch_name).rows_affected == ROW_COUNT - 1
     assert find_nearest_ids(source, "vector", generate_vector(8, 128))[0] == 8
 
 
-def test_copy_of_a_branch_has_its_own_objects(cluster: Cluster, source: Namespace) -> None:
+def test_copy_of_a_branch_has_its_own_objects(
+    cluster: Cluster, source: Namespace, namespace_name: str
+) -> None:
     client = cluster.create_client(1, compression=True)
-    branch, copy = (client.namespace(f"{source.id}-{suffix}") for suffix in ("branch", "copy"))
-    branch.branch_from(source_namespace=source.id)
-    assert copy.copy_from(source_namespace=branch.id).rows_affected == ROW_COUNT
-    assert len(cluster.list_object_names(copy.id)) == 2
+    branch_name, copy_name = f"{namespace_name}-branch", f"{namespace_name}-copy"
+    branch, copy = client.namespace(branch_name), client.namespace(copy_name)
+    branch.branch_from(source_namespace=namespace_name)
+    assert copy.copy_from(source_namespace=branch_name).rows_affected == ROW_COUNT
+    assert len(cluster.list_object_names(copy_name)) == 2
     assert find_nearest_ids(copy, "vector", generate_vector(7, 128))[0] == 7
 
 
@@ -66,7 +70,7 @@ def test_vector_column_is_replaced_while_the_old_one_serves(source: Namespace) -
     column: Any = {"type": "[48]f16", "ann": {"distance_metric": "euclidean_squared"}}
     source.update_schema(schema={"embedding": column})
     assert find_nearest_ids(source, "embedding", generate_vector(0, 48)) == []
-    source.write(upsert_rows=[{"id": 0, "vector": generate_vector(0, 128), "text": "chunk 0"}])
+    source.write(upsert_rows=[{"id": 0, "vector": generate_vector(0, 128)}])
 
     for start in range(0, ROW_COUNT, 500):
         ids = range(start, start + 500)
@@ -87,7 +91,7 @@ def test_vector_column_is_replaced_while_the_old_one_serves(source: Namespace) -
     assert rows is not None
     assert (rows[0].id, rows[0]["text"], rows[0].vector) == (9, "chunk 9", None)
     with pytest.raises(turbopuffer.BadRequestError, match="is missing"):
-        source.write(upsert_rows=[{"id": 1, "text": "no vector"}])
+        source.write(upsert_rows=[{"id": 1}])
 
 
 def list_directories_with(cluster: Cluster, content: bytes) -> set[str]:
@@ -102,7 +106,7 @@ def list_directories_with(cluster: Cluster, content: bytes) -> set[str]:
 
 @pytest.mark.parametrize("deletes_namespace", [False, True])
 def test_purge_erases_the_store_and_the_disk_caches(
-    cluster: Cluster, namespace: Namespace, deletes_namespace: bool
+    cluster: Cluster, namespace: Namespace, namespace_name: str, deletes_namespace: bool
 ) -> None:
     # Vectors are stored without compression, so their bytes can be found.
     secret = [random.random() for _ in range(128)]
@@ -115,12 +119,12 @@ def test_purge_erases_the_store_and_the_disk_caches(
     if deletes_namespace:
         namespace.delete_all()
 
-    path = f"/v2/namespaces/{namespace.id}/purge"
+    path = f"/v2/namespaces/{namespace_name}/purge"
     response = cluster.create_client(2).post(path, cast_to=object)
     assert response == {"retained_object_count": 0, "retaining_branches": []}
     assert list_directories_with(cluster, secret_bytes) == set()
 
     logs = "".join(path.read_text() for path in cluster.data_directory.glob("node-*.log"))
-    entries = [line for line in logs.splitlines() if namespace.id in line and "succeeded" in line]
+    entries = [line for line in logs.splitlines() if namespace_name in line and "succeeded" in line]
     assert sum("purge_namespace" in entry for entry in entries) == 1
     assert sum("delete_namespace" in entry for entry in entries) == deletes_namespace
