@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coldtier_engine::{CloneMode, Consistency, EngineError};
+use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
 use futures::future::join;
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +13,12 @@ async fn start_with_source() -> TestNode {
     let source = TestNode::start_owner().await;
     source.write_rows(create_upsert(0..300)).await.unwrap();
     source
+}
+
+/// Starts a second owner, which collects garbage at once.
+async fn start_collector(node: &TestNode) -> TestNode {
+    let config = EngineConfig { garbage_grace_period: Duration::ZERO, ..create_config() };
+    node.start_peer(config).activate().await
 }
 
 async fn create_branch(source: &TestNode, name: &str) -> TestNode {
@@ -101,9 +107,7 @@ async fn namespace_is_restored_from_its_own_branch() {
 #[tokio::test(start_paused = true)]
 async fn paused_branch_operation_cannot_publish_a_collected_segment() {
     let source = start_with_source().await;
-    let config =
-        coldtier_engine::EngineConfig { garbage_grace_period: Duration::ZERO, ..create_config() };
-    let collector = source.start_peer(config).activate().await;
+    let collector = start_collector(&source).await;
     let original_key = source.store.list_segment_keys().remove(0);
     source.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(2)));
     let collect_during_swap = async {
@@ -143,4 +147,12 @@ async fn refused_branch_leaves_no_reference_or_listed_name() {
     assert!(matches!(result, Err(EngineError::InvalidRequest(_))), "{result:?}");
     assert_eq!(source.store.list_segment_keys().len(), 1);
     assert_eq!(source.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_does_not_trust_the_cached_head_of_its_source() {
+    let source = start_with_source().await;
+    start_collector(&source).await.write_rows(create_upsert(0..400)).await.unwrap();
+    sleep_seconds(1).await;
+    assert_stored_ids(&create_branch(&source, "fork").await, 0..400).await;
 }

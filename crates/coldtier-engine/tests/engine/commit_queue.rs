@@ -1,8 +1,11 @@
 //! The progress of writes under overload, expiry and schema changes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coldtier_engine::{EngineError, Result, WriteOptions};
+use async_trait::async_trait;
+use coldtier_engine::{EngineError, OwnershipError, Result, WriteGuard, WriteOptions};
 use coldtier_index::model::{Value, WriteRequest};
 use futures::future::{join, join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -106,4 +109,37 @@ async fn bulk_write_commits_during_continuous_schema_changes() {
     let write = timeout(Duration::from_secs(1), node.write_rows(create_upsert(200..500)));
     join(write, change_schema).await.0.unwrap().unwrap();
     node.fail_over().await.assert_ids(0..500).await;
+}
+
+/// Learns that the client has left only when the commit refreshes it.
+#[derive(Default)]
+struct AbandonedGuard(AtomicBool);
+
+#[async_trait]
+impl WriteGuard for AbandonedGuard {
+    async fn refresh_state(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    fn check_write(&self) -> Result<(), OwnershipError> {
+        if self.0.load(Ordering::Relaxed) { Err(OwnershipError::NotOwner) } else { Ok(()) }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_write_does_not_follow_a_newer_one_of_its_group() {
+    let node = start_with_rows().await;
+    node.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
+    let write = async |delay_ms, request, options| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        node.engine.write_rows(&node.name, request, options).await.is_ok()
+    };
+    let guard = Arc::new(AbandonedGuard::default());
+    let writes = [
+        write(0, create_delete(0..1), node.create_options()),
+        write(100, create_delete(1..2), node.create_options()),
+        write(200, create_upsert(1..2), WriteOptions { guard, ..node.create_options() }),
+    ];
+    assert_eq!(join_all(writes).await, [true, true, false]);
+    node.assert_ids(2..200).await;
 }

@@ -42,6 +42,8 @@ pub(crate) enum StorageFault {
     Hang,
     /// This percentage of the requests gets 503 SlowDown.
     Throttle { percent: u64 },
+    /// A copy inside the store takes this long.
+    DelayCopy(Duration),
     /// Responses other than those for the routing map take this much longer.
     DelayData(Duration),
     /// Likewise, and meanwhile they report a transfer rate far below the nominal one.
@@ -223,6 +225,11 @@ impl Backend for Endpoint {
                 if self.runtime.generate_u64() % 100 < percent =>
             {
                 return Err(BackendError::Throttled);
+            }
+            Some(StorageFault::DelayCopy(delay))
+                if matches!(request.operation, backend::Operation::Copy { .. }) =>
+            {
+                sleep(delay).await
             }
             Some(StorageFault::DelayData(delay)) if request.key != MAP_KEY => sleep(delay).await,
             Some(StorageFault::Congest(duration)) if request.key != MAP_KEY => {

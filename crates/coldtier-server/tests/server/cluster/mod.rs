@@ -5,6 +5,7 @@ mod failover;
 mod garbage;
 mod handover;
 mod harness;
+mod lifecycle;
 mod membership;
 mod outage;
 mod peer_bugs;

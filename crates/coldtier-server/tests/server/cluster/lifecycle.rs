@@ -1,0 +1,64 @@
+//! Copies, branches and purges that involve several nodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_storage::keys::get_head_key;
+use http::{Request, StatusCode};
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::TestCluster;
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_copy_outlasts_the_timeouts_of_a_write() {
+    let cluster = TestCluster::start(2).await;
+    let generate_row = |id: u64| {
+        let words = (0..200_000).map(|index| xxh3_128(&(id << 32 | index).to_le_bytes()));
+        json!({"id": id, "blob": String::from_iter(words.map(|word| format!("{word:032x}")))})
+    };
+    let rows = Vec::from_iter((0..8).map(generate_row));
+    let write = json!({"schema": {"blob": "bytes"}, "upsert_rows": rows});
+    cluster.create_client(0, "source").send_write(write).await.unwrap();
+
+    cluster.set_storage_fault(0..2, Some(StorageFault::DelayCopy(Duration::from_secs(32))));
+    let copy = cluster.create_client(0, &cluster.find_namespace(1));
+    copy.send_write(json!({"copy_from_namespace": "source"})).await.unwrap();
+    assert_eq!(copy.list_ids().await, Vec::from_iter(0..8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_is_a_copy_until_every_member_reads_version_2() {
+    for (version, object_count) in [(1, 2), (2, 1)] {
+        let cluster = TestCluster::start_configured(2, move |config| {
+            (config.cluster.format_version_max, config.engine.tail_bytes) = (version, 1);
+        })
+        .await;
+        cluster.create_client(0, "source").write_value(1).await.unwrap();
+        let branch = cluster.create_client(1, "fork");
+        branch.send_write(json!({"branch_from_namespace": "source"})).await.unwrap();
+        assert_eq!(branch.read_value().await, Ok(1));
+        let keys = cluster.list_data_keys();
+        assert_eq!(keys.iter().filter(|key| key.contains("/fork/")).count(), object_count);
+        assert_eq!(
+            cluster.environment.store.get_object(&get_head_key("fork")).unwrap()[4],
+            version
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_while_a_member_does_not_answer() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(0);
+    let client = cluster.create_client(1, &namespace);
+    client.write_value(1).await.unwrap();
+    let purge = async || {
+        let request = Request::post(format!("/v2/namespaces/{namespace}/purge"));
+        client.send_request(request.body(Bytes::new()).unwrap()).await.0
+    };
+    assert_eq!(purge().await, StatusCode::OK);
+    cluster.set_state(2, ProcessState::Paused);
+    assert_eq!(purge().await, StatusCode::SERVICE_UNAVAILABLE);
+}
