@@ -121,7 +121,12 @@ impl Head {
         };
         let contents =
             record.contents.map(|record| decode_contents(record, extension, known_segments));
-        Ok(Self { log: record.log.into_owned(), contents: contents.transpose()? })
+        let mut contents = contents.transpose()?;
+        if let Some(contents) = contents.as_mut().filter(|_| number == 1) {
+            // Version 1 has no times, so its deletions count from the last write.
+            contents.record_deletion_times(contents.updated_at_ms);
+        }
+        Ok(Self { log: record.log.into_owned(), contents })
     }
 }
 
@@ -152,17 +157,14 @@ fn decode_contents(
         let (id, origin) = (segment.id, origins.remove(&segment.id));
         Ok(HeadSegment { id, live: decode_segment(segment, known)?, origin })
     });
-    let mut contents = Contents {
+    Ok(Contents {
         schema: record.schema,
         segments: segments.collect::<DecodeResult<_>>()?,
         created_at_ms: record.created_at_ms,
         updated_at_ms: record.updated_at_ms,
         read_only: record.read_only,
         deletion_times_ms,
-    };
-    // Version 1 has no times, so its deletions count from the last write.
-    contents.record_deletion_times(record.updated_at_ms);
-    Ok(contents)
+    })
 }
 
 /// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.

@@ -68,7 +68,8 @@ impl Engine {
         );
         if !may_apply && destination.get_cached_head().stored.head.contents.is_none() {
             let context = self.create_cleanup_context(&destination.name);
-            let cleanup = self.unlist_namespace(&destination, &context);
+            let listed = self.list_markers(&destination.name, &context).await;
+            let cleanup = self.unlist_namespace(&destination, listed.unwrap_or_default(), &context);
             let _ = self.runtime.run_until(context.deadline, cleanup).await;
         }
         Err(error)

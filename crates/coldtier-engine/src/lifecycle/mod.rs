@@ -4,12 +4,13 @@ mod branch;
 mod clone;
 mod copy;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::ready;
+use futures::future::{join, ready};
 
 use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
 use crate::engine::create_context;
@@ -26,19 +27,28 @@ impl Engine {
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
-        let result =
-            self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion))).await;
+        let deletion = self.commit_write(&namespace, &options, &context, |_| ready(Ok(Deletion)));
+        let (result, listed) = join(deletion, self.list_markers(name, &context)).await;
         if matches!(result, Ok(_) | Err(EngineError::NamespaceNotFound(_))) {
-            self.unlist_namespace(&namespace, &context).await;
+            self.unlist_namespace(&namespace, listed.unwrap_or_default(), &context).await;
         }
         result
     }
 
-    /// Deletes the markers of an absent namespace, with those of failed and delayed writes. After
-    /// a failure, that is left to garbage collection and the sweep.
-    async fn unlist_namespace(self: &Arc<Self>, namespace: &Namespace, context: &RequestContext) {
-        let (name, stored) = (&namespace.name, namespace.get_cached_head().stored);
-        if let Err(error) = self.delete_orphaned_markers(name, &stored.head, context).await {
+    /// Deletes the markers of an absent namespace: those in its garbage, and the listed
+    /// `incarnations`. Any others are left to the sweep.
+    async fn unlist_namespace(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        mut incarnations: BTreeSet<u64>,
+        context: &RequestContext,
+    ) {
+        let (name, head) = (&namespace.name, &namespace.get_cached_head().stored.head);
+        incarnations.extend(head.log.garbage.iter().filter_map(|garbage| match garbage.object {
+            ObjectName::Marker(incarnation) => Some(incarnation),
+            _ => None,
+        }));
+        if let Err(error) = self.delete_orphaned_markers(name, head, incarnations, context).await {
             tracing::warn!(namespace = %name, %error, "cannot delete the listing markers");
         }
     }

@@ -34,9 +34,15 @@ pub(super) type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
 impl Engine {
     /// Returns the time until the next collection, if there is garbage. It waits a quarter longer
     /// than the grace period, so that a busy namespace collects in batches.
-    pub(crate) fn get_collection_delay(&self, log: &Log) -> Option<Duration> {
-        let oldest_ms = log.garbage.iter().map(|garbage| garbage.replaced_at_ms).min()?;
-        Some(self.get_remaining_time(oldest_ms, self.config.garbage_grace_period * 5 / 4))
+    /// A pinned object is renewed within its grace period, which other namespaces' collections honor.
+    pub(crate) fn get_collection_delay(&self, name: &NamespaceName, log: &Log) -> Option<Duration> {
+        let pinned = self.snapshot_pins.list_objects(name, log.incarnation, self.runtime.now());
+        let get_delay = |garbage: &Garbage| {
+            let factor = if pinned.contains(&garbage.object) { 0.5 } else { 1.25 };
+            let period = self.config.garbage_grace_period.mul_f64(factor);
+            self.get_remaining_time(garbage.replaced_at_ms, period)
+        };
+        log.garbage.iter().map(get_delay).min()
     }
 
     /// Collects the garbage of `log`, if that is due.
@@ -45,7 +51,7 @@ impl Engine {
         namespace: &Arc<Namespace>,
         log: &Log,
     ) -> CommitResult<()> {
-        if self.get_collection_delay(log) != Some(Duration::ZERO) {
+        if self.get_collection_delay(&namespace.name, log) != Some(Duration::ZERO) {
             return Ok(());
         }
         let grace_period = self.config.garbage_grace_period;

@@ -35,7 +35,7 @@ impl Engine {
     /// The caller holds the namespace's commit lock.
     pub(crate) fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let stored = namespace.get_cached_head().stored;
-        if let Some(delay) = self.get_collection_delay(&stored.head.log) {
+        if let Some(delay) = self.get_collection_delay(&namespace.name, &stored.head.log) {
             self.schedule_maintenance(&namespace.name, delay);
         }
         // A running compaction calls this again when it ends.

@@ -87,7 +87,8 @@ impl Engine {
         }
 
         if head.contents.is_none() || head.log.incarnation > 0 {
-            self.delete_orphaned_markers(name, head, &context).await?;
+            let incarnations = self.list_markers(name, &context).await?;
+            self.delete_orphaned_markers(name, head, incarnations, &context).await?;
         }
         self.delete_orphaned_segments(name, head, entries, self.config.garbage_grace_period)
             .await?;
@@ -112,17 +113,27 @@ impl Engine {
         Ok(self.delete_unshared_segments(name, orphans, limits).await?)
     }
 
-    /// A failed write leaves its marker behind, and a delayed PUT can restore a collected one.
+    /// Returns the incarnation of each marker. A failed write leaves its marker behind, and a
+    /// delayed PUT can restore a collected one.
+    pub(crate) async fn list_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<BTreeSet<u64>> {
+        let prefix = keys::get_marker_key(name.as_str(), "");
+        let entries = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
+        let parse_entry = |entry: &ObjectEntry| keys::parse_marker_key(&entry.key)?.1.parse().ok();
+        Ok(entries.iter().filter_map(parse_entry).collect())
+    }
+
     pub(crate) async fn delete_orphaned_markers(
         self: &Arc<Self>,
         name: &NamespaceName,
         head: &Head,
+        incarnations: BTreeSet<u64>,
         context: &RequestContext,
     ) -> CommitResult<()> {
-        let prefix = keys::get_marker_key(name.as_str(), "");
-        let entries = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
-        let parse_entry = |entry: &ObjectEntry| keys::parse_marker_key(&entry.key)?.1.parse().ok();
-        let incarnations = entries.iter().filter_map(parse_entry).collect();
+        let incarnations = Vec::from_iter(incarnations);
         let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
         let keys = orphans.into_iter().map(|orphan| ObjectName::Marker(orphan).get_key(name));
         Ok(self.delete_objects(keys.collect(), context).await?)

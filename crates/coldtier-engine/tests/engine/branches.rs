@@ -156,3 +156,20 @@ async fn branch_does_not_trust_the_cached_head_of_its_source() {
     sleep_seconds(1).await;
     assert_stored_ids(&create_branch(&source, "fork").await, 0..400).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn pinned_snapshot_of_a_branch_keeps_its_shared_segment() {
+    let source = start_with_source().await;
+    let key = source.store.list_segment_keys().remove(0);
+    let branch = create_branch(&source, "fork").await;
+    branch.engine.pin_snapshot(&branch.name).await.unwrap();
+    source.delete_namespace().await.unwrap();
+    branch.write_rows(create_upsert(0..300)).await.unwrap();
+    for _ in 0..50 {
+        sleep_seconds(10).await;
+        source.engine.sweep_slot(source.name.compute_slot()).await.unwrap();
+    }
+    assert!(source.store.objects.get_object(&key).is_some());
+    sleep_seconds(300).await;
+    assert!(source.store.objects.get_object(&key).is_none());
+}

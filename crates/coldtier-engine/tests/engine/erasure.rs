@@ -110,3 +110,22 @@ async fn deleted_row_leaves_copies_and_branches_by_its_deadline_despite_restarts
         node.select_namespace(name).assert_ids(1..3000).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn head_update_keeps_the_deadline_of_a_segment_that_its_receiver_knows() {
+    let owner = start_with_secret().await;
+    let replica = owner.start_peer(create_config());
+    replica.get_metadata().await;
+    owner.write_rows(create_delete(0..1)).await.unwrap();
+    let request = replica.engine.create_head_request(&owner.name);
+    let update = owner.engine.export_current_head(&owner.name, &request.get_known_version()).await;
+    request.apply_update(update.unwrap()).unwrap();
+    owner.revoke_lease();
+    sleep(Duration::from_hours(16 * 24)).await;
+
+    let owner = replica.activate().await;
+    owner.write_rows(create_delete(1..2)).await.unwrap();
+    owner.engine.sweep_slot(owner.name.compute_slot()).await.unwrap();
+    sleep_seconds(200).await;
+    assert!(!is_secret_stored(&owner));
+}
