@@ -14,8 +14,11 @@ use crate::namespace::Namespace;
 /// It takes about a tenth of a core, and covers a node's daily 2,700 namespaces of 100 MB in a day.
 const UPGRADED_BYTES_PER_SECOND: f64 = 4e6;
 
+/// The tail is rewritten by later writes, and a branch keeps sharing its source's objects.
 fn is_outdated(segment: &HeadSegment, version: FormatVersion) -> bool {
-    segment.live.segment.get_format_version() < version && !segment.is_inline()
+    segment.live.segment.get_format_version() < version
+        && !segment.is_inline()
+        && segment.origin.is_none()
 }
 
 impl Engine {

@@ -3,7 +3,7 @@
 //! A segment is a small *root*, which is kept in the namespace's head, and its *data*:
 //!
 //! ```text
-//! row blocks | row index (large segments) | text fields | id field | value fields | vector codes
+//! row blocks | row index (large segments) | id field | text fields | value fields | vector codes
 //! ```
 //!
 //! The root locates every term block, column value and row block, so each is one read away.
