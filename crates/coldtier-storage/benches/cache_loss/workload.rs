@@ -111,15 +111,13 @@ fn generate_rounds(size: Size, random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
     };
     let (mut index, mut rows) = (Vec::new(), Vec::new());
     if kind != 0 {
-        // A filter makes the search read most of the codes.
-        let cluster_length = if kind == 4 { 200_000 } else { 50_000 };
-        index.extend(generate_ranges(30, factor * cluster_length, &codes));
-        for neighborhood in generate_ranges(10, 400_000, &row_section) {
+        index.extend(generate_ranges(6, factor * 150_000, &codes));
+        for neighborhood in generate_ranges(8, 100_000, &row_section) {
             rows.extend(generate_ranges(3, 2000, &neighborhood));
         }
     }
     if kind <= 1 {
-        index.extend(generate_ranges(20, factor * 8000, &terms));
+        index.extend(generate_ranges(10, factor * 8000, &terms));
         rows.extend(generate_ranges(8, 2000, &row_section));
     }
     [index, rows]
