@@ -98,6 +98,13 @@ const PRODUCTION: Scenario = Scenario {
     duration: Duration::from_secs(20),
     ..SCALED
 };
+/// Each node's share of a day's namespaces, on the network of a machine with eight cores.
+const FLEET: Scenario = Scenario {
+    segment_namespaces: (2667.0, 1.0),
+    node_bandwidth: 480,
+    cache_capacity: 2 << 30,
+    ..PRODUCTION
+};
 /// Small machines: nodes of three cores, and one server for each bucket.
 const SHARDED_12: Scenario = Scenario {
     node_count: 12,
@@ -128,7 +135,8 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 20] = [
+const SCENARIOS: [(&str, Scenario); 21] = [
+    ("fleet", FLEET),
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     (

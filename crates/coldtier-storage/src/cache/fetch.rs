@@ -14,7 +14,8 @@ use super::memory::concatenate_blocks;
 use super::object::FillToken;
 use super::pages::{Block, align_range};
 use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_foreground_reads};
-use super::shared_read::{Fill, ReadKind, SharedRead};
+use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
+use super::shared_read::{Fill, SharedRead};
 use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
@@ -195,12 +196,17 @@ impl CachedObject {
     ) -> RoundReads {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
         let is_resident = self.is_resident();
-        let kind = if is_throttled { ReadKind::ThrottledRound } else { ReadKind::Round };
         let mut pending = self.object.pending_reads.lock();
-        let pending_count = pending.count_reads(..ReadKind::Load);
-        let grid = UnitGrid::select(length, pending_count, is_throttled, is_resident);
-        let last_kind = if grid.is_some() { ReadKind::Load } else { kind };
-        let (missing, joined) = pending.join_reads(ranges, kind..=last_kind);
+        let grid = UnitGrid::select(length, &mut pending, is_throttled, is_resident);
+        // Only a round that reads units waits for a load. A throttled round joins no short read,
+        // which would keep that from being cancelled.
+        let (kind, joined_kinds) = match (is_throttled, grid.is_some()) {
+            (false, false) => (Round, Round..=Round),
+            (false, true) => (Unit, Round..=Load),
+            (true, false) => (ThrottledRound, ThrottledRound..=ThrottledRound),
+            (true, true) => (ThrottledRound, ThrottledRound..=Load),
+        };
+        let (missing, joined) = pending.join_reads(ranges, joined_kinds);
         context.counters.record_shared_reads(joined.len() as u64);
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);

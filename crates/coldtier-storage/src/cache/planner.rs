@@ -3,17 +3,18 @@
 //! A round lasts as long as its longest GET, so that length is bounded. Within the bound, the plan
 //! minimizes `bytes + request_cost * requests`. See `journal/read-planner.md`.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use super::extent_map::{get_length, normalize_ranges, sum_lengths};
 use super::pages::{PAGE_SIZE, split_at_multiples};
+use super::shared_read::{PendingReads, ReadKind};
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
 /// A round waits for its slowest GET, so the cost is multiplied by the first of these factors that
 /// gives at most [`ROUND_REQUEST_COUNT`] times as many GETs, or else by the last.
 const COST_FACTORS: [u64; 4] = [1, 2, 4, 8];
-const ROUND_REQUEST_COUNT: u64 = 16;
+const ROUND_REQUEST_COUNT: u64 = 24;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
 /// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
@@ -22,16 +23,21 @@ const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
 pub(super) const READ_LENGTH_MAX: u64 = 8 << 20;
 /// Bounds the planning time. Ranges are joined into extents of at most this many GETs.
 const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
-/// The pending GETs at which an object is read in units: as many as it has units, but more than a
-/// burst of eight queries has. An object of more units takes a link of 10 Gbit/s over 300 ms.
-const UNIT_READ_THRESHOLDS: RangeInclusive<u64> = 96..=256;
+/// An object is read in units if it has at most this many, which a link of 10 Gbit/s carries in
+/// 300 ms, and once it has this many GETs pending: those of about 300 queries a second.
+const UNIT_COUNT_MAX: u64 = 256;
+
+/// Returns the length of a load's reads. Under throttling, a GET is worth a longer wait.
+pub(super) fn select_chunk_length(is_throttled: bool) -> u64 {
+    if is_throttled { 2 * READ_LENGTH_MAX } else { READ_LENGTH_MAX }
+}
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
 pub(super) fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
     let even_length = sum_lengths(ranges) / ROUND_REQUEST_COUNT;
     let plan_with_cost = |request_cost: u64| {
         let length =
-            even_length.max(request_cost * 3 / 2).clamp(FOREGROUND_READ_LENGTH, READ_LENGTH_MAX);
+            (even_length.max(request_cost) * 3 / 2).clamp(FOREGROUND_READ_LENGTH, READ_LENGTH_MAX);
         CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
             .plan_reads(ranges)
     };
@@ -106,22 +112,23 @@ pub(super) struct UnitGrid {
 }
 
 impl UnitGrid {
-    /// Returns a grid if all units together take fewer requests than ranges would: if the object has
-    /// one unit, if it has as many GETs pending, or if it is being loaded under throttling.
+    /// Returns a grid if all its units take fewer requests than ranges would.
     pub(super) fn select(
         object_length: u64,
-        pending_count: usize,
+        pending: &mut PendingReads,
         is_throttled: bool,
         is_resident: bool,
     ) -> Option<Self> {
-        let unit_length = if is_throttled { READ_LENGTH_MAX } else { FOREGROUND_READ_LENGTH };
-        let (unit_count, pending_count) =
-            (object_length.div_ceil(unit_length), pending_count as u64);
-        let is_cheaper = match is_throttled {
+        let unit_length =
+            if is_throttled { select_chunk_length(true) } else { FOREGROUND_READ_LENGTH };
+        let unit_count = object_length.div_ceil(unit_length);
+        let pending_count = pending.count_reads(..ReadKind::Load) as u64;
+        let has_unit_reads = pending.count_reads(ReadKind::Unit..=ReadKind::Unit) > 0;
+        let is_popular = match is_throttled {
             true => is_resident || pending_count >= unit_count,
-            false => pending_count >= unit_count.max(*UNIT_READ_THRESHOLDS.start()),
+            false => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
         };
-        (unit_count == 1 || (is_cheaper && unit_count <= *UNIT_READ_THRESHOLDS.end()))
+        (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))
             .then_some(Self { unit_length, object_length })
     }
 

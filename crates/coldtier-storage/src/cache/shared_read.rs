@@ -34,6 +34,8 @@ pub(super) enum Fill {
 pub(super) enum ReadKind {
     /// A foreground read at the usual request cost.
     Round,
+    /// A foreground read of a whole unit of a popular object.
+    Unit,
     /// A foreground read that was planned under throttling.
     ThrottledRound,
     Load,

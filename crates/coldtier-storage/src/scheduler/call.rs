@@ -19,8 +19,8 @@ const HEDGE_COUNT_MAX: u32 = 2;
 /// A throttled lease read makes about 70 attempts in the 1.5 s before the lease expires.
 const LEASE_CONCURRENCY_MAX: u32 = 8;
 const LEASE_ESCALATION_INTERVAL: Duration = Duration::from_millis(170);
-/// Leaves a client its refusal within a second.
-const REFUSAL_DELAY_MAX: Duration = Duration::from_millis(900);
+/// A queued caller is refused this soon after a backlog has formed.
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(400);
 
 pub(super) struct Call<'a> {
     scheduler: &'a Scheduler,
@@ -126,7 +126,7 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Refuses a caller behind a backlog, unless that would waste a response or come late.
+    /// Refuses a caller behind a backlog, unless that would waste a response.
     async fn acquire_permits(&self, kept_permit: Option<Permit>) -> Result<Permits, BackendError> {
         let Self { key, context, limiter, runtime, .. } = *self;
         let is_refused = || {
@@ -138,14 +138,12 @@ impl<'a> Call<'a> {
             (Caller::new(context, self.created_at), policy::estimate_bytes(&self.operation));
         let mut acquire =
             pin!(limiter.acquire_permits(key, byte_count, context.class, caller, kept_permit));
-        let last_refusal = context.deadline.min(self.created_at + REFUSAL_DELAY_MAX);
-        let is_refusable = runtime.now() < last_refusal;
-        for deadline in [last_refusal, context.deadline] {
-            if is_refusable && is_refused() {
-                break;
-            }
-            if let Ok(permits) = runtime.run_until(deadline, &mut acquire).await {
-                return Ok(permits);
+        while !is_refused() {
+            let deadline = context.deadline.min(runtime.now() + REFUSAL_INTERVAL);
+            match runtime.run_until(deadline, &mut acquire).await {
+                Ok(permits) => return Ok(permits),
+                Err(_) if deadline == context.deadline => break,
+                Err(_) => {}
             }
         }
         self.scheduler.metrics.lock().overload_count += 1;

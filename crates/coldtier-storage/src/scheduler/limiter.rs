@@ -5,7 +5,6 @@
 //! while it is new.
 
 use std::array;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, MovingRate, Runtime};
@@ -19,10 +18,15 @@ use crate::RequestClass;
 /// One for each hexadecimal digit, and one for all other keys.
 const PARTITION_COUNT: usize = 17;
 /// Fits one round at the throttled request cost, and doubles in a round trip without a 503.
-const PARTITION_POLICY: WindowPolicy = WindowPolicy { min_size: 4, increment: 1.0 };
+const PARTITION_POLICY: WindowPolicy =
+    WindowPolicy { min_size: 4.0, initial_min_size: 4.0, increment: 1.0 };
 /// 300 nodes at the minimum stay below a partition's 5,500 reads a second. Above it, a third of the
 /// attempts are throttled, so a lease request soon succeeds.
-const BUCKET_POLICY: WindowPolicy = WindowPolicy { min_size: 1, increment: 0.5 };
+const BUCKET_POLICY: WindowPolicy =
+    WindowPolicy { min_size: 1.0, initial_min_size: 32.0, increment: 0.5 };
+/// Separate partitions that one burst exhausted recover within this time, and until then cannot be
+/// told from a single one.
+const INITIAL_DURATION: Duration = Duration::from_secs(2);
 /// A 503 also removes the unused part of a window, down to two ordinary rounds.
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
@@ -46,14 +50,16 @@ pub(super) struct RequestLimiter {
 
 /// A 503 narrows a window by one request, down to `min_size`. A success widens it by `increment`.
 struct WindowPolicy {
-    min_size: u64,
+    min_size: f64,
+    /// Applies for [`INITIAL_DURATION`] after the first 503.
+    initial_min_size: f64,
     increment: f64,
 }
 
 struct RequestWindow {
     gate: Gate,
-    sizes: RangeInclusive<f64>,
-    increment: f64,
+    policy: WindowPolicy,
+    max_size: f64,
     throttling: Mutex<Option<Throttling>>,
     success_rate: Mutex<MovingRate<1>>,
 }
@@ -185,14 +191,14 @@ impl RequestLimiter {
 }
 
 impl RequestWindow {
-    fn new(WindowPolicy { min_size, increment }: WindowPolicy, max_size: u64) -> Self {
-        let sizes = min_size.min(max_size) as f64..=max_size as f64;
+    fn new(policy: WindowPolicy, max_size: u64) -> Self {
+        let (throttling, success_rate) = Default::default();
         Self {
             gate: Gate::new(max_size),
-            sizes,
-            increment,
-            throttling: Mutex::default(),
-            success_rate: Mutex::default(),
+            policy,
+            max_size: max_size as f64,
+            throttling,
+            success_rate,
         }
     }
 
@@ -206,7 +212,7 @@ impl RequestWindow {
 
     async fn acquire_permit(&self, caller: Caller, now: Instant) -> Permit {
         if self.throttling.lock().take_if(|throttling| throttling.expiry <= now).is_some() {
-            self.gate.update_limit(|_| *self.sizes.end() as u64);
+            self.gate.update_limit(|_| self.max_size as u64);
         }
         self.gate.acquire(1, caller).await
     }
@@ -216,18 +222,18 @@ impl RequestWindow {
         let success_rate = self.success_rate.lock().get_rate(now);
         let get_rate = |size: f64| success_rate.max(size * ROUND_TRIPS_PER_SECOND) as u64;
         match self.get_throttling(now) {
-            None => get_rate(*self.sizes.end()),
+            None => get_rate(self.max_size),
             Some(Throttling { size, start, .. }) if now - start < BURST_DURATION => {
-                get_rate(size) * BURST_DURATION.as_secs()
+                get_rate(size).max(get_rate(self.policy.min_size) * BURST_DURATION.as_secs())
             }
-            Some(_) => get_rate(*self.sizes.start()),
+            Some(_) => get_rate(self.policy.min_size),
         }
     }
 
     fn record_success(&self, now: Instant) {
         self.success_rate.lock().add_amount(1.0, now);
         if let Some(Throttling { size, .. }) = &mut *self.throttling.lock() {
-            *size = self.sizes.end().min(*size + self.increment);
+            *size = self.max_size.min(*size + self.policy.increment);
             self.gate.update_limit(|_| *size as u64);
         }
     }
@@ -236,11 +242,13 @@ impl RequestWindow {
     fn record_throttling(&self, now: Instant) -> bool {
         let mut throttling = self.throttling.lock();
         let (size, start) =
-            throttling.as_ref().map_or((*self.sizes.end(), now), |old| (old.size, old.start));
+            throttling.as_ref().map_or((self.max_size, now), |old| (old.size, old.start));
         let used_size = self.gate.get_usage().used.max(UNUSED_WINDOW_MAX) as f64;
-        let size = self.sizes.start().max(size.min(used_size) - 1.0);
+        let WindowPolicy { min_size, initial_min_size, .. } = self.policy;
+        let min_size = if now - start < INITIAL_DURATION { initial_min_size } else { min_size };
+        let size = (size.min(used_size) - 1.0).max(min_size).min(self.max_size);
         *throttling = Some(Throttling { size, start, expiry: now + THROTTLING_DURATION });
         self.gate.update_limit(|_| size as u64);
-        size == *self.sizes.start()
+        size <= min_size
     }
 }

@@ -28,8 +28,9 @@ async fn requests_of_a_popular_object_do_not_grow_with_its_query_rate() {
         let max_duration = send_queries(&fixture, &fixture.open_uncached(), query_count).await;
         let requests = fixture.store.take_requests();
         let request_count = requests.iter().filter(|read| read.key.ends_with("object")).count();
-        assert!(request_count <= 96 + 75, "{request_count} GETs for {query_count} queries");
-        assert!(max_duration < LATENCY * 5 / 4, "{max_duration:?}");
+        assert!(request_count <= 400, "{request_count} GETs for {query_count} queries");
+        // A round may wait for one chunk of the load.
+        assert!(max_duration < Duration::from_millis(180), "{max_duration:?}");
     }
 }
 
@@ -76,4 +77,17 @@ async fn query_that_shares_a_load_fails_early_in_an_outage() {
     assert!(matches!(result, Err(StorageError::Unavailable { .. })));
     assert_eq!(context.counters.get_request_count(), 0);
     assert!(start.elapsed() < Duration::from_millis(1500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_node_loads_a_large_object_while_its_queries_take_one_round_trip() {
+    let fixture = Fixture::new(400 * MIB).await;
+    fixture.store.limit_bandwidth(480);
+    fixture.client.start_foreground_traffic().await;
+    let object = fixture.open_uncached();
+    for _ in 0..5 {
+        assert!(send_queries(&fixture, &object, 100).await < LATENCY * 5 / 4);
+    }
+    assert!(!object.is_prefetching());
+    assert_eq!(fixture.count_requests(&object, &fixture.list_rows(1000)).await, 0);
 }

@@ -9,11 +9,15 @@ use crate::cache::extent_map::sum_lengths;
 
 /// A use counts for this long on average, which is about a working period on a namespace.
 const DECAY_SECONDS: u32 = 120;
-/// Uses within one round trip count once: a burst of parallel queries is no evidence of reuse.
+/// A burst of parallel queries is no evidence of reuse, so up to [`BURST_USE_COUNT`] uses within one
+/// round trip count once.
 const CORRELATION_INTERVAL: Duration = Duration::from_millis(100);
+const BURST_USE_COUNT: u32 = 8;
 /// Each reuse justifies loading this many bytes. A cold query costs an eighth of that in bytes and
 /// requests, so a load is amortized if its object is used eight times as long again.
 const BYTES_PER_REUSE: f64 = 24e6;
+/// The queries of a larger object cost more, so this many reuses justify any load.
+const REUSE_COUNT_MAX: f64 = 16.0;
 
 /// The recent uses of one object.
 #[derive(Default)]
@@ -26,14 +30,17 @@ pub(in crate::cache) struct Demand {
     pub(super) missed_at: Instant,
     use_rate: MovingRate<DECAY_SECONDS>,
     counted_at: Option<Instant>,
+    burst_use_count: u32,
 }
 
 impl Demand {
     /// Returns whether the use counts.
     pub(super) fn record_use(&mut self, now: Instant) -> bool {
-        let is_counted = self.counted_at.is_none_or(|time| now - time >= CORRELATION_INTERVAL);
+        self.burst_use_count += 1;
+        let is_counted = self.burst_use_count == BURST_USE_COUNT
+            || self.counted_at.is_none_or(|time| now - time >= CORRELATION_INTERVAL);
         if is_counted {
-            self.counted_at = Some(now);
+            (self.counted_at, self.burst_use_count) = (Some(now), 0);
             self.use_rate.add_amount(1.0, now);
         }
         is_counted
@@ -61,6 +68,6 @@ impl Demand {
     /// takes no more requests than two cold queries.
     pub(super) fn is_load_amortized(&self, is_throttled: bool, now: Instant) -> bool {
         let byte_count = if is_throttled { 1 } else { sum_lengths(&self.ranges) };
-        (self.count_uses(now) - 1.0) * BYTES_PER_REUSE >= byte_count as f64
+        self.count_uses(now) - 1.0 >= REUSE_COUNT_MAX.min(byte_count as f64 / BYTES_PER_REUSE)
     }
 }

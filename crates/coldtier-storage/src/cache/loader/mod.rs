@@ -23,7 +23,7 @@ pub(super) use self::residents::ResidentSet;
 use super::extent_map::get_length;
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, align_range};
-use super::planner::READ_LENGTH_MAX;
+use super::planner::select_chunk_length;
 use super::shared_read::{Fill, ReadKind};
 use super::{CacheMetrics, CachedObject, Tiers};
 use crate::scheduler::Permit;
@@ -286,8 +286,10 @@ impl Load {
 
     /// Skips cached bytes, and returns the longest read that may follow.
     fn find_next_chunk(&mut self) -> Option<Range<u64>> {
+        let scheduler = self.target.tiers.storage.get_scheduler();
+        let max_length = select_chunk_length(scheduler.is_throttled(&self.target.object.key));
         loop {
-            let chunk = truncate_chunk(self.remaining.front()?.clone(), READ_LENGTH_MAX);
+            let chunk = truncate_chunk(self.remaining.front()?.clone(), max_length);
             let CachedObject { tiers, object } = &self.target;
             let (unread, _) = object.pending_reads.lock().join_reads(slice::from_ref(&chunk), ..);
             let mut missing = self.target.find_missing(&unread);
