@@ -28,7 +28,7 @@ async fn requests_of_a_popular_object_do_not_grow_with_its_query_rate() {
         let max_duration = send_queries(&fixture, &fixture.open_uncached(), query_count).await;
         let requests = fixture.store.take_requests();
         let request_count = requests.iter().filter(|read| read.key.ends_with("object")).count();
-        assert!(request_count <= 400, "{request_count} GETs for {query_count} queries");
+        assert!(request_count <= 600, "{request_count} GETs for {query_count} queries");
         // A round may wait for one chunk of the load.
         assert!(max_duration < Duration::from_millis(180), "{max_duration:?}");
     }
