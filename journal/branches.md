@@ -66,3 +66,6 @@ load average of 85 to 490 on 32 cores, so the rows that compute are upper bounds
 | Drop the old column | 97 ms | 97 ms | 217 ms |
 | Recall@10 of the new column, 20 queries | 1.00 | 0.99 | 0.95 |
 | [Purge](erasure.md) of one deleted row | 1.2 s | 24 s | 13 s |
+
+A second run of 50,000 rows, on a later build at a load average near 100, took 255 ms for a branch (at most 266), 9.6 s for the load, 23 s for the patches and 4.2 s for the purge.
+12,000 seeds of the simulation passed on that build.
