@@ -42,6 +42,8 @@ Without the vector index, the one-thread build took 0.9 s, so clustering and qua
 
 ## Finding a row
 
+Format version 2 changes this choice and the postings: see [keyword-layout.md](keyword-layout.md).
+
 | Option | Cost | Verdict |
 |---|---|---|
 | An offset per row in the data, read in round 2 | one more range in every query, and every plan must remember it | the first plan; *calculated* |
