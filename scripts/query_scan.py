@@ -45,7 +45,7 @@ def compile_predicate(name: str, operand: Any, options: Json) -> Callable[[Any],
         source = fnmatch.translate(operand.replace("**/", "*"))
         return re.compile(source, re.IGNORECASE if name == "IGlob" else 0).match
     if name == "Regex":
-        return re.compile(operand).search
+        return functools.cache(re.compile(operand).search)
     if name in ("ContainsAllTokens", "ContainsAnyToken"):
         tokens = [f" {token} " for token in tokenize_code(operand).split()]
         if options.get("last_as_prefix"):

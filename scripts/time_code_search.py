@@ -21,10 +21,6 @@ import numpy as np
 from query_scan import Json
 from time_operators import build_argument_parser, measure_namespace, print_table
 
-SCHEMA = {
-    "vector": {"type": "[768]f16", "ann": True},
-    "file_hash": {"type": "string", "filterable": False},
-}
 PATTERNS = [
     "spawn_blocking",
     "(?i)deadlock",
@@ -40,13 +36,15 @@ PATTERNS = [
 PHRASES = ["pub fn", "is not a", "self self", "let mut buf"]
 
 
-def create_rows(corpus: Path, row_count: int) -> list[Json]:
+def read_corpus(directory: Path) -> tuple[list[Json], np.ndarray]:
+    chunks = list(map(json.loads, (directory / "chunks.jsonl").read_bytes().splitlines()))
+    if (directory / "vectors.npy").exists():
+        return chunks, np.load(directory / "vectors.npy")
+    return chunks, np.random.default_rng(0).standard_normal((len(chunks), 768), dtype=np.float32)
+
+
+def create_rows(chunks: list[Json], vectors: np.ndarray, row_count: int) -> list[Json]:
     """Returns rows like those of examples/code-search."""
-    chunks = list(map(json.loads, (corpus / "chunks.jsonl").read_bytes().splitlines()))
-    if (corpus / "vectors.npy").exists():
-        vectors = np.load(corpus / "vectors.npy")
-    else:
-        vectors = np.random.default_rng(0).standard_normal((len(chunks), 768), dtype=np.float32)
     encoded_vectors = [base64.b64encode(vector.tobytes()).decode() for vector in vectors]
     rows: list[Json] = []
     for index in range(row_count):
@@ -120,16 +118,22 @@ def measure_ripgrep(executable: str, rows: list[Json], labels: list[str]) -> lis
 def main() -> None:
     parser = build_argument_parser(__doc__, [50_000])
     parser.add_argument("--corpus", type=Path, required=True)
+    parser.add_argument("--dimensions", type=int, default=768, help="truncates the vectors")
     parser.add_argument("--ripgrep", help="path of an rg executable")
     parser.add_argument("--no-patterns", action="store_true", help="declare only full_text_search")
     arguments = parser.parse_args()
 
     has_patterns = not arguments.no_patterns
     text = {"type": "string", "full_text_search": {"tokenizer": "code"}}
-    schema = SCHEMA | {"text": text | {"regex": has_patterns, "glob": has_patterns}}
+    schema = {
+        "vector": {"type": f"[{arguments.dimensions}]f16", "ann": True},
+        "file_hash": {"type": "string", "filterable": False},
+        "text": text | {"regex": has_patterns, "glob": has_patterns},
+    }
+    chunks, vectors = read_corpus(arguments.corpus)
     for row_count in arguments.rows:
         name = f"bench-{'patterns' if has_patterns else 'phrases'}-{row_count}"
-        rows = create_rows(arguments.corpus, row_count)
+        rows = create_rows(chunks, vectors[:, : arguments.dimensions], row_count)
         queries = list_queries(rows[row_count // 2], has_patterns)
         columns = measure_namespace(arguments, name, schema, rows, queries)
         if arguments.ripgrep:

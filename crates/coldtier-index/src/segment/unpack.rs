@@ -2,6 +2,7 @@
 
 use super::encoding::PackedArray;
 
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
 impl PackedArray {
     /// Writes the low 32 bits of the element at each of `indexes`.
     pub(super) fn gather_elements(&self, indexes: &[u32], output: &mut [u32]) {

@@ -7,6 +7,8 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 mod portable;
 #[cfg(test)]
 mod tests;
@@ -65,6 +67,8 @@ enum InstructionSet {
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
 }
 
 /// The kernels of an instruction set that this processor supports.
@@ -82,6 +86,9 @@ macro_rules! dispatch {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `Simd::list_supported` detected the module's target features.
             InstructionSet::Avx512 => unsafe { avx512::$function($($argument),*) },
+            #[cfg(target_arch = "aarch64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Neon => unsafe { neon::$function($($argument),*) },
         }
     };
 }
@@ -100,6 +107,8 @@ impl Simd {
             avx512::is_supported().then_some(InstructionSet::Avx512),
             #[cfg(target_arch = "x86_64")]
             avx2::is_supported().then_some(InstructionSet::Avx2),
+            #[cfg(target_arch = "aarch64")]
+            neon::is_supported().then_some(InstructionSet::Neon),
             Some(InstructionSet::Portable),
         ];
         instruction_sets.into_iter().flatten().map(Self).collect()
@@ -173,7 +182,7 @@ impl Simd {
 
 /// Returns `compute_term` of the `LENGTH` lanes from `start` on. The compiler vectorizes this, but
 /// keeps an array of partial sums in memory, so the kernels accumulate with intrinsics.
-#[cfg(target_arch = "x86_64")]
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 #[inline(always)]
 fn compute_terms<const LENGTH: usize, T: Copy>(
     (left, right): (&[f32; LANE_COUNT], &[T; LANE_COUNT]),
@@ -217,7 +226,18 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
         // SAFETY: SSE is part of x86-64, and the address is inside `bytes`.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
     }
-    #[cfg(not(target_arch = "x86_64"))]
+    #[cfg(target_arch = "aarch64")]
+    for line in bytes.chunks(64) {
+        // SAFETY: a prefetch has no effect that a program can observe.
+        unsafe {
+            std::arch::asm!(
+                "prfm pldl1keep, [{}]",
+                in(reg) line.as_ptr(),
+                options(readonly, nostack, preserves_flags),
+            );
+        }
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     let _ = bytes;
 }
 
