@@ -14,8 +14,11 @@ use crate::segment::{LiveSegment, RowSection, Segment};
 /// The cost of reading one row by itself, in bytes of a scan.
 const ROW_READ_COST: u64 = 100_000;
 
-/// Up to this many rows are always read whole, which saves the results a round of their own.
-const WHOLE_ROW_COUNT_MIN: u64 = 48;
+/// Candidates that take up to this many requests are always read whole.
+const WHOLE_ROW_REQUEST_COUNT_MIN: u64 = 48;
+
+/// This many consecutive rows share a request. Similar texts are in one cluster, so they are close.
+const ROWS_PER_REQUEST: u32 = 16;
 
 /// A scan of more bytes takes so many rounds that one more attempt to avoid it is cheap.
 const LONG_SCAN_SIZE: u64 = 128 << 20;
@@ -37,8 +40,8 @@ struct UndecidedRows<'a> {
     segment: &'a Segment,
     rows: RowSet,
     check: Check,
-    /// The section of [`Self::open_scan`] is read whole, so further attempts need no round.
-    is_scan_requested: bool,
+    /// A few candidates may be read whole, which saves the results a round of their own.
+    allows_whole_rows: bool,
 }
 
 impl<'a> Candidates<'a> {
@@ -64,6 +67,12 @@ impl<'a> Candidates<'a> {
         let segments = context.join_segments(|live| read_segment(&filter, reader, live));
         let (rows, undecided) = segments.await?.into_iter().unzip();
         Ok(Self { reader, rows, undecided })
+    }
+
+    /// Declares that the caller will not read the rows of the matches.
+    pub(super) fn without_whole_rows(mut self) -> Self {
+        self.undecided.iter_mut().flatten().for_each(|rows| rows.allows_whole_rows = false);
+        self
     }
 
     /// Returns the matching rows of each segment.
@@ -112,12 +121,14 @@ impl<'a> Candidates<'a> {
         if scan_size > LONG_SCAN_SIZE.min(2 * depth as u64 * ROW_READ_COST) {
             return self.count_undecided_rows() > 4 * depth;
         }
-        if !self.iter_undecided().all(|rows| rows.open_scan().fits_one_round()) {
+        if !self.iter_undecided().all(|rows| rows.open_scan().fits_one_round())
+            || self.iter_undecided().all(|rows| rows.prefers_whole_rows(&rows.rows.list_rows()))
+        {
             return false;
         }
         for undecided in self.undecided.iter_mut().flatten() {
             undecided.open_scan().request_all(self.reader);
-            undecided.is_scan_requested = true;
+            undecided.allows_whole_rows = false;
         }
         true
     }
@@ -160,7 +171,7 @@ async fn read_segment<'a>(
         IndexResult::Bounded(Bounds { subset, superset, check }) => {
             let candidates = superset.without_deleted_rows(live);
             let rows = candidates.clone().into_difference(&subset);
-            (candidates, Some(UndecidedRows { segment, rows, check, is_scan_requested: false }))
+            (candidates, Some(UndecidedRows { segment, rows, check, allows_whole_rows: true }))
         }
     })
 }
@@ -172,6 +183,14 @@ impl<'a> UndecidedRows<'a> {
         copy.unwrap_or(self.segment.open_rows())
     }
 
+    /// Reports whether the whole rows of the ascending `ordinals` cost much less than a scan.
+    fn prefers_whole_rows(&self, ordinals: &[u32]) -> bool {
+        let requests = ordinals.chunk_by(|a, b| a / ROWS_PER_REQUEST == b / ROWS_PER_REQUEST);
+        let request_count_max = self.open_scan().get_size() / ROW_READ_COST / 2;
+        self.allows_whole_rows
+            && requests.count() as u64 <= request_count_max.max(WHOLE_ROW_REQUEST_COUNT_MIN)
+    }
+
     /// Decides `ordinals`, and removes from `candidates` those that fail the check.
     async fn remove_mismatches(
         &mut self,
@@ -180,11 +199,11 @@ impl<'a> UndecidedRows<'a> {
         candidates: &mut RowSet,
     ) -> Result<()> {
         ordinals.sort_unstable();
-        let mut section = self.open_scan();
-        let whole_row_count_max = WHOLE_ROW_COUNT_MIN.max(section.get_size() / ROW_READ_COST / 2);
-        if !self.is_scan_requested && ordinals.len() as u64 <= whole_row_count_max {
-            section = self.segment.open_rows();
-        }
+        let section = if self.prefers_whole_rows(&ordinals) {
+            self.segment.open_rows()
+        } else {
+            self.open_scan()
+        };
         for ordinals in section.split_scan(&ordinals) {
             let rows = &section.read_rows(reader, ordinals).await?;
             let mut batch_rows = RowSet::create_empty(candidates.get_capacity());

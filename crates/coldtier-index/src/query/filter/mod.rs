@@ -31,7 +31,7 @@ pub(super) async fn read_matches(
     context: Context<'_>,
     filter: Option<&Filter>,
 ) -> Result<Vec<RowSet>> {
-    Candidates::read(context, filter).await?.into_matches().await
+    Candidates::read(context, filter).await?.without_whole_rows().into_matches().await
 }
 
 /// A [`Filter`] with resolved attributes, compiled patterns and tokenized operands.
