@@ -49,10 +49,20 @@ impl Shell {
         String::from_utf8(output.stderr).unwrap()
     }
 
+    fn import_revision(&self, row_count: u64, attribute: &str) {
+        let lines = (0..row_count).map(|id| format!("{}\n", create_row(id, attribute)));
+        self.write_file("rows.jsonl", String::from_iter(lines));
+        self.get_output("import busy rows.jsonl");
+    }
+
     fn export_rows(&self, namespace: &str) -> Vec<Value> {
         let text = self.get_output(&format!("export {namespace}"));
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
+}
+
+fn create_row(id: u64, attribute: &str) -> Value {
+    json!({"id": id, attribute: "x".repeat(200)})
 }
 
 #[track_caller]
@@ -130,23 +140,38 @@ async fn an_empty_namespace_survives_export_and_import() {
 async fn an_export_has_one_snapshot_while_rows_and_schema_change() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
-    let create_row = |id, attribute: &str| json!({"id": id, attribute: "x".repeat(200)});
-    let import_rows = |row_count, attribute| {
-        let lines = (0..row_count).map(|id| format!("{}\n", create_row(id, attribute)));
-        shell.write_file("rows.jsonl", String::from_iter(lines));
-        shell.get_output("import busy rows.jsonl");
-    };
-    import_rows(5000, "first");
+    shell.import_revision(5000, "first");
 
     // The first page exceeds the pipe's buffer, so the export blocks before its second query.
     let mut export = shell.build_command("export busy").stdout(Stdio::piped()).spawn().unwrap();
     let mut output = BufReader::new(export.stdout.take().unwrap());
     output.fill_buf().unwrap();
-    import_rows(6000, "second");
+    shell.import_revision(6000, "second");
 
     let rows = output.lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
     assert!(rows.eq((0..5000).map(|id| create_row(id, "first"))));
     assert!(export.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_export_to_a_file_restarts_when_its_pin_ends() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    shell.import_revision(5000, "first");
+    // With a FIFO as its partial file, the export blocks after its first page.
+    let path = shell.0.get_data_directory().join("busy.jsonl.partial");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut export = shell.build_command("export busy busy.jsonl").spawn().unwrap();
+    let mut first_attempt = BufReader::new(std::fs::File::open(&path).unwrap());
+    first_attempt.fill_buf().unwrap();
+    std::fs::remove_file(&path).unwrap();
+    create_client(&shell.0).delete_namespace("busy").await.unwrap();
+    shell.import_revision(1, "second");
+
+    assert_eq!(first_attempt.lines().count(), 2000);
+    assert!(export.wait().unwrap().success());
+    let content = std::fs::read(path.with_extension("")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&content).unwrap(), create_row(0, "second"));
 }
 
 #[tokio::test]

@@ -57,7 +57,7 @@ pub(super) struct Namespace {
     pub(super) documents: Vec<Document>,
     /// The version of further segments.
     pub(super) version: FormatVersion,
-    objects: BTreeMap<SegmentName, Bytes>,
+    pub(super) objects: BTreeMap<SegmentName, Bytes>,
 }
 
 impl Namespace {

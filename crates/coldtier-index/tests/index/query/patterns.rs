@@ -201,3 +201,23 @@ fn patterns_read_few_rows_of_a_large_segment() {
     assert_reads(create_count(Filter::And(vec![create_regex(r"\d{6}"), few_rows])), 0.03);
     assert_reads(create_count(create_regex(r"\d{6}")), 0.2);
 }
+
+#[test]
+fn corrupt_data_gives_an_error_or_a_result() {
+    let Namespace { snapshot, objects, version, .. } = &NAMESPACES[1];
+    let is_corrupt = |&seed: &u64| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut objects = objects.clone();
+        for object in objects.values_mut() {
+            let mut bytes = object.to_vec();
+            (0..100).for_each(|_| *bytes.choose_mut(random).unwrap() = random.random());
+            *object = bytes.into();
+        }
+        let (snapshot, documents) = (snapshot.clone(), Vec::new());
+        let namespace = Namespace { snapshot, documents, objects, version: *version };
+        let request =
+            QueryRequest { queries: vec![create_count(generate_filter(random, 1))], fusion: None };
+        matches!(namespace.run_request(&request).0, Err(IndexError::Corrupt(_)))
+    };
+    assert!((0..200).filter(is_corrupt).count() > 0);
+}
