@@ -251,3 +251,66 @@ No check of the simulation or of the history checker is weaker. These assertions
 A review of the changes to membership, routing, uploads, compaction and BM25 from `24c5207` to `b2afb86` found nothing that loses data or gives a wrong or stale answer.
 Page checksums no longer include the object's length, but every GET now compares that length. The SIMD string escaping equaled `serde_json` on 60,320 inputs
 that adjoined unreadable pages.
+
+## Conditional writes, schema changes, clones and deletions
+
+The write log cannot order these. A deletion removes it, a clone replaces it, and a lost compare-and-set must change nothing.
+
+| Option | Verdict |
+|---|---|
+| Read the log back before each deletion | Not built: it excludes the races with a deletion, which are the point |
+| One sequential client for each namespace | Not built: no compare-and-set is ever contended |
+| Search a namespace's whole history for an order | Not built: unknown writes accumulate during an outage |
+| Search short rounds of two clients. After a failed write, the round ends with an acknowledged one, which excludes a late commit | Chosen |
+
+A round has at most 4 calls of 3 attempts, and its reads leave one possible state, so rounds are independent. The search tries the orders
+with the fewest unknown outcomes first. Two details follow the API and not a plain register. A clone is two steps, since it reads its source
+before it commits. And reads come only at the end of a round, since a write with an unknown outcome may be seen by one query and not by the next.
+
+These runs used one shared machine, development builds and nodes of 2 threads:
+
+| Nodes | Faults | Checked operations | Clones, deletions, conditional writes | Violations |
+|---|--:|--:|---|--:|
+| 3 of release 0.1.0, a release build | 32 | 16,976 | 257, 453, 880 | **5**, in 4 of 8 groups |
+| 3, shortly before `94b9b85` | 13 | 17,933 | 184, 314, 576 | 0 |
+| The same, 16 groups | 84 | 44,659 | 819, 1,359, 2,459 | 0 |
+| 5 of `43cb921`, overloaded | 87 | 693,219 | 113, 214, 411 | 0 |
+| 4, upgraded from 0.1.0 to `4423109` | 43 | 35,427 | 360, 649, 1,129 | 0 |
+| 3 of `4423109`, 24 groups, 32 MiB of memory cache | 53 | 67,290 | 993, 1,753, 3,268 | 0 |
+
+The first row shows that the check finds real faults. One SDK retry reported a winning compare-and-set as lost, and three keyed writes got
+`unavailable` after an attempt that had applied. Both faults were known and are fixed. A run with `--upgrade-from` can still meet them on the old nodes.
+
+**The overloaded run failed its other criterion:** 33% of the corpus writes succeeded after the faults, and 100% before. It sent 4,000 events/s, about 5% of
+its queries already got a 429 in the first 10 s, and the machine's load average rose from 57 to 195 on 32 cores. Acknowledged recorded writes ended at
+about 130 a second, against about 170 early on. So this run cannot tell a shortage of CPU from a failure to recover, and it was not repeated at that rate.
+Checking its record of 1.96M lines took 125 CPU seconds, 43 s on 8 threads and 0.9 GiB.
+
+## Code changes since release 0.1.0, reviewed
+
+Reading the commit path, branches, collection, pins, erasure, the routing map, eviction and the version gate found nothing that loses an acknowledged write or gives a wrong row.
+
+| Finding | Outcome |
+|---|---|
+| A head update dropped the deletion times of known segments. A replica that became the owner then restarted their erasure deadline | Fixed |
+| A pin on a branch renewed its garbage after 5/4 of the grace period, so the source's collector could delete it and fail an export | Fixed |
+| In format version 1, the erasure deadline counts from the last write | Documented |
+| A purge of a branch neither counts the shared objects that others retain nor erases their cached blocks | Documented: also purge the source |
+| Wrong guess: added and dropped vector columns are not gated by version, so 0.1.0 might misread them | After a rollback, it returned the same ids as the new build, also after a patch |
+
+## Test changes from release 0.1.0 to `2e849fb`, reviewed
+
+| Test | Change | Verdict |
+|---|---|---|
+| Postings, round trips and the query reference | Built only format version 2 | Weaker; restored to both versions |
+| `token_sequence_adds_one_round` | A rarer sequence. The original one takes 3 rounds instead of 2 | Exact again; the product takes more rounds |
+| `first_queries_are_correct_and_within_their_storage_budget` | At 20,000 rows, 22 GETs (hybrid 28) instead of 16 (24), and 5 MB instead of 10 | Weaker on requests, stricter on bytes |
+| `many_segments_share_their_candidates` | Under half of separate searches, instead of under 100 rows | Weaker |
+| `slow_reads_are_hedged_within_a_budget` | 42 hedges instead of 20 | Weaker |
+| `record_in_use_survives_passes_of_the_ring` | Deleted | No equal replacement |
+| `queries_of_a_hot_object_share_large_reads` | Its successor allowed 171 GETs and 100 ms, and then 600 GETs and 180 ms | Weaker |
+| `limit_serves_answered_queries_and_every_lease`, new | Lost its bound of 1 s on a refusal | Weaker |
+| `overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant`, new | A third of the refusals are immediate, instead of the last within 101 ms | Weaker on the slowest; the bound of 1 s remains |
+| `filters_on_ordering_attributes_read_few_codes_in_one_round`, new | One share of 1.5 instead of 1.2 | Weaker |
+| Tests of split reads, first-query priority, prefetch and the copy size limit | Deleted or replaced with their mechanisms | Accepted |
+| `reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused` | 550 ms instead of 1,500 | Stricter |
