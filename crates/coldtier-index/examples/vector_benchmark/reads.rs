@@ -5,12 +5,12 @@ use coldtier_index::plan::Round;
 const PAGE_LENGTH: u64 = 4096;
 const REQUEST_LENGTH_MAX: u64 = 1_350_000;
 const REQUEST_COST: u64 = 100_000;
-const ROUND_REQUEST_COUNT: u64 = 16;
+const ROUND_REQUEST_COUNT: u64 = 24;
 
 /// Returns the number of requests of `round`, and their bytes. Requests cost more if they are many.
 pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
     let length: u64 = round.values().flatten().map(|range| range.end - range.start).sum();
-    let length_max = (length / ROUND_REQUEST_COUNT).clamp(REQUEST_LENGTH_MAX, 8 << 20);
+    let length_max = (length / ROUND_REQUEST_COUNT * 3 / 2).clamp(REQUEST_LENGTH_MAX, 8 << 20);
     let plan_reads = |factor| merge_ranges(round, factor * REQUEST_COST, length_max);
     let is_enough = |&factor: &u64| plan_reads(factor).0 <= factor * ROUND_REQUEST_COUNT;
     plan_reads([1, 2, 4].into_iter().find(is_enough).unwrap_or(8))

@@ -163,7 +163,7 @@ impl<'a> Directory<'a> {
 
     /// Returns the tables with which the codes of centroids and rows are scored for a rotated `query`.
     pub(super) fn create_tables(&self, query: &[f32]) -> LookupTables {
-        LookupTables::new(&project_vector(self.projection, query))
+        LookupTables::new(&project_vector(self.projection, self.size, query))
     }
 
     fn get_boundary(&self, cluster_index: u32) -> [u32; 2] {

@@ -52,6 +52,7 @@ pub(super) struct Header {
 /// What version 2 adds to a header. Version 1 implies the defaults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HeaderExtensions {
+    pub(super) has_packed_axes: bool,
     pub(super) replica_block_count: u32,
     /// The temperature of the neighbor model for a search that finds rows by their replicas too.
     pub(super) replica_temperature: Option<f32>,
@@ -111,7 +112,7 @@ impl VectorIndex {
         if !(1..=usize::from(u16::MAX)).contains(&dimension_count) {
             return Err(format!("dimension count {dimension_count} is out of range"));
         }
-        let CodeSize { dimension_count: bit_count_max, bit_count } = self.get_code_size();
+        let CodeSize { dimension_count: bit_count_max, bit_count, .. } = self.get_code_size();
         if !(64..=bit_count_max).contains(&bit_count) || !bit_count.is_multiple_of(64) {
             return Err(format!("codes of {dimension_count} dimensions have {bit_count} bits"));
         }
@@ -138,7 +139,11 @@ impl VectorIndex {
     pub(super) fn get_code_size(&self) -> CodeSize {
         let dimension_count =
             get_padded_dimension_count(self.header.vector_type.dimension_count as usize);
-        CodeSize { dimension_count, bit_count: self.header.bit_count as usize }
+        CodeSize {
+            dimension_count,
+            bit_count: self.header.bit_count as usize,
+            has_packed_axes: self.header.extensions.has_packed_axes,
+        }
     }
 
     fn get_directory_length(&self) -> usize {

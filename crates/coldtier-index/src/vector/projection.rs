@@ -4,38 +4,80 @@
 //! `<q, A s> = <A' q, s>`: a scan needs only the tables of the projected query.
 //!
 //! ```text
-//! projection = (step: f32, axis: i8 * dimension_count) * bit_count
+//! projection = (step: f32, axis) * bit_count
 //! ```
+//!
+//! An axis has an `i8` for each dimension. If it is *packed*, byte `i` has element `i` in its low half
+//! and element `i + dimension_count / 2` in its high half, each plus 7.5.
 
 use std::borrow::Cow;
 
 use super::simd::Simd;
+
+/// The mean of the codes of a packed element.
+const PACKED_OFFSET: f32 = 7.5;
+
+/// The step of 16 levels that has the least error for a normal variable, in standard deviations.
+const PACKED_STEP: f32 = 0.335;
 
 /// The lengths of a column's rotated vectors and codes. Both are multiples of 64.
 #[derive(Clone, Copy)]
 pub(super) struct CodeSize {
     pub(super) dimension_count: usize,
     pub(super) bit_count: usize,
+    pub(super) has_packed_axes: bool,
 }
 
 impl CodeSize {
+    fn get_axis_length(self) -> usize {
+        4 + if self.has_packed_axes { self.dimension_count / 2 } else { self.dimension_count }
+    }
+
     /// Returns the number of bytes of the projection, which is 0 if a bit is a dimension.
     pub(super) fn get_projection_length(self) -> usize {
         let is_projected = self.bit_count < self.dimension_count;
-        if is_projected { self.bit_count * (4 + self.dimension_count) } else { 0 }
+        if is_projected { self.bit_count * self.get_axis_length() } else { 0 }
     }
 }
 
 /// Returns the products of the rotated `vector` and the axes of `projection`. If that is empty, the
 /// axes are the coordinate axes.
-pub(super) fn project_vector<'a>(projection: &[u8], vector: &'a [f32]) -> Cow<'a, [f32]> {
+pub(super) fn project_vector<'a>(
+    projection: &[u8],
+    size: CodeSize,
+    vector: &'a [f32],
+) -> Cow<'a, [f32]> {
     if projection.is_empty() {
         return vector.into();
     }
     let simd = Simd::detect();
+    let (low, high) = vector.split_at(vector.len() / 2);
+    let offset = PACKED_OFFSET * simd.sum_terms(vector, vector, |x, _| x);
     let multiply_axis = |axis: &[u8]| {
-        let multiply = |x: f32, element: u8| x * f32::from(element.cast_signed());
-        f32::from_le_bytes(axis.as_chunks().0[0]) * simd.sum_terms(vector, &axis[4..], multiply)
+        let elements = &axis[4..];
+        let product = if size.has_packed_axes {
+            simd.sum_terms(low, elements, |x, byte| x * f32::from(byte & 15))
+                + simd.sum_terms(high, elements, |x, byte| x * f32::from(byte >> 4))
+                - offset
+        } else {
+            simd.sum_terms(vector, elements, |x, byte| x * f32::from(byte.cast_signed()))
+        };
+        f32::from_le_bytes(axis.as_chunks().0[0]) * product
     };
-    projection.chunks_exact(4 + vector.len()).map(multiply_axis).collect()
+    projection.chunks_exact(size.get_axis_length()).map(multiply_axis).collect()
+}
+
+/// Returns the packed form of `axis`, and rounds `axis` to it.
+pub(super) fn pack_axis(axis: &mut [f32]) -> Vec<u8> {
+    let variance = Simd::detect().compute_dot_product(axis, axis) / axis.len() as f32;
+    let step = (PACKED_STEP * variance.sqrt()).max(1e-30);
+    let round_element = |element: &mut f32| {
+        let code = (*element / step + PACKED_OFFSET).round().clamp(0.0, 15.0);
+        *element = step * (code - PACKED_OFFSET);
+        code as u8
+    };
+    let (low, high) = axis.split_at_mut(axis.len() / 2);
+    let bytes =
+        low.iter_mut().zip(high).map(|(low, high)| round_element(low) | round_element(high) << 4);
+    step.to_le_bytes().into_iter().chain(bytes).collect()
 }

@@ -51,6 +51,11 @@ pub(super) fn cluster_vectors(
     Ok(clusters)
 }
 
+/// Returns the number of vectors that are clustered in memory together.
+pub(super) fn get_partition_size_max(loader: &VectorLoader<'_>) -> usize {
+    PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count)
+}
+
 struct Splitter<'a> {
     loader: &'a VectorLoader<'a>,
     cluster_size: usize,
@@ -66,7 +71,7 @@ impl Splitter<'_> {
     ) -> Result<()> {
         let loader = self.loader;
         let center = loader.compute_center(indexes)?;
-        let size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
+        let size_max = get_partition_size_max(loader);
         if indexes.len() <= size_max {
             for mut cluster in self.cluster_points(&loader.load_points(indexes, &center)?) {
                 cluster.sort_unstable();

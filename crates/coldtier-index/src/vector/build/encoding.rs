@@ -4,6 +4,7 @@ use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
 use super::subspace::SubspaceEncoder;
 use crate::model::Result;
+use crate::segment::FormatVersion;
 use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::encode_cluster;
@@ -25,6 +26,13 @@ const SHAPED_DIMENSION_COUNT_MAX: usize = 1536;
 /// of a cold query's bytes, and the directory, which holds the projection, has left the root.
 const PROJECTED_CODES_LENGTH_MIN: usize = if cfg!(test) { 512 << 10 } else { 32 << 20 };
 
+/// A packed projection stays in the root. It repays its bytes where the codes are this many times the
+/// square of the dimension count: from 120,000 rows of 768 dimensions.
+const PACKED_PROJECTION_FACTOR: usize = if cfg!(test) { 8 } else { 20 };
+
+/// With fewer dimensions, a shorter code costs more rerank rows than it saves bytes.
+const PROJECTED_DIMENSION_COUNT_MIN: usize = if cfg!(test) { 0 } else { 768 };
+
 enum Quantizer {
     Signs,
     Shaped(NoiseShaper),
@@ -44,23 +52,34 @@ impl Encoder {
         loader: &VectorLoader<'_>,
         indexes: &[u32],
         center: &[f32],
+        version: FormatVersion,
     ) -> Result<Self> {
         let dimension_count = loader.bit_count;
         let (mut projection, mut bit_count) = (Vec::new(), dimension_count);
+        let codes_length = indexes.len() * dimension_count / 8;
+        let has_packed_axes = version >= FormatVersion::V2;
+        let projected_length_min = match has_packed_axes {
+            true => PACKED_PROJECTION_FACTOR * dimension_count * dimension_count,
+            false => PROJECTED_CODES_LENGTH_MIN,
+        };
         let quantizer = if indexes.len() < resolve_threshold(SHAPED_VECTOR_COUNT_MIN)
             || dimension_count > SHAPED_DIMENSION_COUNT_MAX
         {
             Quantizer::Signs
-        } else if indexes.len() * dimension_count / 8
-            >= resolve_threshold(PROJECTED_CODES_LENGTH_MIN)
-            && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center)?
+        } else if codes_length >= resolve_threshold(projected_length_min)
+            && dimension_count >= resolve_threshold(PROJECTED_DIMENSION_COUNT_MIN)
+            && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center, has_packed_axes)?
         {
             (projection, bit_count) = (encoder.encode_projection(), encoder.bit_count);
             Quantizer::Projected(encoder)
         } else {
             Quantizer::Shaped(NoiseShaper::train(loader, indexes, center)?)
         };
-        Ok(Self { quantizer, projection, size: CodeSize { dimension_count, bit_count } })
+        Ok(Self {
+            quantizer,
+            projection,
+            size: CodeSize { dimension_count, bit_count, has_packed_axes },
+        })
     }
 
     /// Returns the code of each of the consecutive `residuals`, or `None` for its own signs.
@@ -117,7 +136,7 @@ pub(super) fn encode_vectors(
         .chunks_exact_mut(dimension_count)
         .for_each(|vector| add_scaled(vector, -1.0, &centroid));
     let codes = encoder.encode_residuals(vectors);
-    let projected_centroid = project_vector(&encoder.projection, &centroid);
+    let projected_centroid = project_vector(&encoder.projection, encoder.size, &centroid);
     let mut blocks = BlockWriter::default();
     let (mut variance, mut error) = (0.0, None);
     let mut rows = vectors.chunks_exact(dimension_count).zip(codes);

@@ -86,7 +86,12 @@ impl Centroids {
     }
 
     /// Returns, for each point of `indexes`, the nearest of the centroids `labels`, which is not empty.
-    fn find_nearest(&self, points: &Points, indexes: &[u32], labels: &[u32]) -> Vec<u32> {
+    pub(super) fn find_nearest(
+        &self,
+        points: &Points,
+        indexes: &[u32],
+        labels: &[u32],
+    ) -> Vec<u32> {
         let penalties = labels.iter().map(|&label| self.penalties[label as usize]);
         let mut nearest = Vec::with_capacity(indexes.len());
         PointMatrix::new(&self.points, labels).with_penalties(penalties).visit_distances(
@@ -199,20 +204,28 @@ pub(super) fn refine_clusters(
             centroids.find_nearest(points, &clusters[label as usize], &neighbors)
         });
 
-        let mut sizes: Vec<usize> = clusters.iter().map(Vec::len).collect();
-        let mut refined = vec![Vec::new(); clusters.len()];
-        for (label, (cluster, targets)) in clusters.iter().zip(targets).enumerate() {
-            for (&index, target) in cluster.iter().zip(targets) {
-                let target =
-                    if sizes[target as usize] < size_max { target as usize } else { label };
-                sizes[label] -= 1;
-                sizes[target] += 1;
-                refined[target].push(index);
-            }
-        }
-        refined.retain(|cluster| !cluster.is_empty());
-        *clusters = refined;
+        *clusters = move_points(clusters, targets, size_max);
     }
+}
+
+/// Returns the non-empty clusters after each point has moved to its target, unless that is full.
+pub(super) fn move_points(
+    clusters: &[Vec<u32>],
+    targets: Vec<Vec<u32>>,
+    size_max: usize,
+) -> Vec<Vec<u32>> {
+    let mut sizes: Vec<usize> = clusters.iter().map(Vec::len).collect();
+    let mut refined = vec![Vec::new(); clusters.len()];
+    for (label, (cluster, targets)) in clusters.iter().zip(targets).enumerate() {
+        for (&index, target) in cluster.iter().zip(targets) {
+            let target = if sizes[target as usize] < size_max { target as usize } else { label };
+            sizes[label] -= 1;
+            sizes[target] += 1;
+            refined[target].push(index);
+        }
+    }
+    refined.retain(|cluster| !cluster.is_empty());
+    refined
 }
 
 /// Moves points that are about as near to another cluster out of a cluster's partial block of

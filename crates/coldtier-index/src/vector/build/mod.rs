@@ -8,6 +8,7 @@ mod loader;
 mod matrix;
 mod ordered_copy;
 mod points;
+mod reassignment;
 mod replicas;
 mod shaping;
 mod subspace;
@@ -34,8 +35,8 @@ use crate::size_threshold::resolve_threshold;
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
 const UNCLUSTERED_COUNT_MAX: usize = 128;
 
-/// The largest directory in a root, which every commit rewrites: 350,000 rows of 768 dimensions.
-const ROOT_DIRECTORY_LENGTH_MAX: usize = 320 << 10;
+/// The largest directory in a root, which every commit rewrites: 380,000 rows of 768 dimensions.
+const ROOT_DIRECTORY_LENGTH_MAX: usize = 448 << 10;
 
 /// The number of clusters that are encoded, in parallel, before they are written.
 const ENCODING_BATCH_LENGTH: usize = 128;
@@ -107,7 +108,11 @@ impl VectorLayout {
         let has_replicas = version >= FormatVersion::V2
             && clustered.len() * loader.bit_count / 8
                 >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN);
-        let clusters = clustering::cluster_vectors(&loader, clustered)?;
+        let is_partitioned = clustered.len() > clustering::get_partition_size_max(&loader);
+        let mut clusters = clustering::cluster_vectors(&loader, clustered)?;
+        if is_partitioned {
+            clusters = reassignment::refine_across_partitions(&loader, clusters)?;
+        }
         let replicas = match has_replicas && clusters.len() > 1 {
             true => replicas::assign_replicas(&loader, &clusters)?,
             false => vec![Vec::new(); clusters.len()],
@@ -178,7 +183,7 @@ impl VectorLayout {
         let clustered = &self.order[..clustered_count as usize];
         let center = loader.compute_center(clustered)?;
         let mut calibrator = Calibrator::new(loader, clustered, &center)?;
-        let encoder = Encoder::train(loader, clustered, &center)?;
+        let encoder = Encoder::train(loader, clustered, &center, self.version)?;
         let (mut directory, mut errors) = (DirectoryWriter::default(), Vec::new());
 
         let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
@@ -223,7 +228,11 @@ impl VectorLayout {
             calibrator.fit_model(&view, &self.cluster_sizes, replica_clusters, loader.parallelism)
         };
         let (depths, neighbor_model) = fit_model(&[]);
-        let mut extensions = HeaderExtensions { replica_block_count, ..Default::default() };
+        let mut extensions = HeaderExtensions {
+            has_packed_axes: encoder.size.has_packed_axes,
+            replica_block_count,
+            ..Default::default()
+        };
         if replica_block_count > 0 {
             let mut replica_clusters = vec![u32::MAX; clustered.len()];
             for (replicas, cluster_index) in self.replicas.iter().zip(0..) {

@@ -3,10 +3,11 @@
 //! A cluster ranks too low for a query in the direction of a point's residual. So the second
 //! residual should be short, and not parallel to the first (Sun et al., "SOAR", NeurIPS 2023).
 
-use super::kmeans::{Centroids, TASK_CLUSTER_COUNT};
+use super::kmeans::Centroids;
 use super::loader::VectorLoader;
 use super::matrix::PointMatrix;
 use super::points::Points;
+use super::reassignment::visit_clusters;
 use crate::model::Result;
 use crate::vector::directory::pack_key;
 use crate::vector::simd::BLOCK_ROW_COUNT;
@@ -16,7 +17,7 @@ const REPLICATED_SHARE: f32 = 0.4;
 
 /// A point's second cluster is among the half of the clusters, and at most this many, that are
 /// nearest to its first.
-const CANDIDATE_COUNT_MAX: usize = 1024;
+const CANDIDATE_COUNT_MAX: usize = 512;
 
 /// A point's best second cluster.
 struct Replica {
@@ -31,28 +32,9 @@ pub(super) fn assign_replicas(
     loader: &VectorLoader<'_>,
     clusters: &[Vec<u32>],
 ) -> Result<Vec<Vec<u32>>> {
-    let center =
-        loader.compute_center(&Vec::from_iter(clusters.iter().map(|members| members[0])))?;
-    let centroids = compute_centroids(loader, clusters, &center)?;
-    let labels = centroids.points.list_indexes();
-    let matrix = PointMatrix::new(&centroids.points, &labels);
     let candidate_count = (clusters.len() / 2).clamp(2, CANDIDATE_COUNT_MAX);
-    let find_replicas = |task: &&[u32]| {
-        let mut replicas = Vec::new();
-        for (&label, mut labels) in
-            task.iter().zip(centroids.find_neighbors(&matrix, task, candidate_count))
-        {
-            labels.sort_unstable_by_key(|&other| (other != label, other));
-            let members = &clusters[label as usize];
-            let points = loader.load_points(members, &center)?;
-            replicas.extend(find_second_clusters(&points, members, &centroids, &labels));
-        }
-        Ok(replicas)
-    };
-    let tasks = Vec::from_iter(labels.chunks(TASK_CLUSTER_COUNT));
-    let parts: Result<Vec<_>> =
-        loader.parallelism.map_items(&tasks, find_replicas).into_iter().collect();
-    let mut replicas: Vec<_> = parts?.into_iter().flatten().collect();
+    let replicas = visit_clusters(loader, clusters, candidate_count, find_second_clusters)?;
+    let mut replicas: Vec<_> = replicas.into_iter().flatten().collect();
     replicas.sort_unstable_by_key(|replica| pack_key(replica.loss_ratio, replica.index));
 
     let selected_count = (REPLICATED_SHARE * replicas.len() as f32) as usize;
@@ -67,22 +49,6 @@ pub(super) fn assign_replicas(
         indexes
     };
     Ok(results.into_iter().map(round_to_blocks).collect())
-}
-
-fn compute_centroids(
-    loader: &VectorLoader<'_>,
-    clusters: &[Vec<u32>],
-    center: &[f32],
-) -> Result<Centroids> {
-    let compute_centroid = |members: &Vec<u32>| {
-        let points = loader.load_points(members, center);
-        points.map(|points| Centroids::compute(&points, &[points.list_indexes()]))
-    };
-    let mut centroids = Centroids::compute(&Points::with_capacity(loader.bit_count, 0), &[]);
-    for centroid in loader.parallelism.map_items(clusters, compute_centroid) {
-        centroids.append(centroid?);
-    }
-    Ok(centroids)
 }
 
 /// `labels` are the cluster of `points`, which are the vectors `indexes`, and then the candidates.

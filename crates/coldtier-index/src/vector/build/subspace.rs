@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use super::loader::{VectorLoader, select_sample};
+use super::loader::{Parallelism, VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
 use super::shaping::{NoiseShaper, compute_covariance, compute_direction_weight};
 use crate::model::Result;
 use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{ShapedCode, compute_sign_magnitude};
+use crate::vector::projection::pack_axis;
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
 use crate::vector::space::add_scaled;
@@ -42,6 +43,8 @@ struct Component {
 pub(super) struct SubspaceEncoder {
     pub(super) bit_count: usize,
     axes: Points,
+    /// Empty unless the axes are stored packed.
+    packed_axes: Vec<u8>,
     /// The rows of the pseudoinverse of `axes`, and then `axes`.
     matrix: PointMatrix,
     shaper: NoiseShaper,
@@ -53,6 +56,7 @@ impl SubspaceEncoder {
         loader: &VectorLoader<'_>,
         indexes: &[u32],
         center: &[f32],
+        has_packed_axes: bool,
     ) -> Result<Option<Self>> {
         let dimension_count = loader.bit_count;
         let bit_count = (2 * dimension_count / 3).next_multiple_of(64);
@@ -60,14 +64,15 @@ impl SubspaceEncoder {
             return Ok(None);
         }
         let covariance = compute_covariance(loader, &select_sample(indexes, SAMPLE_COUNT), center)?;
-        let components = compute_components(&covariance, dimension_count, bit_count * 7 / 8);
+        let components =
+            compute_components(&covariance, dimension_count, bit_count * 7 / 8, loader.parallelism);
         let total_variance: f32 = covariance.iter().step_by(dimension_count + 1).sum();
         let variances = components.iter().map(|component| component.variance - VARIANCE_FLOOR);
         let is_concentrated = variances.sum::<f32>() > RETAINED_VARIANCE_SHARE_MIN * total_variance;
-        Ok(is_concentrated.then(|| Self::new(&components, bit_count)))
+        Ok(is_concentrated.then(|| Self::new(&components, bit_count, has_packed_axes)))
     }
 
-    fn new(components: &[Component], bit_count: usize) -> Self {
+    fn new(components: &[Component], bit_count: usize, has_packed_axes: bool) -> Self {
         // A gain for the strong components lowers the error.
         let compute_squared_gain = |component: &Component| component.variance.sqrt().sqrt();
         let dimension_count = components[0].direction.len();
@@ -75,7 +80,7 @@ impl SubspaceEncoder {
         let scale =
             dimension_count as f32 / components.iter().map(compute_squared_gain).sum::<f32>();
         let compute_gain = |component: &Component| (scale * compute_squared_gain(component)).sqrt();
-        let [inverse, axes] = [-1, 1].map(|exponent| {
+        let [inverse, mut axes] = [-1, 1].map(|exponent| {
             let mut rows = vec![0.0; bit_count * dimension_count];
             for (row, component) in rows.chunks_exact_mut(dimension_count).zip(components) {
                 add_scaled(row, compute_gain(component).powi(exponent), &component.direction);
@@ -92,8 +97,10 @@ impl SubspaceEncoder {
         }
         rotate_columns(&mut weights, bit_count);
         let columns = Points::from_vectors(&[&inverse[..], &axes].concat(), dimension_count);
+        let packed_axes = axes.chunks_exact_mut(dimension_count).filter(|_| has_packed_axes);
         Self {
             bit_count,
+            packed_axes: packed_axes.flat_map(pack_axis).collect(),
             axes: Points::from_vectors(&axes, dimension_count),
             matrix: PointMatrix::new(&columns, &columns.list_indexes()),
             shaper: NoiseShaper::from_weights(weights, bit_count),
@@ -102,6 +109,9 @@ impl SubspaceEncoder {
 
     /// Returns the stored form of the axes.
     pub(super) fn encode_projection(&self) -> Vec<u8> {
+        if !self.packed_axes.is_empty() {
+            return self.packed_axes.clone();
+        }
         let mut bytes = Vec::new();
         for axis in self.axes.iterate_points() {
             bytes.extend(axis.step.to_le_bytes());
@@ -150,25 +160,36 @@ impl SubspaceEncoder {
 }
 
 /// Returns the `count` leading components of `covariance`, by orthogonal iteration.
-fn compute_components(covariance: &[f32], size: usize, count: usize) -> Vec<Component> {
+fn compute_components(
+    covariance: &[f32],
+    size: usize,
+    count: usize,
+    parallelism: Parallelism,
+) -> Vec<Component> {
     let simd = Simd::detect();
     let mut components = Vec::from_iter((0..count).map(|index| Component {
         direction: (0..size).map(|dimension| f32::from(dimension == index)).collect(),
         variance: 0.0,
     }));
-    for index in (0..ITERATION_COUNT).flat_map(|_| 0..count) {
-        let previous = &components[index].direction;
+    let multiply_component = |Component { direction: previous, .. }: &Component| {
         let rows = covariance.chunks_exact(size);
         let mut direction: Vec<_> =
             rows.map(|row| simd.compute_dot_product(row, previous)).collect();
         add_scaled(&mut direction, VARIANCE_FLOOR, previous);
-        for earlier in &components[..index] {
-            let product = simd.compute_dot_product(&direction, &earlier.direction);
-            add_scaled(&mut direction, -product, &earlier.direction);
+        direction
+    };
+    for _ in 0..ITERATION_COUNT {
+        for (index, mut direction) in
+            parallelism.map_items(&components, multiply_component).into_iter().enumerate()
+        {
+            for earlier in &components[..index] {
+                let product = simd.compute_dot_product(&direction, &earlier.direction);
+                add_scaled(&mut direction, -product, &earlier.direction);
+            }
+            let variance = simd.compute_dot_product(&direction, &direction).sqrt();
+            direction.iter_mut().for_each(|element| *element /= variance);
+            components[index] = Component { direction, variance };
         }
-        let variance = simd.compute_dot_product(&direction, &direction).sqrt();
-        direction.iter_mut().for_each(|element| *element /= variance);
-        components[index] = Component { direction, variance };
     }
     components
 }

@@ -43,7 +43,7 @@ const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
 /// beyond the bounds. Fewer equal vectors share a cluster and an estimate.
 const SCATTERED_TIE_COUNT_MIN: usize = 32;
 
-/// That many equal estimates reveal equal vectors before their rows are read. The first pass then
+/// Half as many equal estimates reveal equal vectors before their rows are read. The first pass then
 /// widens their bounds, which completes a tie of up to this many rows without a further round.
 const EQUAL_VECTOR_ERROR_COUNT: f32 = 3.0;
 const PROBED_TIE_COUNT_MAX: usize = 512;
@@ -134,7 +134,7 @@ impl<'a> ApproximateSearch<'a> {
         };
         let mut scan = scan_codes(FIRST_PASS_ERROR_COUNT);
         let candidate_ratio = scan.candidates.len() / neighbor_count;
-        let mut repeated = list_repeated_estimates(&scan.candidates, SCATTERED_TIE_COUNT_MIN);
+        let mut repeated = list_repeated_estimates(&scan.candidates, SCATTERED_TIE_COUNT_MIN / 2);
         let has_equal_vectors = !repeated.is_empty();
         if has_equal_vectors {
             let collector =
@@ -144,7 +144,11 @@ impl<'a> ApproximateSearch<'a> {
         if candidate_ratio >= DENSE_CANDIDATE_RATIO {
             scan = scan_codes(DENSE_ERROR_COUNT);
         }
-        scan.candidates = select_rerank_rows(rows, scan.candidates, neighbor_count);
+        let largest =
+            rows.iter().zip(&probes).max_by_key(|(rows, _)| rows.column.index.get_vector_count());
+        let is_complete =
+            largest.and_then(|(_, probe)| probe.as_ref()).is_some_and(Probe::has_all_matches);
+        scan.candidates = select_rerank_rows(rows, scan.candidates, neighbor_count, is_complete);
         scan.candidates.extend(repeated);
         drop(probes);
         if !may_have_cutoff || has_equal_vectors {

@@ -69,6 +69,10 @@ impl<'a> Probe<'a> {
         Ok(Self { query, source, opposition })
     }
 
+    pub(super) fn has_all_matches(&self) -> bool {
+        matches!(self.source, Source::Copy(_))
+    }
+
     /// Offers the near matches to `collector`, and returns those that have no estimate.
     pub(super) fn scan_codes(
         &self,

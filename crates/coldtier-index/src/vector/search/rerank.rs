@@ -12,6 +12,9 @@ const REQUESTS_PER_NEIGHBOR: f32 = 18.0;
 /// Whatever they cost, the dropped candidates hold at most this expected share of the neighbors.
 const MISSED_SHARE_MAX: f32 = 0.025;
 
+/// The same share where a copy supplied the code of every match.
+const COMPLETE_PROBE_MISSED_SHARE_MAX: f32 = 0.07;
+
 /// The fall of the logarithm of the odds with each standard error.
 const LOGISTIC_SLOPE: f32 = 1.7;
 
@@ -22,6 +25,7 @@ pub(super) fn select_rerank_rows(
     rows: &[MatchingRows<'_>],
     mut candidates: Vec<Candidate>,
     neighbor_count: usize,
+    is_probe_complete: bool,
 ) -> Vec<Candidate> {
     if candidates.len() <= neighbor_count {
         return candidates;
@@ -42,10 +46,12 @@ pub(super) fn select_rerank_rows(
         }
     };
     let request_cost = rows.iter().map(|rows| rows.column.get_request_cost()).fold(0.0, f32::max);
+    let missed_share_max =
+        if is_probe_complete { COMPLETE_PROBE_MISSED_SHARE_MAX } else { MISSED_SHARE_MAX };
     let prices = Prices {
         request_cost,
         bytes_per_weight: REQUESTS_PER_NEIGHBOR * request_cost,
-        dropped_weight_max: MISSED_SHARE_MAX * neighbor_count as f32,
+        dropped_weight_max: missed_share_max * neighbor_count as f32,
     };
     let ranges: Vec<_> = candidates.iter().map(create_range).collect();
     let selection = select_ranges(&ranges, prices);

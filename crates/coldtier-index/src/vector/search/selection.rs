@@ -20,8 +20,15 @@ const NEIGHBORS_WORTH_RATIO: f32 = 4.0;
 const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
 const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
 
+/// Shorter codes are priced at this length a row, since their requests are no cheaper.
+const PRICED_ROW_LENGTH_MIN: f32 = 88.0;
+
 /// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
 const MISSED_SHARE_MAX: f32 = 0.04;
+
+/// The bound does not apply where the neighbors are among this many nearest rows. Their worth then
+/// gives the recall, and the bound would only lengthen the largest reads.
+const UNBOUNDED_RANK_MAX: f32 = 40.0;
 
 /// The same share for matches that are scored without their codes, which is always reached.
 const DIRECT_MISSED_SHARE: f32 = 0.02;
@@ -277,14 +284,17 @@ impl ClusterSelector<'_> {
                 });
             }
         }
-        let length = self.column.index.get_codes_length() as f32;
+        let length = (self.column.index.get_codes_length() as f32)
+            .max(PRICED_ROW_LENGTH_MIN * row_count as f32);
         let worth = NEIGHBORS_WORTH_RATIO
             * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
                 .sqrt();
+        let is_bounded = neighbor_count * row_count as f32 > UNBOUNDED_RANK_MAX * total_count;
+        let missed_share_max = if is_bounded { MISSED_SHARE_MAX } else { 1.0 };
         let prices = Prices {
             request_cost: self.column.get_request_cost(),
             bytes_per_weight: worth / total_weight.max(1.0),
-            dropped_weight_max: MISSED_SHARE_MAX * share_factor * total_weight,
+            dropped_weight_max: missed_share_max * share_factor * total_weight,
         };
         let missed_worth = drop_costly_clusters(&mut clusters, prices) * prices.bytes_per_weight;
         Ok(Selection { clusters, are_rows_cheaper: false, opposition, missed_worth })

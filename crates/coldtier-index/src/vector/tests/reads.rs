@@ -53,13 +53,14 @@ fn many_segments_share_their_candidates() {
     };
     let (shared_count, separate_count) =
         (count_row_reads(&[600; 20]), 20 * count_row_reads(&[600]));
+    assert!(shared_count < 120, "{shared_count} row blocks");
     assert!(2 * shared_count < separate_count, "{shared_count} of {separate_count} rows");
 }
 
 #[test]
 fn large_directory_costs_one_round_beside_the_filter() {
     // The largest dimension count reaches the limits of the root and of a partition soonest.
-    let (row_count, dimension_count) = (17_000, 10_752);
+    let (row_count, dimension_count) = (24_000, 10_752);
     let seeds = generate_uniform(1, row_count, 8);
     let vector_type =
         VectorType { dimension_count, element_type: ElementType::I8, metric: EuclideanSquared };
