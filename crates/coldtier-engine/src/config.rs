@@ -19,6 +19,11 @@ pub struct EngineConfig {
     pub query_timeout: Duration,
     /// The size at which the tail is flushed to an object. A head holds at most twice as much.
     pub tail_bytes: u64,
+    /// Spreads new large segments over throttle partitions and buckets, in stripes of this length: a
+    /// power of two from 4 KiB to 1 GiB. See `journal/striping.md`.
+    pub stripe_bytes: Option<u64>,
+    /// The size from which a segment is striped.
+    pub striped_segment_bytes_min: u64,
     /// The most segment objects in a namespace of up to 50,000 rows; further writes wait for
     /// compaction. The limit grows slowly with the row count.
     pub segment_count_max: usize,
@@ -67,6 +72,8 @@ impl Default for EngineConfig {
             validate_reads: false,
             query_timeout: Duration::from_secs(30),
             tail_bytes: 512 * KIB,
+            stripe_bytes: None,
+            striped_segment_bytes_min: 64 * MIB,
             segment_count_max: 12,
             compaction_concurrency: 2,
             settle_delay: Duration::from_secs(5),

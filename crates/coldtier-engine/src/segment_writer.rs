@@ -124,6 +124,7 @@ impl Engine {
                 DataLocation::Inline(Bytes::copy_from_slice(&data)),
             );
         }
+        let name = name.with_stripe_length(self.select_stripe_length(built.data_length));
         let key = ObjectName::Segment(name).get_key(&namespace.name);
         self.block_cache.upload(&key, UploadSource::Bytes(data), context).await?;
         NewSegment::open(name, built, DataLocation::Object(name))
@@ -138,10 +139,11 @@ impl Engine {
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<NewSegment> {
-        let name = self.create_segment_name(namespace);
+        let estimated_length = builder.estimate_data_length() as u64;
+        let stripe_length = self.select_stripe_length(estimated_length);
+        let name = self.create_segment_name(namespace).with_stripe_length(stripe_length);
         let key = ObjectName::Segment(name).get_key(&namespace.name);
-        let (mut writer, reader) =
-            create_upload_pipe(builder.estimate_data_length() as u64 * LENGTH_MARGIN_FACTOR);
+        let (mut writer, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
         let build = move || {
             let built = builder.finish(&mut writer)?;
             writer.finish()?;
@@ -154,6 +156,13 @@ impl Engine {
             (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
             (_, Err(error)) => Err(error.into()),
         }
+    }
+
+    fn select_stripe_length(&self, data_length: u64) -> Option<u64> {
+        self.config.stripe_bytes.filter(|_| {
+            data_length >= self.config.striped_segment_bytes_min
+                && self.ownership.get_write_version() >= FormatVersion::V2
+        })
     }
 
     /// Names a new object in the newest known upload generation.

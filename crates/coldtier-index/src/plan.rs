@@ -27,24 +27,42 @@ use crate::model::{IndexError, Result};
 pub struct SegmentName {
     /// The namespace's upload generation when the upload began.
     pub generation: u64,
-    /// Random bits.
+    /// Random bits. In the name of a striped object, the high 64 are the stripe length.
     pub nonce: u128,
 }
 
 impl SegmentName {
+    /// Reports whether `length` is a power of two from 4 KiB to 1 GiB.
+    pub fn is_stripe_length(length: u64) -> bool {
+        length.is_power_of_two() && (4096..=1 << 30).contains(&length)
+    }
+
     /// Parses the output of [`fmt::Display`].
     pub fn parse(text: &str) -> Option<Self> {
-        let (generation, nonce) = text.split_once('-')?;
+        let (generation, nonce) = text.split('.').next()?.split_once('-')?;
         Some(Self {
             generation: generation.parse().ok()?,
             nonce: u128::from_str_radix(nonce, 16).ok()?,
         })
     }
+
+    /// Marks this new name as that of a striped object, if there is a `stripe_length`.
+    pub fn with_stripe_length(self, stripe_length: Option<u64>) -> Self {
+        let high_bits = stripe_length.map_or(self.nonce >> 64, u128::from);
+        Self { nonce: high_bits << 64 | u128::from(self.nonce as u64), ..self }
+    }
+
+    /// Returns the stripe length of a striped object. Random bits form one with probability 10^-18.
+    pub fn get_stripe_length(self) -> Option<u64> {
+        let length = (self.nonce >> 64) as u64;
+        Self::is_stripe_length(length).then_some(length)
+    }
 }
 
 impl fmt::Display for SegmentName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:032x}", self.generation, self.nonce)
+        write!(formatter, "{}-{:032x}", self.generation, self.nonce)?;
+        self.get_stripe_length().map_or(Ok(()), |length| write!(formatter, ".s{length}"))
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use coldtier_cluster::PROTOCOL_VERSION;
+use coldtier_index::plan::SegmentName;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
@@ -81,6 +82,13 @@ pub struct ServeArgs {
     /// shorter time costs more rewrites, sweeps and cold queries.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<60>)]
     pub erasure_deadline: Option<Duration>,
+    /// Spread new large segments over 8 throttle partitions and buckets, in stripes of this size: a
+    /// power of two from 4KiB to 1GiB [default: off].
+    #[arg(long, value_name = "SIZE", value_parser = parse_stripe_size)]
+    pub stripe_size: Option<u64>,
+    /// Size from which `--stripe-size` applies to a segment.
+    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
+    pub stripe_threshold: ByteSize,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -194,6 +202,8 @@ impl ServeArgs {
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.engine.erasure_deadline =
             self.erasure_deadline.unwrap_or(config.engine.erasure_deadline);
+        config.engine.stripe_bytes = self.stripe_size;
+        config.engine.striped_segment_bytes_min = self.stripe_threshold.as_u64();
         config.cluster.format_version_max = self.max_format_version;
         config.load = LoadConfig::new(self.get_thread_count());
         config.handover_timeout = self.handover_timeout;
@@ -207,6 +217,14 @@ impl ServeArgs {
             }),
         };
         Ok(config)
+    }
+}
+
+fn parse_stripe_size(text: &str) -> Result<u64, String> {
+    let size = text.parse::<ByteSize>()?.as_u64();
+    match SegmentName::is_stripe_length(size) {
+        true => Ok(size),
+        false => Err(format!("{size} bytes is not a power of two from 4KiB to 1GiB")),
     }
 }
 

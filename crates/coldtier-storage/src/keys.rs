@@ -5,11 +5,13 @@
 //! store/...                        bucket identity and the start-up probe
 //! <slot>/<namespace>/head          the only mutable object of a namespace
 //! <slot>/<namespace>/<name>        immutable objects
+//! <slot>/!striped                  empty; precedes the first striped object of its slot
+//! <partition>m<index>/<key>        the members of the striped object <key>
 //! x<shard>/<namespace>!<suffix>    empty markers for listing namespaces
 //! ```
 //!
 //! The store throttles by the first two characters of a key, and the first path component selects
-//! the bucket. Namespace names contain neither `/` nor `!`.
+//! the bucket, except for a member. Namespace names contain neither `/` nor `!`.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +23,8 @@ pub const MAP_KEY: &str = "map/current";
 pub const HEAD_NAME: &str = "head";
 /// The number of prefixes over which the listing markers are spread.
 pub const MARKER_SHARD_COUNT: u16 = 16;
+/// The number of stored objects, its members, over which a striped object is spread.
+pub const MEMBER_COUNT: usize = 8;
 
 /// Sorts before every character of a namespace name, so markers list in namespace order.
 const SEPARATOR: char = '!';
@@ -57,6 +61,37 @@ pub fn parse_object_key(key: &str) -> Option<(&str, &str)> {
     let (namespace, name) = key.split_once('/')?.1.split_once('/')?;
     let namespace = namespace.trim_start_matches(SEPARATOR);
     (get_object_key(namespace, name) == key).then_some((namespace, name))
+}
+
+/// Returns the stripe length of a striped object, whose name ends with `.s<stripe length>`. The
+/// length must be a multiple of 4,096.
+pub fn parse_stripe_length(key: &str) -> Option<u64> {
+    key.rsplit_once('/')?.1.rsplit_once(".s")?.1.parse().ok()
+}
+
+/// Returns the key of the flag that the slot of `key` may have striped objects. It is never deleted.
+pub fn get_striped_flag_key(key: &str) -> String {
+    format!("{}/{SEPARATOR}striped", key.split_once('/').unwrap_or_default().0)
+}
+
+/// Returns the key of member `index` of the striped object `key`, or the prefix of such keys if `key`
+/// is a prefix. It lies `index` throttle partitions and `index` buckets after `key`.
+pub fn get_member_key(key: &str, index: usize) -> String {
+    let partition = key.get(..2).and_then(|digits| u8::from_str_radix(digits, 16).ok());
+    format!("{:02x}m{index}/{key}", partition.unwrap_or(0).wrapping_add(index as u8))
+}
+
+/// Returns the arguments of [`get_member_key`].
+pub fn parse_member_key(member_key: &str) -> Option<(&str, usize)> {
+    let (component, key) = member_key.split_once('/')?;
+    Some((key, component.get(2..)?.strip_prefix('m')?.parse().ok()?))
+}
+
+/// Returns the keys that the store has for the object `key` of `length` bytes.
+pub fn list_stored_keys(key: &str, length: u64) -> Vec<String> {
+    let Some(stripe_length) = parse_stripe_length(key) else { return vec![key.to_owned()] };
+    let member_count = length.div_ceil(stripe_length).min(MEMBER_COUNT as u64) as usize;
+    (0..member_count).map(|index| get_member_key(key, index)).collect()
 }
 
 /// Returns the key of a listing marker of `namespace`. An empty `suffix` gives the prefix of all

@@ -1,16 +1,18 @@
 //! The typed interface to the scheduler.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
+use futures::future::try_join_all;
 
 use crate::backend::{BodySink, Operation, PutCondition, Response};
 use crate::scheduler::Scheduler;
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
-    StorageMetrics,
+    StorageMetrics, keys,
 };
 
 /// The result of [`Storage::get`].
@@ -128,12 +130,16 @@ impl Storage {
         self.execute(key, operation, context).await.map(drop)
     }
 
-    /// Deletes an object, if it exists.
+    /// Deletes an object, or each member of a striped one, if it exists.
     pub async fn delete(&self, key: &str, context: &RequestContext) -> Result<(), StorageError> {
-        match self.execute(key, Operation::Delete, context).await {
-            Ok(_) | Err(StorageError::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error),
-        }
+        let delete_key = |key: String| async move {
+            match self.execute(&key, Operation::Delete, context).await {
+                Ok(_) | Err(StorageError::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        try_join_all(keys::list_stored_keys(key, u64::MAX).into_iter().map(delete_key)).await?;
+        Ok(())
     }
 
     /// Copies an object of up to 5 GiB inside one bucket.
@@ -177,6 +183,21 @@ impl Storage {
             }
         }
         Ok(listed)
+    }
+
+    /// Lists the striped objects whose key starts with `prefix`, and of which any member exists.
+    /// [`Self::list`] omits them.
+    pub async fn list_striped_keys(
+        &self,
+        prefix: &str,
+        context: &RequestContext,
+    ) -> Result<BTreeSet<String>, StorageError> {
+        let list_members = |index| async move {
+            self.list(&keys::get_member_key(prefix, index), None, usize::MAX, context).await
+        };
+        let listings = try_join_all((0..keys::MEMBER_COUNT).map(list_members)).await?;
+        let members = listings.iter().flatten().filter_map(|e| keys::parse_member_key(&e.key));
+        Ok(members.map(|(key, _)| key.to_owned()).collect())
     }
 
     /// Returns a snapshot of the counters.

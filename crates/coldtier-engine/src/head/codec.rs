@@ -81,7 +81,12 @@ impl Head {
 
     fn get_required_version(&self) -> FormatVersion {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
-        if self.list_live_objects().chain(garbage).any(|o| matches!(o, ObjectName::Shared(..))) {
+        let requires_version_2 = |object| match object {
+            ObjectName::Segment(name) => name.get_stripe_length().is_some(),
+            ObjectName::Marker(_) => false,
+            ObjectName::Shared(..) => true,
+        };
+        if self.list_live_objects().chain(garbage).any(requires_version_2) {
             return FormatVersion::V2;
         }
         let versions = self.get_segments().iter().map(|s| s.live.segment.get_format_version());

@@ -1,7 +1,9 @@
 //! Describes a stored head to code that audits a store without running an engine.
 
-use super::Head;
+use coldtier_storage::keys;
+
 use super::codec::MAGIC;
+use super::{Head, ObjectName};
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The counters, objects and latest writes of one head.
@@ -13,7 +15,7 @@ pub struct HeadSummary {
     pub snapshot_version: u64,
     /// The lowest generation of a segment object that a commit may add.
     pub upload_generation: u64,
-    /// The keys of the segment objects and, unless the head is a tombstone, of the listing marker.
+    /// The stored keys of the segments and, unless the head is a tombstone, of the listing marker.
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
@@ -32,16 +34,22 @@ impl HeadSummary {
     /// Decodes `bytes`, the head object of namespace `name`.
     pub fn decode(name: &NamespaceName, bytes: &[u8]) -> Result<Self> {
         let head = Head::decode(bytes, &[]).map_err(|error| EngineError::CorruptHead {
-            key: coldtier_storage::keys::get_head_key(name.as_str()),
+            key: keys::get_head_key(name.as_str()),
             reason: error.to_string(),
         })?;
         let log = &head.log;
         let receipts = log.receipts.iter().filter(|r| r.snapshot_version == log.snapshot_version);
+        let list_stored_keys = |object: ObjectName| {
+            let mut segments = head.get_segments().iter();
+            let segment = segments.find(|segment| segment.get_object().as_ref() == Some(&object));
+            let length = segment.map_or(0, |segment| segment.live.segment.get_data_length());
+            keys::list_stored_keys(&object.get_key(name), length)
+        };
         Ok(Self {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
-            live_keys: head.list_live_objects().map(|object| object.get_key(name)).collect(),
+            live_keys: head.list_live_objects().flat_map(list_stored_keys).collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),

@@ -71,9 +71,10 @@ impl Engine {
 }
 
 fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegment> {
-    if original.is_inline() {
+    let Some(original_name) = original.get_name() else {
         return Ok(HeadSegment { id: name.nonce, ..original.clone() });
-    }
+    };
+    let name = name.with_stripe_length(original_name.get_stripe_length());
     let root = original.live.segment.get_root().clone();
     let mut copy = HeadSegment::new(name.nonce, Segment::open(root, DataLocation::Object(name))?);
     copy.delete_rows(&original.live.deleted);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::{ObjectEntry, RequestClass, keys};
+use coldtier_storage::{RequestClass, keys};
 
 use super::garbage::CollectionLimits;
 use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
@@ -50,10 +50,10 @@ impl Engine {
         let stored = namespace.get_cached_head().stored;
         self.collect_garbage(namespace, &stored.head.log, limits).await?;
 
-        let entries = self.list_objects(name).await?;
+        let listed_keys = self.list_stored_keys(name).await?;
         let stored = namespace.get_cached_head().stored;
         let retained =
-            self.delete_orphaned_segments(name, &stored.head, &entries, grace_period).await?;
+            self.delete_orphaned_segments(name, &stored.head, &listed_keys, grace_period).await?;
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),
@@ -111,14 +111,15 @@ impl Engine {
         Err(CommitError::Backpressure)
     }
 
-    async fn list_objects(&self, name: &NamespaceName) -> Result<Vec<ObjectEntry>> {
-        let prefix = keys::get_object_key(name.as_str(), "");
-        Ok(self.storage.list(&prefix, None, usize::MAX, &self.create_sweep_context()).await?)
-    }
-
-    /// Returns the keys that the store has under namespace `name`.
+    /// Returns the keys of the objects, striped or not, that the store has under namespace `name`.
     pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
-        Ok(self.list_objects(name).await?.into_iter().map(|entry| entry.key).collect())
+        let (prefix, context) =
+            (keys::get_object_key(name.as_str(), ""), self.create_sweep_context());
+        let (entries, striped_keys) = futures::try_join!(
+            self.storage.list(&prefix, None, usize::MAX, &context),
+            self.storage.list_striped_keys(&prefix, &context),
+        )?;
+        Ok(entries.into_iter().map(|entry| entry.key).chain(striped_keys).collect())
     }
 
     /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`.

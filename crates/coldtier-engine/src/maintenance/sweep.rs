@@ -53,29 +53,40 @@ impl Engine {
         }
         let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
         let (prefix, mut start_after) = (keys::get_slot_prefix(slot), None);
+        let mut has_striped_flag = false;
         loop {
             let context = self.create_sweep_context();
-            let mut entries = self
-                .storage
-                .list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
-                .await?;
-            for (name, entries) in group_by_namespace(&entries) {
-                if let Err(error) = self.sweep_namespace(&name, entries).await {
-                    tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
-                }
+            let listing =
+                self.storage.list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context);
+            let mut listed_keys = Vec::from_iter(listing.await?.into_iter().map(|entry| entry.key));
+            has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
+            self.sweep_namespaces(&listed_keys).await;
+            if listed_keys.len() < LIST_PAGE_SIZE {
+                break;
             }
-            if entries.len() < LIST_PAGE_SIZE {
-                return Ok(());
+            start_after = listed_keys.pop();
+        }
+        if has_striped_flag {
+            let striped_keys =
+                self.storage.list_striped_keys(&prefix, &self.create_sweep_context()).await?;
+            self.sweep_namespaces(&Vec::from_iter(striped_keys)).await;
+        }
+        Ok(())
+    }
+
+    async fn sweep_namespaces(self: &Arc<Self>, listed_keys: &[String]) {
+        for (name, listed_keys) in group_by_namespace(listed_keys) {
+            if let Err(error) = self.sweep_namespace(&name, listed_keys).await {
+                tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
             }
-            start_after = entries.pop().map(|entry| entry.key);
         }
     }
 
-    /// Deletes the orphans among the listed `entries`, and resumes pending maintenance.
+    /// Deletes the orphans among `listed_keys`, and resumes pending maintenance.
     async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
-        entries: &[ObjectEntry],
+        listed_keys: &[String],
     ) -> CommitResult<()> {
         let context = self.create_sweep_context();
         let stored = self.read_uncached_head(name, &context).await?;
@@ -90,23 +101,23 @@ impl Engine {
             let incarnations = self.list_markers(name, &context).await?;
             self.delete_orphaned_markers(name, head, incarnations, &context).await?;
         }
-        self.delete_orphaned_segments(name, head, entries, self.config.garbage_grace_period)
+        self.delete_orphaned_segments(name, head, listed_keys, self.config.garbage_grace_period)
             .await?;
         self.erase_overdue_rows(name, head).await
     }
 
-    /// Deletes the segments and branch references among `entries` that no namespace uses.
+    /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
     pub(super) async fn delete_orphaned_segments(
         self: &Arc<Self>,
         name: &NamespaceName,
         head: &Head,
-        entries: &[ObjectEntry],
+        listed_keys: &[String],
         grace_period: Duration,
     ) -> CommitResult<RetainedSegments> {
-        let segments = parse_segment_names(entries);
+        let segments = parse_segment_names(listed_keys);
         let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
-        let is_reference = |entry: &ObjectEntry| BranchReference::parse_key(&entry.key).is_some();
-        if orphans.is_empty() && !entries.iter().any(is_reference) {
+        let is_reference = |key: &String| BranchReference::parse_key(key).is_some();
+        if orphans.is_empty() && !listed_keys.iter().any(is_reference) {
             return Ok(RetainedSegments::new());
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
@@ -162,16 +173,18 @@ impl Engine {
     }
 }
 
-/// Returns each namespace of the sorted `entries` with its part of them.
-fn group_by_namespace(entries: &[ObjectEntry]) -> Vec<(NamespaceName, &[ObjectEntry])> {
-    let parse_name =
-        |entry: &ObjectEntry| NamespaceName::parse(keys::parse_object_key(&entry.key)?.0).ok();
-    let groups = entries.chunk_by(|left, right| parse_name(left) == parse_name(right));
+/// Returns each namespace of the sorted `listed_keys` with its part of them.
+fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])> {
+    let parse_name = |key: &String| NamespaceName::parse(keys::parse_object_key(key)?.0).ok();
+    let groups = listed_keys.chunk_by(|left, right| parse_name(left) == parse_name(right));
     groups.filter_map(|group| Some((parse_name(&group[0])?, group))).collect()
 }
 
-fn parse_segment_names(entries: &[ObjectEntry]) -> Vec<SegmentName> {
-    entries.iter().filter_map(|e| SegmentName::parse(keys::parse_object_key(&e.key)?.1)).collect()
+fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
+    listed_keys
+        .iter()
+        .filter_map(|key| SegmentName::parse(keys::parse_object_key(key)?.1))
+        .collect()
 }
 
 /// Reports whether no successor of `head` can add a reference to `object`.

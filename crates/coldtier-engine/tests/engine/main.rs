@@ -13,5 +13,6 @@ mod oracle;
 mod refusals;
 mod replication;
 mod snapshot_pins;
+mod stripes;
 mod upgrade;
 mod writes;

@@ -16,6 +16,7 @@ use super::pages::{Block, align_range};
 use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_foreground_reads};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
+use super::stripes::Extent;
 use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
@@ -94,7 +95,8 @@ impl CachedObject {
         }
         if context.class == RequestClass::Bulk {
             let reads = CostModel::BULK.plan_reads(&missing).into_iter();
-            let reads = reads.map(|range| self.read_in_bulk_window(range, context));
+            let extents = reads.flat_map(|range| self.object.locate_range(range));
+            let reads = extents.map(|extent| self.read_in_bulk_window(extent, context));
             blocks.extend(try_join_all(reads).await?.into_iter().flatten());
             return Ok(blocks);
         }
@@ -113,11 +115,11 @@ impl CachedObject {
     /// Reads `range` for a bulk caller, which does not fill the cache.
     async fn read_in_bulk_window(
         &self,
-        range: Range<u64>,
+        Extent { range, stored_key, .. }: Extent,
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
-        let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
-        let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
+        let scheduler = self.tiers.storage.get_scheduler();
+        let _permits = scheduler.reserve_bulk_read(&stored_key, get_length(&range), context).await;
         self.read_from_store(range, context).await
     }
 

@@ -7,11 +7,13 @@ mod extent_map;
 mod fetch;
 mod loader;
 mod memory;
+mod multipart;
 mod object;
 mod pages;
 mod pipe;
 mod planner;
 mod shared_read;
+mod stripes;
 mod upload;
 
 use std::collections::BTreeSet;

@@ -1,6 +1,7 @@
 //! The state that all handles of one object share.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -12,6 +13,7 @@ use super::extent_map::ExtentMap;
 use super::loader::Demand;
 use super::memory::MemoryEntry;
 use super::shared_read::PendingReads;
+use super::stripes::{Extent, locate_range};
 
 /// Two minutes of a node's queries if each is cold, in about 4 MB.
 const RECENT_OBJECT_COUNT: usize = 8192;
@@ -52,6 +54,11 @@ impl Object {
 
     pub(super) fn set_length(&self, length: u64) {
         self.length.store(length, Ordering::Release);
+    }
+
+    /// Returns where the non-empty `range` is stored, in order.
+    pub(super) fn locate_range(&self, range: Range<u64>) -> Vec<Extent> {
+        locate_range(&self.key, self.get_length(), range)
     }
 
     /// Revokes all fill tokens, forgets the demand and stops sharing reads in flight.

@@ -4,13 +4,14 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use coldtier_runtime::TaskClass;
-use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared};
+use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared, try_join_all};
 use parking_lot::Mutex;
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, overlaps_any};
+use super::extent_map::{ExtentMap, get_length, overlaps_any};
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, PageDecoder, compute_encoded_length};
+use super::stripes::Extent;
 use crate::backend::BodySink;
 use crate::{BackendError, RequestContext, StorageError};
 
@@ -133,29 +134,39 @@ impl CachedObject {
         self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared()
     }
 
-    /// Reads and verifies the page-aligned `range` with one GET, bypassing the cache.
+    /// Reads and verifies the page-aligned `range` with one GET for each stripe, bypassing the cache.
     pub(super) async fn read_from_store(
         &self,
         range: Range<u64>,
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
+        let extents = self.object.locate_range(range);
+        let reads = extents.iter().map(|extent| self.read_extent(extent, context));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    async fn read_extent(
+        &self,
+        extent: &Extent,
+        context: &RequestContext,
+    ) -> Result<Vec<Block>, StorageError> {
         for _ in 1..VERIFY_ATTEMPTS_MAX {
-            match self.read_pages(range.clone(), context).await {
+            match self.read_pages(extent, context).await {
                 Err(StorageError::Corrupt { .. }) => {}
                 result => return result,
             }
         }
-        self.read_pages(range, context).await
+        self.read_pages(extent, context).await
     }
 
     async fn read_pages(
         &self,
-        range: Range<u64>,
+        Extent { range, stored_key: key, stored_offset, stored_length }: &Extent,
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
-        let (key, start) = (&self.object.key, range.start);
-        let stored_range = compute_encoded_length(start)..compute_encoded_length(range.end);
-        let decoder = PageCodec::for_store().create_decoder(range);
+        let stored_range = compute_encoded_length(*stored_offset)
+            ..compute_encoded_length(stored_offset + get_length(range));
+        let decoder = PageCodec::for_store().create_decoder(range.clone());
         let sink = Arc::new(BlockSink(SinkState { decoder, object_length: 0 }.into()));
         match self.tiers.storage.stream_range(key, stored_range, context, sink.clone()).await {
             // The object is truncated, which the decoder reports.
@@ -168,9 +179,9 @@ impl CachedObject {
             (sink.0.lock(), |offset| StorageError::Corrupt { key: key.clone(), offset });
         let blocks = state.decoder.take_blocks().map_err(build_error)?;
         // Valid pages in an object of another length belong to another object.
-        match state.object_length == compute_encoded_length(self.object.get_length()) {
+        match state.object_length == compute_encoded_length(*stored_length) {
             true => Ok(blocks),
-            false => Err(build_error(start)),
+            false => Err(build_error(range.start)),
         }
     }
 }

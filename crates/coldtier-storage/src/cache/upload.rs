@@ -1,20 +1,23 @@
 //! Writes immutable objects as checksummed pages.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, TaskClass};
-use futures::future::{Ready, ready};
+use coldtier_runtime::BlockingClass;
+use futures::future::{Ready, join_all, ready};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 
+use super::multipart::{MultipartUpload, execute_write};
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, Block, PageCodec, split_at_multiples};
 use super::pipe::{Part, PipeReader};
+use super::shared_read::Fill;
+use super::stripes::StripeSplitter;
 use super::{BlockCache, CachedObject, UploadSource};
-use crate::backend::{BULK_BODY_LENGTH_MIN, Operation, PutCondition, Response};
-use crate::{BackendError, ETag, RequestContext, StorageError};
+use crate::backend::{BULK_BODY_LENGTH_MIN, Operation, PutCondition};
+use crate::keys::{get_striped_flag_key, list_stored_keys, parse_stripe_length};
+use crate::{BackendError, RequestContext, StorageError};
 
 /// Up to this length, one PUT is faster than the three round trips of a multipart upload.
 const SINGLE_PUT_LENGTH_MAX: u64 = 16 << 20;
@@ -22,8 +25,8 @@ const PART_LENGTH_MIN: u64 = 8_000_000;
 const PART_COUNT_MAX: u64 = 10_000;
 /// A part in flight gives 48 MB/s.
 const CONCURRENT_PARTS_MAX: usize = 14;
-/// The least time for aborting an upload, which may have failed because its deadline passed.
-const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+/// The parts of a striped object that are read and encoded at once, before they are split.
+const PREPARED_PARTS_MAX: usize = 4;
 
 enum Source {
     Local(UploadSource),
@@ -43,6 +46,8 @@ struct Upload<'a> {
     destination: CachedObject,
     token: FillToken,
     cache_fill: CacheFill,
+    /// The highest end offset of the parts so far.
+    length: AtomicU64,
     context: &'a RequestContext,
 }
 
@@ -61,6 +66,7 @@ impl BlockCache {
         source: UploadSource,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
+        self.store_striped_flag(key, context).await?;
         self.write_object(key, Source::Local(source), context).await
     }
 
@@ -73,13 +79,31 @@ impl BlockCache {
         logical_length: u64,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
-        match self.tiers.storage.copy(source_key, destination_key, context).await {
-            Err(StorageError::Unavailable { source: BackendError::Refused(_), .. }) => {
-                let source = Source::Stored(self.open(source_key, logical_length));
-                self.write_object(destination_key, source, context).await
+        self.store_striped_flag(destination_key, context).await?;
+        if parse_stripe_length(source_key) == parse_stripe_length(destination_key) {
+            let [sources, destinations] =
+                [source_key, destination_key].map(|key| list_stored_keys(key, logical_length));
+            let copies = (sources.iter().zip(&destinations))
+                .map(|(source, destination)| self.tiers.storage.copy(source, destination, context));
+            match join_all(copies).await.into_iter().collect() {
+                Err(StorageError::Unavailable { source: BackendError::Refused(_), .. }) => {}
+                result => return result,
             }
-            result => result,
         }
+        let source = Source::Stored(self.open(source_key, logical_length));
+        self.write_object(destination_key, source, context).await
+    }
+
+    /// Makes the sweep list the members of the slot of `key`, if that is a striped object.
+    async fn store_striped_flag(
+        &self,
+        key: &str,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        if parse_stripe_length(key).is_none() {
+            return Ok(());
+        }
+        self.tiers.storage.put(&get_striped_flag_key(key), Bytes::new(), context).await
     }
 
     async fn write_object(
@@ -90,7 +114,8 @@ impl BlockCache {
     ) -> Result<(), StorageError> {
         let destination = self.open(key, 0);
         let token = FillToken::new(&destination.object);
-        let create_upload = |cache_fill| Upload { destination, token, cache_fill, context };
+        let create_upload =
+            |cache_fill| Upload { destination, token, cache_fill, length: 0.into(), context };
         let result = match source {
             Source::Local(UploadSource::Bytes(bytes)) => {
                 let whole = Block { start: 0, bytes };
@@ -110,7 +135,9 @@ impl BlockCache {
                     if range.is_empty() {
                         return Ok(Vec::new());
                     }
-                    source.read_from_store(range, context).await
+                    // A task of its own receives the body while the upload is behind.
+                    let token = FillToken::new(&source.object);
+                    source.spawn_read(range, Fill::Nothing, &token, context).await
                 };
                 create_upload(CacheFill::Skip).write_ranges(length, read_part).await
             }
@@ -146,108 +173,74 @@ impl Upload<'_> {
         &self.destination.object.key
     }
 
-    async fn execute(&self, operation: Operation) -> Result<Response, StorageError> {
-        let (CachedObject { tiers, object }, context) =
-            (self.destination.clone(), self.context.clone());
-        let is_bulk = operation.is_bulk_upload();
-        let request = async move { tiers.storage.execute(&object.key, operation, &context).await };
-        if is_bulk {
-            let runtime = self.destination.tiers.storage.get_runtime();
-            return runtime.spawn_scoped(TaskClass::Bulk, request).await;
-        }
-        request.await
-    }
-
     /// Uploads `length` bytes, of which `read_part` returns any range.
     async fn write_ranges<F: Future<Output = PartResult> + Send>(
         &self,
         length: u64,
         read_part: impl Fn(Range<u64>) -> F + Send,
     ) -> Result<(), StorageError> {
-        if length > SINGLE_PUT_LENGTH_MAX {
+        if length > SINGLE_PUT_LENGTH_MAX || parse_stripe_length(self.get_key()).is_some() {
             let ranges = split_at_multiples(0..length, compute_part_length(length));
             return self.write_in_parts(stream::iter(ranges).map(read_part).boxed()).await;
         }
         let blocks = read_part(0..length);
         let body = self.prepare_part(blocks.await?).await;
-        self.execute(Operation::Put { body, condition: PutCondition::Always }).await?;
+        let operation = Operation::Put { body, condition: PutCondition::Always };
+        execute_write(&self.destination.tiers.storage, self.get_key(), operation, self.context)
+            .await?;
         self.destination.object.set_length(length);
         Ok(())
     }
 
     async fn write_in_parts(
         &self,
-        parts: BoxStream<'_, impl Future<Output = PartResult>>,
+        parts: BoxStream<'_, impl Future<Output = PartResult> + Send>,
     ) -> Result<(), StorageError> {
-        let Response::UploadCreated(upload_id) = self.execute(Operation::CreateUpload).await?
-        else {
-            return Err(StorageError::from_unexpected_response(self.get_key()));
-        };
-        let result = self.complete_upload(&upload_id, parts).await;
-        if result.is_err()
-            && let Err(error) = self.abort_upload(upload_id).await
-        {
-            tracing::warn!(%error, "cannot abort a multipart upload");
+        let storage = &self.destination.tiers.storage;
+        let keys = list_stored_keys(self.get_key(), u64::MAX).into_iter();
+        let created = join_all(keys.map(|key| MultipartUpload::create(storage, key, self.context)));
+        let (mut uploads, mut result) = (Vec::new(), Ok(()));
+        for upload in created.await {
+            result = result.and(upload.map(|upload| uploads.push(upload)));
+        }
+        if result.is_ok() {
+            result = self.complete_uploads(&uploads, parts).await;
+        }
+        if result.is_err() {
+            join_all(uploads.iter().map(MultipartUpload::abort_upload)).await;
         }
         result
     }
 
-    async fn abort_upload(&self, upload_id: String) -> Result<Response, StorageError> {
-        let (storage, mut context) = (&self.destination.tiers.storage, self.context.clone());
-        context.deadline = context.deadline.max(storage.get_runtime().now() + ABORT_TIMEOUT_MIN);
-        storage.execute(self.get_key(), Operation::AbortUpload { upload_id }, &context).await
-    }
-
-    async fn complete_upload(
+    /// Writes `parts` to `uploads`, which has one element for each member or else just one.
+    async fn complete_uploads(
         &self,
-        upload_id: &str,
-        parts: BoxStream<'_, impl Future<Output = PartResult>>,
+        uploads: &[MultipartUpload<'_>],
+        parts: BoxStream<'_, impl Future<Output = PartResult> + Send>,
     ) -> Result<(), StorageError> {
-        let writes = parts.enumerate().map(|(index, part)| self.write_part(upload_id, index, part));
-        // A slow part does not hold up later ones.
-        let etags_by_end: BTreeMap<u64, ETag> =
-            writes.buffer_unordered(CONCURRENT_PARTS_MAX).try_collect().await?;
-        let length = etags_by_end.last_key_value().map_or(0, |(&end, _)| end);
-        self.destination.object.set_length(length);
-        let parts = etags_by_end.into_values().collect();
-        match self
-            .execute(Operation::CompleteUpload { upload_id: upload_id.to_owned(), parts })
-            .await
-        {
-            // An earlier attempt whose response was lost may have completed the upload.
-            Err(error @ StorageError::NotFound { .. }) => {
-                let storage = &self.destination.tiers.storage;
-                storage
-                    .contains_object(self.get_key(), self.context)
-                    .await?
-                    .then_some(())
-                    .ok_or(error)
+        let bodies =
+            parts.map(|part| async { Ok::<_, StorageError>(self.prepare_part(part.await?).await) });
+        match parse_stripe_length(self.get_key()) {
+            Some(stripe_length) => {
+                let bodies = bodies.buffered(PREPARED_PARTS_MAX).boxed();
+                write_stripes(uploads, stripe_length, bodies).await?;
             }
-            result => result.map(drop),
+            None => {
+                let writes = bodies.enumerate().map(|(index, body)| async move {
+                    uploads[0].write_part(index, body.await?).await
+                });
+                // A slow part does not hold up later ones.
+                writes.buffer_unordered(CONCURRENT_PARTS_MAX).boxed().try_collect::<()>().await?;
+            }
         }
-    }
-
-    /// Returns the logical end offset and the ETag of the part.
-    async fn write_part(
-        &self,
-        upload_id: &str,
-        part_index: usize,
-        part: impl Future<Output = PartResult>,
-    ) -> Result<(u64, ETag), StorageError> {
-        let blocks = part.await?;
-        let (end, body) = (get_end(&blocks), self.prepare_part(blocks).await);
-        match self
-            .execute(Operation::UploadPart { upload_id: upload_id.to_owned(), part_index, body })
-            .await?
-        {
-            Response::Stored(etag) => Ok((end, etag)),
-            _ => Err(StorageError::from_unexpected_response(self.get_key())),
-        }
+        self.destination.object.set_length(self.length.load(Ordering::Relaxed));
+        join_all(uploads.iter().map(MultipartUpload::complete_upload)).await.into_iter().collect()
     }
 
     /// Returns the pages of the consecutive `blocks`, and adds those to the cache.
     async fn prepare_part(&self, blocks: Vec<Block>) -> Bytes {
         let (tiers, end) = (&self.destination.tiers, get_end(&blocks));
+        self.length.fetch_max(end, Ordering::Relaxed);
         let limits = tiers.get_fill_limits();
         let cache_fill = if end <= limits.total_bytes { self.cache_fill } else { CacheFill::Skip };
         let is_bulk = end >= BULK_BODY_LENGTH_MIN as u64;
@@ -271,6 +264,23 @@ impl Upload<'_> {
         }
         pages.into()
     }
+}
+
+/// Distributes `bodies`, the consecutive pages of an object, to the `uploads` of its members.
+async fn write_stripes(
+    uploads: &[MultipartUpload<'_>],
+    stripe_length: u64,
+    bodies: BoxStream<'_, Result<Bytes, StorageError>>,
+) -> Result<(), StorageError> {
+    let mut splitter = StripeSplitter::new(stripe_length);
+    let batches = bodies.map_ok(Some).chain(stream::iter([Ok(None)])).map_ok(|body| match body {
+        Some(pages) => splitter.add_pages(&pages),
+        None => splitter.take_last_parts(),
+    });
+    let parts = batches.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten();
+    let writes =
+        parts.map_ok(|part| uploads[part.member_index].write_part(part.part_index, part.body));
+    writes.try_buffer_unordered(CONCURRENT_PARTS_MAX).boxed().try_collect().await
 }
 
 fn get_end(blocks: &[Block]) -> u64 {

@@ -13,6 +13,7 @@ mod model_store;
 mod outage;
 mod s3_faults;
 mod scheduler;
+mod stripes;
 mod support;
 mod throttling;
 mod upload;

@@ -25,6 +25,7 @@ use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, align_range};
 use super::planner::select_chunk_length;
 use super::shared_read::{Fill, ReadKind};
+use super::stripes::Extent;
 use super::{CacheMetrics, CachedObject, Tiers};
 use crate::scheduler::Permit;
 use crate::{RequestClass, RequestContext, StorageError};
@@ -249,9 +250,10 @@ impl Load {
             return;
         }
         while let Some(chunk) = self.find_next_chunk() {
+            let Extent { range: chunk, stored_key, .. } = object.locate_range(chunk).swap_remove(0);
             let scheduler = tiers.storage.get_scheduler();
             let Some((length, permits)) =
-                scheduler.try_reserve_bulk_read(&object.key, get_length(&chunk))
+                scheduler.try_reserve_bulk_read(&stored_key, get_length(&chunk))
             else {
                 return;
             };

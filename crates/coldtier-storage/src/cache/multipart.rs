@@ -1,0 +1,95 @@
+//! The requests of one multipart upload.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_runtime::TaskClass;
+use parking_lot::Mutex;
+
+use crate::backend::{Operation, Response};
+use crate::{ETag, RequestContext, Storage, StorageError};
+
+/// The least time for aborting an upload, which may have failed because its deadline passed.
+const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+
+pub(super) struct MultipartUpload<'a> {
+    storage: &'a Storage,
+    key: String,
+    upload_id: String,
+    etags_by_index: Mutex<BTreeMap<usize, ETag>>,
+    context: &'a RequestContext,
+}
+
+/// Executes `operation`, in a bulk task if its body is large.
+pub(super) async fn execute_write(
+    storage: &Storage,
+    key: &str,
+    operation: Operation,
+    context: &RequestContext,
+) -> Result<Response, StorageError> {
+    if !operation.is_bulk_upload() {
+        return storage.execute(key, operation, context).await;
+    }
+    let (client, key, context) = (storage.clone(), key.to_owned(), context.clone());
+    let request = async move { client.execute(&key, operation, &context).await };
+    storage.get_runtime().spawn_scoped(TaskClass::Bulk, request).await
+}
+
+impl<'a> MultipartUpload<'a> {
+    pub(super) async fn create(
+        storage: &'a Storage,
+        key: String,
+        context: &'a RequestContext,
+    ) -> Result<Self, StorageError> {
+        match storage.execute(&key, Operation::CreateUpload, context).await? {
+            Response::UploadCreated(upload_id) => {
+                Ok(Self { storage, key, upload_id, etags_by_index: Mutex::default(), context })
+            }
+            _ => Err(StorageError::from_unexpected_response(&key)),
+        }
+    }
+
+    pub(super) async fn write_part(
+        &self,
+        part_index: usize,
+        body: Bytes,
+    ) -> Result<(), StorageError> {
+        let operation =
+            Operation::UploadPart { upload_id: self.upload_id.clone(), part_index, body };
+        let response = execute_write(self.storage, &self.key, operation, self.context).await?;
+        let Response::Stored(etag) = response else {
+            return Err(StorageError::from_unexpected_response(&self.key));
+        };
+        self.etags_by_index.lock().insert(part_index, etag);
+        Ok(())
+    }
+
+    /// Publishes the object, unless it has no part.
+    pub(super) async fn complete_upload(&self) -> Result<(), StorageError> {
+        let Self { storage, key, upload_id, context, .. } = self;
+        let parts = Vec::from_iter(self.etags_by_index.lock().values().cloned());
+        if parts.is_empty() {
+            self.abort_upload().await;
+            return Ok(());
+        }
+        let operation = Operation::CompleteUpload { upload_id: upload_id.clone(), parts };
+        match storage.execute(key, operation, context).await {
+            // An earlier attempt whose response was lost may have completed the upload.
+            Err(error @ StorageError::NotFound { .. }) => {
+                storage.contains_object(key, context).await?.then_some(()).ok_or(error)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Discards the parts. A failure is only logged.
+    pub(super) async fn abort_upload(&self) {
+        let (now, mut context) = (self.storage.get_runtime().now(), self.context.clone());
+        context.deadline = context.deadline.max(now + ABORT_TIMEOUT_MIN);
+        let operation = Operation::AbortUpload { upload_id: self.upload_id.clone() };
+        if let Err(error) = self.storage.execute(&self.key, operation, &context).await {
+            tracing::warn!(%error, "cannot abort a multipart upload");
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Objects that are spread over throttle partitions and buckets.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::sync::Arc;
+
+use coldtier_storage::backend::Operation;
+use coldtier_storage::keys::{self, MEMBER_COUNT};
+use coldtier_storage::{
+    Backend, BackendError, BucketRouter, RequestClass, StorageError, UploadSource,
+    create_upload_pipe,
+};
+
+use crate::model_store::{Behavior, ModelStore};
+use crate::support::{Client, MIB, generate_bytes};
+
+struct StripedStore {
+    buckets: Vec<Arc<ModelStore>>,
+    router: Arc<BucketRouter>,
+    client: Client,
+}
+
+fn create_key(namespace: &str, stripe_length: u64) -> String {
+    keys::get_object_key(namespace, &format!("object.s{stripe_length}"))
+}
+
+impl StripedStore {
+    fn new(bucket_count: usize) -> Self {
+        let buckets = Vec::from_iter((0..bucket_count).map(|_| ModelStore::new()));
+        let router = Arc::new(BucketRouter::new(buckets.iter().map(|b| b.clone() as _).collect()));
+        Self { buckets, client: Client::new(router.clone()), router }
+    }
+
+    async fn upload_object(&self, key: &str, length: u64) -> Result<(), StorageError> {
+        let source = UploadSource::Bytes(generate_bytes(0, length));
+        let context = self.client.create_context(RequestClass::Foreground);
+        self.client.create_cache(0, None).upload(key, source, &context).await
+    }
+
+    async fn check_contents(&self, key: &str, length: u64) {
+        let contents = generate_bytes(0, length);
+        for (class, start) in [(RequestClass::Bulk, 0), (RequestClass::Foreground, length / 3)] {
+            let object = self.client.create_cache(0, None).open(key, length);
+            let result =
+                object.fetch_ranges(&[start..length], &self.client.create_context(class)).await;
+            assert!(result.unwrap() == [contents.slice(start as usize..)], "{key}, {length} bytes");
+        }
+    }
+
+    fn list_member_keys(&self) -> Vec<String> {
+        let stored_keys = self.buckets.iter().flat_map(|bucket| bucket.memory.list_keys());
+        stored_keys.filter(|key| keys::parse_member_key(key).is_some()).collect()
+    }
+
+    fn count_operations(&self, is_counted: fn(&Operation) -> bool) -> usize {
+        let requests = self.buckets.iter().flat_map(|bucket| bucket.take_requests());
+        requests.filter(|request| is_counted(&request.operation)).count()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn striped_object_of_any_length_is_spread_read_and_deleted() {
+    for (stripe_length, length, member_count) in
+        [(4096, 1, 1), (4096, 4097, 2), (8192, 65_536, 8), (8192, 200_001, 8), (MIB, 41 * MIB, 8)]
+    {
+        let (store, key) = (StripedStore::new(6), create_key("source", stripe_length));
+        store.upload_object(&key, length).await.unwrap();
+        store.check_contents(&key, length).await;
+        let members = store.list_member_keys();
+        let partitions = BTreeSet::from_iter(members.iter().map(|key| &key[1..2]));
+        let buckets =
+            BTreeSet::from_iter(members.iter().map(|key| store.router.select_bucket(key)));
+        assert_eq!((partitions.len(), buckets.len()), (member_count, member_count.min(6)));
+
+        let context = store.client.create_context(RequestClass::Bulk);
+        store.client.storage.delete(&key, &context).await.unwrap();
+        assert_eq!(store.list_member_keys(), [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn piped_upload_is_striped() {
+    let (store, key, length) = (StripedStore::new(2), create_key("source", MIB), 9 * MIB + 1);
+    let (mut writer, reader) = create_upload_pipe(length);
+    tokio::task::spawn_blocking(move || {
+        writer.write_all(&generate_bytes(0, length)).and_then(|()| writer.finish())
+    });
+    let context = store.client.create_context(RequestClass::Bulk);
+    let cache = store.client.create_cache(0, None);
+    cache.upload(&key, UploadSource::Pipe(reader), &context).await.unwrap();
+    store.check_contents(&key, length).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_reads_nothing_if_the_home_bucket_is_the_same() {
+    let (store, source, length) = (StripedStore::new(3), create_key("source", 4096), 50_000);
+    store.upload_object(&source, length).await.unwrap();
+    let mut cases = BTreeSet::new();
+    for index in 0..12 {
+        let key = create_key(&format!("copy-{index}"), 4096);
+        let context = store.client.create_context(RequestClass::Bulk);
+        store.count_operations(|_| true);
+        store.client.create_cache(0, None).copy(&source, &key, length, &context).await.unwrap();
+        let is_same_bucket =
+            store.router.select_bucket(&source) == store.router.select_bucket(&key);
+        let get_count = store.count_operations(|o| matches!(o, Operation::Get { .. }));
+        assert_eq!(get_count == 0, is_same_bucket);
+        store.check_contents(&key, length).await;
+        cases.insert(is_same_bucket);
+    }
+    assert_eq!(cases.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_of_one_member_aborts_all() {
+    let store = StripedStore::new(MEMBER_COUNT);
+    store.buckets[3].set_script(|request| match request.operation {
+        Operation::UploadPart { .. } => Behavior::Fail(BackendError::Unknown("".into())),
+        _ => Behavior::NORMAL,
+    });
+    store.upload_object(&create_key("source", 4096), 50_000).await.unwrap_err();
+    let abort_count = store.count_operations(|o| matches!(o, Operation::AbortUpload { .. }));
+    assert_eq!((abort_count, store.list_member_keys().len()), (MEMBER_COUNT, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_with_the_contents_of_another_is_corrupt() {
+    let (store, key) = (StripedStore::new(1), create_key("source", 4096));
+    store.upload_object(&key, 65_536).await.unwrap();
+    let [first, second] = [0, 1].map(|index| keys::get_member_key(&key, index));
+    let objects = &store.buckets[0].memory;
+    objects.put_object(&second, objects.get_object(&first).unwrap());
+    let object = store.client.create_cache(0, None).open(&key, 65_536);
+    let context = store.client.create_context(RequestClass::Bulk);
+    let result = object.fetch_ranges(&[0..8192], &context).await;
+    assert_eq!(result, Err(StorageError::Corrupt { key: second, offset: 4096 }));
+}
