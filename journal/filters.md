@@ -60,7 +60,7 @@ column scan were not timed separately. Other globs and all regexes still compile
 
 A sequence contributes nothing to the subset and its all-tokens rows to the superset, and `Not` swaps the two. So
 verification is one round however many sequences there are, and `And(path, sequence)` reads only that path's rows.
-A sequence of common words alone still reads every row that has them all.
+A sequence of common words alone still read every row that has them all, until [token pairs](token-pairs.md).
 
 ## Orderings, `limit.per` and groups
 

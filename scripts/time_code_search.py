@@ -10,7 +10,6 @@ import base64
 import hashlib
 import itertools
 import json
-import statistics
 import subprocess
 import tempfile
 import time
@@ -92,15 +91,15 @@ def list_queries(row: Json, has_patterns: bool) -> dict[str, Json]:
 
 
 def time_ripgrep(executable: str, pattern: str, path: str) -> float:
-    """Returns the median of 5 runs, in milliseconds."""
+    """Returns the fastest of 25 runs, in milliseconds."""
     durations = []
-    for _ in range(5):
+    for _ in range(25):
         start_time = time.perf_counter()
         command = [executable, "--threads=1", "--null-data", "--count", "-e", pattern, path]
         result = subprocess.run(command, capture_output=True, check=False)
         durations.append(time.perf_counter() - start_time)
         assert result.returncode in (0, 1), result.stderr
-    return 1000 * statistics.median(durations)
+    return 1000 * min(durations)
 
 
 def measure_ripgrep(executable: str, rows: list[Json], labels: list[str]) -> list[str]:

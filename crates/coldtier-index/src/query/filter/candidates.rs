@@ -126,10 +126,7 @@ impl<'a> Candidates<'a> {
         {
             return false;
         }
-        for undecided in self.undecided.iter_mut().flatten() {
-            undecided.open_scan().request_all(self.reader);
-            undecided.allows_whole_rows = false;
-        }
+        self.undecided.iter_mut().flatten().for_each(|rows| rows.request_scan(self.reader));
         true
     }
 
@@ -171,16 +168,32 @@ async fn read_segment<'a>(
         IndexResult::Bounded(Bounds { subset, superset, check }) => {
             let candidates = superset.without_deleted_rows(live);
             let rows = candidates.clone().into_difference(&subset);
-            (candidates, Some(UndecidedRows { segment, rows, check, allows_whole_rows: true }))
+            // A first attempt on such rows usually fails, and would delay the scan by a round or two.
+            let needs_scan =
+                !check.is_likely_to_pass() && 2 * rows.count_rows() > rows.get_capacity() as usize;
+            let mut undecided = UndecidedRows { segment, rows, check, allows_whole_rows: true };
+            if needs_scan && undecided.open_copy().is_some_and(RowSection::fits_one_round) {
+                undecided.request_scan(reader);
+            }
+            (candidates, Some(undecided))
         }
     })
 }
 
 impl<'a> UndecidedRows<'a> {
+    fn open_copy(&self) -> Option<RowSection<'a>> {
+        self.segment.open_strings(self.check.get_only_attribute()?)
+    }
+
     /// Returns the smallest section that has the attributes of the check.
     fn open_scan(&self) -> RowSection<'a> {
-        let copy = self.check.get_only_attribute().and_then(|id| self.segment.open_strings(id));
-        copy.unwrap_or(self.segment.open_rows())
+        self.open_copy().unwrap_or(self.segment.open_rows())
+    }
+
+    /// Adds all of [`Self::open_scan`] to the next round, after which no verification needs one.
+    fn request_scan(&mut self, reader: &Reader) {
+        self.open_scan().request_all(reader);
+        self.allows_whole_rows = false;
     }
 
     /// Reports whether the whole rows of the ascending `ordinals` cost much less than a scan.

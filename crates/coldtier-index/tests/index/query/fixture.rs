@@ -107,6 +107,18 @@ impl Namespace {
         })
     }
 
+    /// Returns the share of the first segment, which must be the only object, that `rounds` read.
+    pub(super) fn compute_read_share(&self, rounds: &[Round]) -> f64 {
+        let mut ranges = Vec::from_iter(rounds.iter().flat_map(Round::values).flatten());
+        ranges.sort_by_key(|range| range.start);
+        let (mut byte_count, mut end) = (0, 0);
+        for range in ranges {
+            byte_count += range.end.saturating_sub(range.start.max(end));
+            end = end.max(range.end);
+        }
+        byte_count as f64 / self.snapshot.segments[0].segment.get_data_length() as f64
+    }
+
     pub(super) fn query_rows(&self, query: RowQuery) -> Result<Vec<ResultRow>> {
         match self.run_request(&create_request(vec![query])).0?.remove(0) {
             QueryResult::Rows(rows) => Ok(rows),

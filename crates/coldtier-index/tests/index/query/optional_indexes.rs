@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 
 use coldtier_index::model::*;
-use coldtier_index::plan::Round;
 use coldtier_index::segment::FormatVersion;
 use rand::Rng;
 
@@ -57,11 +56,7 @@ fn measure_reads(query: RowQuery) -> (usize, f64) {
     let request = create_request(vec![query]);
     let [(expected, _), (actual, rounds)] = NAMESPACES.each_ref().map(|n| n.run_request(&request));
     assert_eq!(actual.unwrap(), expected.unwrap(), "{request:?}");
-    let mut ranges = Vec::from_iter(rounds.iter().flat_map(Round::values).flatten());
-    ranges.dedup();
-    let byte_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-    let data_length = NAMESPACES[1].snapshot.segments[0].segment.get_data_length();
-    (rounds.len(), byte_count as f64 / data_length as f64)
+    (rounds.len(), NAMESPACES[1].compute_read_share(&rounds))
 }
 
 fn create_listing(filter: Option<Filter>, attributes: &[&str]) -> RowQuery {

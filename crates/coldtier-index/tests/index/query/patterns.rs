@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 
 use coldtier_index::model::*;
-use coldtier_index::plan::Round;
 use coldtier_index::segment::FormatVersion;
 use rand::prelude::*;
 
@@ -175,15 +174,12 @@ fn patterns_read_few_rows_of_a_large_segment() {
     let documents = Vec::from_iter((0..15_000).map(|id| generate_document(random, &schema, id)));
     let mut namespace = Namespace::new(schema);
     namespace.add_segment(&documents, &[], false);
-    let data_length = namespace.snapshot.segments[0].segment.get_data_length();
     let assert_reads = |query: Query, share_max: f64| {
         let request = QueryRequest { queries: vec![query], fusion: None };
         let (results, rounds) = namespace.run_request(&request);
         let reference = Reference { schema: &namespace.snapshot.schema, documents: &documents };
         assert_results_match(results.unwrap(), reference.execute_request(&request), "");
-        let ranges = rounds.iter().flat_map(Round::values).flatten();
-        let share =
-            ranges.map(|range| range.end - range.start).sum::<u64>() as f64 / data_length as f64;
+        let share = namespace.compute_read_share(&rounds);
         assert!(
             rounds.len() <= 2 && share < share_max,
             "{} rounds read {share}: {request:?}",
@@ -196,7 +192,8 @@ fn patterns_read_few_rows_of_a_large_segment() {
         Query::Rows(RowQuery { projection, ..create_query(create_ordering("id"), Some(filter)) })
     };
     assert_reads(create_page(create_regex("(?i)MARKER17x")), 0.03);
-    assert_reads(create_page(create_regex(r"\w+\s*=\s*\w+")), 0.03);
+    assert_reads(create_page(create_regex(r"task\w*")), 0.03);
+    assert_reads(create_page(create_regex(r"\d{8}")), 0.2);
     let few_rows = create_filter("id", Predicate::Compare(Comparison::Lt, Value::Uint(20)));
     assert_reads(create_count(Filter::And(vec![create_regex(r"\d{6}"), few_rows])), 0.03);
     assert_reads(create_count(create_regex(r"\d{6}")), 0.2);
