@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::keys::{MAP_KEY, get_head_key};
+use coldtier_storage::keys::{MAP_KEY, get_head_key, get_striped_flag_key};
 use futures::future::{join_all, try_join_all};
 
 use crate::clients::{Target, send_read, send_write};
@@ -107,6 +107,7 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
     let checker = world.checker.lock();
     for (index, name) in world.scenario.namespaces.iter().enumerate() {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
+        keys.remove(&get_striped_flag_key(&head_key));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }

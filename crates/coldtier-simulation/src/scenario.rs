@@ -78,6 +78,8 @@ impl Scenario {
                 head_cache_bytes: random.choose_item(&[0, 10_000, 1 << 20, 1 << 20]),
                 validate_reads: random.sample_bool(0.05),
                 tail_bytes: random.choose_item(&[1, 600, 1500, 4000]),
+                stripe_bytes: random.choose_item(&[None, None, Some(4096)]),
+                striped_segment_bytes_min: random.choose_item(&[0, 4097]),
                 segment_count_max: random.choose_item(&[2, 4, 12]),
                 compaction_concurrency: random.sample_range(1..=2),
                 settle_delay: random.sample_duration(20.0..=2000.0),

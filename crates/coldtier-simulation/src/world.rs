@@ -10,7 +10,7 @@ use coldtier_cluster::RoutingMap;
 use coldtier_engine::HeadSummary;
 use coldtier_runtime::TaskClass;
 use coldtier_storage::backend::{Operation, Request, Response};
-use coldtier_storage::keys::{MAP_KEY, get_head_key};
+use coldtier_storage::keys::{MAP_KEY, get_head_key, parse_member_key};
 use coldtier_storage::{BackendError, MemoryBackend};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -200,6 +200,10 @@ impl World {
         tracing::debug!(%name, ?head, "head swap");
         if head.shares_segments {
             self.count_event("head swaps with shared segments");
+        }
+        if head.live_keys.iter().filter_map(|key| parse_member_key(key)).any(|(_, index)| index > 0)
+        {
+            self.count_event("head swaps with several stripes");
         }
         if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));

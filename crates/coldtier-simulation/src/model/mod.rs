@@ -30,6 +30,8 @@ pub(crate) struct Row {
     group: u64,
     text: String,
     vector: [f32; 4],
+    /// Long in a few rows, so that their segments have several pages and stripes.
+    padding: String,
 }
 
 impl Row {
@@ -37,7 +39,9 @@ impl Row {
         let words: Vec<_> =
             (0..random.sample_range(1..5)).map(|_| random.choose_item(&WORDS)).collect();
         let group = random.sample_range(0..GROUP_COUNT);
-        Self { value, group, text: words.join(" "), vector: generate_vector(random) }
+        let padding_length = if random.sample_bool(0.02) { 4000 } else { 0 };
+        let padding = (0..padding_length).map(|_| random.sample_range('A'..='z')).collect();
+        Self { value, group, text: words.join(" "), vector: generate_vector(random), padding }
     }
 }
 

@@ -28,6 +28,7 @@ fn quick_seeds_keep_every_guarantee() {
         "partitions",
         "drains",
         "epoch skips",
+        "head swaps with several stripes",
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
