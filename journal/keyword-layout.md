@@ -56,6 +56,8 @@ Only the two ends of a merged GET waste bytes, so about 12 ends compete with 1.6
 grows with the square root of the segment: 2 rows at 50,000 and 9 at 1M. The offsets now stay in the root up to 2M rows instead of 250,000.
 
 **The head did not get smaller.** These steps add 30 KB to it, each of which saves at least four times as much in later rounds.
+Its memory did: a segment kept its root both encoded and decoded, over twice its size, while the head cache counted 1.25 times.
+A commit now encodes each root again, which takes 70 microseconds at 50,000 rows.
 
 ## Postings
 

@@ -59,7 +59,7 @@ fn describe_segment(segment: &HeadSegment) -> SegmentMetadata {
         row_count: segment.count_rows(),
         deleted_row_count: segment.live.deleted.len(),
         format_version: segment.live.segment.get_format_version().get_number(),
-        root_bytes: segment.live.segment.get_root().len() as u64,
+        root_bytes: segment.live.segment.get_root_length() as u64,
         data_bytes: segment.live.segment.get_data_length(),
     }
 }

@@ -23,8 +23,8 @@ pub fn measure_segment(corpus: &Corpus, element_type: ElementType, row_count: us
         corpus.select_chunks(row_count).map(|i| corpus.chunks[i].text.len()).sum();
     let raw_size =
         text_size + row_count * if element_type == ElementType::F16 { 1536 } else { 3072 };
-    let stored_size = segment.get_data_length() as usize + segment.get_root().len();
-    println!("text: {} B per row; root: {} B", text_size / row_count, segment.get_root().len());
+    let stored_size = segment.get_data_length() as usize + segment.get_root_length();
+    println!("text: {} B per row; root: {} B", text_size / row_count, segment.get_root_length());
     println!("stored: {stored_size} B, {:.3}x", stored_size as f64 / raw_size as f64);
     print_sections(&segment, &schema)?;
     measure_row_reads(&segment, &schema)?;
@@ -81,7 +81,7 @@ fn count_uncached_bytes<F: Future<Output = model::Result<()>> + Send>(
 ) -> Result<u64> {
     let DataLocation::Inline(data) = segment.get_location() else { bail!("data is not inline") };
     let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
-    let uncached = Segment::open(segment.get_root().clone(), location)?;
+    let uncached = Segment::open(segment.encode_root(), location)?;
     let (result, rounds) =
         Plan::new(Arc::new(EmptyCache), |reader| create_future(reader, uncached))
             .run(|_, range| data.slice(range.start as usize..range.end as usize));

@@ -146,7 +146,7 @@ impl HeadSegment {
 fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
     SegmentRecord {
         id: segment.id,
-        root: segment.live.segment.get_root().clone(),
+        root: segment.live.segment.encode_root(),
         location: segment.live.segment.get_location().clone(),
         deleted: segment.encode_deletions(),
     }

@@ -111,7 +111,7 @@ impl HeadSegment {
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {
-        self.live.segment.get_root().len() as u64 + self.live.segment.get_data_length()
+        self.live.segment.get_root_length() as u64 + self.live.segment.get_data_length()
     }
 
     /// Assumes that deleted rows are of average size.

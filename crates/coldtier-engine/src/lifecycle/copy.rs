@@ -75,7 +75,7 @@ fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegme
         return Ok(HeadSegment { id: name.nonce, ..original.clone() });
     };
     let name = name.with_stripe_length(original_name.get_stripe_length());
-    let root = original.live.segment.get_root().clone();
+    let root = original.live.segment.encode_root();
     let mut copy = HeadSegment::new(name.nonce, Segment::open(root, DataLocation::Object(name))?);
     copy.delete_rows(&original.live.deleted);
     Ok(copy)

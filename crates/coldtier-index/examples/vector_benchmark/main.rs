@@ -74,7 +74,7 @@ fn main() -> Result<()> {
     let base = &namespace.snapshot.segments[0].segment;
     println!(
         "{row_count} rows, built in {row_microseconds:.1} us a row, root {} bytes, data {} bytes",
-        base.get_root().len(),
+        base.get_root_length(),
         base.get_data_length()
     );
     namespace.delete_rows(|row| {

@@ -28,7 +28,7 @@ const SCATTERED_ROW_COST: u64 = 32 << 10;
 
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
-    encoded_root: Bytes,
+    root_length: usize,
     pub(super) root: Root,
     vector_indexes: Vec<(AttributeId, VectorIndex)>,
     location: DataLocation,
@@ -47,7 +47,7 @@ impl fmt::Debug for Segment {
 impl Segment {
     /// Validates `root` and opens the segment whose data is at `location`.
     pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
-        let (encoded_root, root) = (root.clone(), Root::decode(&root)?);
+        let (root_length, root) = (root.len(), Root::decode(&root)?);
         let mut vector_indexes = Vec::new();
         for (&id, attribute) in &root.attributes {
             if let Some(section) = &attribute.vector {
@@ -57,7 +57,7 @@ impl Segment {
                 ));
             }
         }
-        let segment = Self { encoded_root, root, vector_indexes, location };
+        let segment = Self { root_length, root, vector_indexes, location };
         if let DataLocation::Inline(data) = &segment.location
             && data.len() as u64 != segment.get_data_length()
         {
@@ -90,9 +90,14 @@ impl Segment {
         self.root.rows.size / u64::from(self.get_row_count().max(1))
     }
 
-    /// Returns the encoded root.
-    pub fn get_root(&self) -> &Bytes {
-        &self.encoded_root
+    /// Returns the size of the encoded root in bytes.
+    pub fn get_root_length(&self) -> usize {
+        self.root_length
+    }
+
+    /// Returns the bytes from which the segment was opened. Keeping them would double its memory.
+    pub fn encode_root(&self) -> Bytes {
+        self.root.encode()
     }
 
     /// Returns the location of the data.

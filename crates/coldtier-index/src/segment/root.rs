@@ -12,7 +12,7 @@ use super::field::FieldLayout;
 use super::patterns::PatternLayout;
 use super::row_block::RowLayout;
 use super::token_pairs::CommonTokens;
-use crate::model::{Attribute, AttributeId, FullTextOptions, IndexError, Result, ScalarType};
+use crate::model::{Attribute, AttributeId, FullTextOptions, Result, ScalarType};
 
 /// The root is stored as the format version, a checksum and this structure in postcard encoding.
 /// From version 2 on, the [`AttributeExtensions`] of each attribute follow.
@@ -75,10 +75,10 @@ impl AttributeLayout {
 }
 
 impl Root {
-    pub(super) fn encode(&self) -> Result<Bytes> {
-        let body = self.encode_body().map_err(|error| IndexError::Io(error.to_string()))?;
+    pub(super) fn encode(&self) -> Bytes {
+        let body = self.encode_body().expect("a Vec accepts any root");
         let checksum = xxh3_64(&body).to_le_bytes();
-        Ok([&[self.version.get_number()][..], &checksum, &body].concat().into())
+        [&[self.version.get_number()][..], &checksum, &body].concat().into()
     }
 
     fn encode_body(&self) -> postcard::Result<Vec<u8>> {

@@ -212,7 +212,7 @@ impl SegmentBuilder {
         indexes.copy_to(&mut output)?;
         output.flush()?;
         root.data_length = output.get_offset();
-        Ok(BuiltSegment { root: root.encode()?, data_length: root.data_length, ordinals })
+        Ok(BuiltSegment { root: root.encode(), data_length: root.data_length, ordinals })
     }
 
     /// `first_clustered` is the first column that is not empty.

@@ -57,7 +57,7 @@ fn corrupt_bytes(rng: &mut StdRng, bytes: &[u8], count: usize) -> Vec<u8> {
 #[test]
 fn rejects_a_damaged_root_or_truncated_data() {
     let fixture = Fixture::generate(1, 10);
-    let (root, data) = (fixture.segment.get_root(), &fixture.data);
+    let (root, data) = (fixture.segment.encode_root(), &fixture.data);
     let is_corrupt = |root, data| {
         matches!(Segment::open(root, DataLocation::Inline(data)), Err(IndexError::Corrupt(_)))
     };
@@ -73,7 +73,8 @@ fn rejects_a_damaged_root_or_truncated_data() {
 #[test]
 fn survives_a_corrupt_root_with_a_valid_checksum() {
     let (fixture, mut rng) = (Fixture::generate(1, 10), StdRng::seed_from_u64(0));
-    let (header, body) = fixture.segment.get_root().split_at(ROOT_HEADER_SIZE);
+    let root = fixture.segment.encode_root();
+    let (header, body) = root.split_at(ROOT_HEADER_SIZE);
     let mut error_count = 0;
     for _ in 0..5000 {
         let body = corrupt_bytes(&mut rng, body, 1);
@@ -86,7 +87,7 @@ fn survives_a_corrupt_root_with_a_valid_checksum() {
 #[test]
 fn survives_corrupt_data() {
     let (fixture, mut rng) = (Fixture::generate(1, 300), StdRng::seed_from_u64(0));
-    let root = fixture.segment.get_root();
+    let root = fixture.segment.encode_root();
     assert_eq!(count_read_errors(&fixture, root.clone(), fixture.data.clone()), 0);
     let mut error_count = 0;
     for _ in 0..1500 {

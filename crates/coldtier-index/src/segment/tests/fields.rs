@@ -156,7 +156,7 @@ fn long_common_prefixes_keep_the_root_small() {
         attributes: vec![(AttributeId(0), Value::String(format!("{index:a>4000}")))],
     };
     let fixture = Fixture::build(schema, (0..1000).map(create_document).collect());
-    assert!(fixture.segment.get_root().len() < 8 << 10);
+    assert!(fixture.segment.get_root_length() < 8 << 10);
     assert_value_field(&fixture, "path");
 }
 

@@ -45,9 +45,11 @@ impl Fixture {
         let mut by_ordinal: Vec<_> = built.ordinals.into_iter().zip(documents).collect();
         by_ordinal.sort_by_key(|(ordinal, _)| *ordinal);
         let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+        let segment = Arc::new(Segment::open(built.root.clone(), location).unwrap());
+        assert!(segment.encode_root() == built.root);
         Self {
             schema,
-            segment: Arc::new(Segment::open(built.root, location).unwrap()),
+            segment,
             data: data.into(),
             documents: by_ordinal.into_iter().map(|(_, document)| document).collect(),
         }

@@ -57,7 +57,7 @@ fn large_segment_reads_no_whole_column() {
     };
     let fixture = &Fixture::build(schema, (0..2_000_001).map(create_document).collect());
     let (segment, ordinals) = (&fixture.segment, [0, 500_001, 999_999]);
-    assert!(segment.get_root().len() < 32 << 10);
+    assert!(segment.get_root_length() < 32 << 10);
 
     let (ranks, rounds) = fixture.run_plan(|reader| async move {
         segment.open_id_field(&reader).get_column().read_values(&ordinals).await

@@ -71,7 +71,7 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
     let built = builder.finish(&mut data).unwrap();
 
     let fixture = Fixture::build(create_schema(), documents);
-    assert!(built.root == fixture.segment.get_root() && data == fixture.data);
+    assert!(built.root == fixture.segment.encode_root() && data == fixture.data);
     assert_eq!(scratch_directory.path().read_dir().unwrap().count(), 0);
     assert_round_trip(&fixture);
     fields::assert_text_field(&fixture);

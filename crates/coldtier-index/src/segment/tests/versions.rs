@@ -34,14 +34,14 @@ fn every_version_reads_back() {
 #[test]
 fn version_1_has_the_bytes_of_release_0_1() {
     let fixture = build_fixture(FormatVersion::V1);
-    let checksums = [fixture.segment.get_root(), &fixture.data].map(|bytes| xxh3_64(bytes));
+    let checksums = [&fixture.segment.encode_root(), &fixture.data].map(|bytes| xxh3_64(bytes));
     assert_eq!(checksums, [5327574133906662201, 16881118177822824816]);
 }
 
 #[test]
 fn unknown_version_is_rejected_by_number() {
     let fixture = Fixture::generate(0, 1);
-    let root = [&[200], &fixture.segment.get_root()[1..]].concat();
+    let root = [&[200], &fixture.segment.encode_root()[1..]].concat();
     let error = Segment::open(root.into(), DataLocation::Inline(fixture.data)).unwrap_err();
     assert!(error.to_string().contains("format version is 200"), "{error}");
 }

@@ -11,8 +11,8 @@ fn output_does_not_depend_on_the_thread_count() {
     });
     assert!(first.data == second.data);
     assert!(
-        first.snapshot.segments[0].segment.get_root()
-            == second.snapshot.segments[0].segment.get_root()
+        first.snapshot.segments[0].segment.encode_root()
+            == second.snapshot.segments[0].segment.encode_root()
     );
 }
 
@@ -46,7 +46,7 @@ fn corrupt_bytes_never_panic() {
     let index_start = segment.get_vector_index(SECOND_COLUMN).unwrap().data_offset as usize;
     let mut random = SmallRng::seed_from_u64(1);
     for iteration in 0..3000 {
-        let (mut root, mut data) = (segment.get_root().to_vec(), data.to_vec());
+        let (mut root, mut data) = (segment.encode_root().to_vec(), data.to_vec());
         let target = if iteration % 3 == 0 { &mut data[index_start..] } else { &mut root[..] };
         target[random.random_range(0..target.len())] = random.random();
         let Ok(corrupt) = Segment::open(root.into(), DataLocation::Inline(data.into())) else {

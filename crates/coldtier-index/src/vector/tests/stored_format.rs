@@ -106,7 +106,7 @@ fn write_fixture() {
     let fixture = run_with_zero_thresholds(|| {
         Fixture::build_with(metric, element_type, FIRST_COLUMN, vectors, &[ROW_COUNT])
     });
-    let contents = (fixture.snapshot.segments[0].segment.get_root(), &fixture.data[0]);
+    let contents = (fixture.snapshot.segments[0].segment.encode_root(), &fixture.data[0]);
     let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".segment.gz"));
     let mut encoder = GzEncoder::new(File::create(path).unwrap(), Compression::best());
     encoder.write_all(&postcard::to_stdvec(&contents).unwrap()).unwrap();
