@@ -298,7 +298,7 @@ Reading the commit path, branches, collection, pins, erasure, the routing map, e
 | A purge of a branch neither counts the shared objects that others retain nor erases their cached blocks | Documented: also purge the source |
 | Wrong guess: added and dropped vector columns are not gated by version, so 0.1.0 might misread them | After a rollback, it returned the same ids as the new build, also after a patch |
 
-## Test changes from release 0.1.0 to `2e849fb`, reviewed
+## Test changes from release 0.1.0 to `2346149`, reviewed
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -312,5 +312,6 @@ Reading the commit path, branches, collection, pins, erasure, the routing map, e
 | `limit_serves_answered_queries_and_every_lease`, new | Lost its bound of 1 s on a refusal | Weaker |
 | `overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant`, new | A third of the refusals are immediate, instead of the last within 101 ms | Weaker on the slowest; the bound of 1 s remains |
 | `filters_on_ordering_attributes_read_few_codes_in_one_round`, new | One share of 1.5 instead of 1.2 | Weaker |
+| `patterns_read_few_rows_of_a_large_segment`, new | A page for a pattern without a literal may read 20% of the segment instead of 3% | Weaker; the product now requests the scan at once |
 | Tests of split reads, first-query priority, prefetch and the copy size limit | Deleted or replaced with their mechanisms | Accepted |
 | `reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused` | 550 ms instead of 1,500 | Stricter |
