@@ -113,7 +113,12 @@ fn create_schema() -> Schema {
             Attribute { id, value_type, filterable, full_text, glob: false, regex: false };
         attributes.insert(name.into(), attribute);
     }
-    Schema { id_type: Some(ScalarType::Uint), attributes, next_attribute_id: 3 }
+    Schema {
+        id_type: Some(ScalarType::Uint),
+        attributes,
+        next_attribute_id: 3,
+        ..Schema::default()
+    }
 }
 
 fn build_segment(schema: &Arc<Schema>, directory: &Path) -> Result<Segment> {

@@ -4,13 +4,17 @@ use unicode_segmentation::UnicodeSegmentation;
 
 const TOKEN_BYTES_MAX: usize = 128;
 
-/// Returns the lowercased tokens of `text`: each identifier, followed by its parts if it has an
-/// underscore or a case boundary.
+/// Returns the lowercased tokens of `text`: each identifier with its symbol or next character,
+/// then by itself, and then its parts if it has an underscore or a case boundary.
 pub fn tokenize_code(text: &str) -> Vec<String> {
     let mut tokens = Vec::new();
     for identifier in split_identifiers(text) {
         let parts: Vec<&str> = identifier.split('_').flat_map(split_at_case_boundaries).collect();
-        if !parts.is_empty() && parts != [identifier] {
+        if parts.is_empty() {
+            continue;
+        }
+        tokens.extend(extend_identifier(text, identifier).map(|token| token.to_lowercase()));
+        if parts != [identifier] {
             tokens.push(identifier.to_lowercase());
         }
         tokens.extend(parts.into_iter().map(str::to_lowercase));
@@ -19,7 +23,27 @@ pub fn tokenize_code(text: &str) -> Vec<String> {
     tokens
 }
 
-/// Returns the runs of letters, digits and underscores, and each ideograph by itself.
+/// Returns `identifier`, a slice of `text`, with its symbol or as the start of a bigram.
+fn extend_identifier(text: &str, identifier: &str) -> Option<String> {
+    let start = identifier.as_ptr().addr() - text.as_ptr().addr();
+    let (before, after) = (&text[..start], &text[start + identifier.len()..]);
+    let is_alphanumeric = |character: char| character.is_ascii_alphanumeric();
+    let suffix = if identifier.starts_with(is_unspaced_letter) {
+        after.graphemes(true).next().filter(|next| next.starts_with(is_unspaced_letter))?
+    } else if before
+        .strip_suffix(['$', '@', '#'])
+        .is_some_and(|rest| !rest.ends_with(is_alphanumeric))
+    {
+        return Some(format!("{}{identifier}", &before[start - 1..]));
+    } else if after.starts_with("++") {
+        "++"
+    } else {
+        after.strip_prefix('#').filter(|rest| !rest.starts_with(is_alphanumeric)).map(|_| "#")?
+    };
+    Some(format!("{identifier}{suffix}"))
+}
+
+/// Returns the runs of letters, digits and underscores, and each letter of a script without spaces.
 fn split_identifiers(text: &str) -> Vec<&str> {
     let mut identifiers = Vec::new();
     let is_separator = |character: char| character.is_ascii() && !is_identifier_part(character);
@@ -28,9 +52,12 @@ fn split_identifiers(text: &str) -> Vec<&str> {
         if !run.is_ascii() {
             // A combining mark belongs to the character before it.
             for (offset, grapheme) in run.grapheme_indices(true) {
-                if grapheme.starts_with(is_ideograph) || !grapheme.starts_with(is_identifier_part) {
+                if grapheme.starts_with(is_unspaced_letter)
+                    || !grapheme.starts_with(is_identifier_part)
+                {
                     identifiers.push(&run[start..offset]);
-                    identifiers.extend(grapheme.starts_with(is_ideograph).then_some(grapheme));
+                    identifiers
+                        .extend(grapheme.starts_with(is_unspaced_letter).then_some(grapheme));
                     start = offset + grapheme.len();
                 }
             }
@@ -45,8 +72,15 @@ fn split_at_case_boundaries(word: &str) -> impl Iterator<Item = &str> {
     let is_boundary = |offset: usize| {
         let (before, after) = word.split_at(offset);
         let precedes_lowercase = || after.chars().nth(1).is_some_and(char::is_lowercase);
+        let is_plural = || {
+            let next = after.chars().nth(2);
+            let is_word = (after.starts_with("As") || after.starts_with("Is"))
+                && before.chars().rev().take_while(|letter| letter.is_uppercase()).count() >= 3
+                && next.is_some_and(char::is_uppercase);
+            after.chars().nth(1) == Some('s') && !next.is_some_and(char::is_lowercase) && !is_word
+        };
         after.starts_with(char::is_uppercase)
-            && (!before.ends_with(char::is_uppercase) || precedes_lowercase())
+            && (!before.ends_with(char::is_uppercase) || precedes_lowercase() && !is_plural())
     };
     let offsets = word.char_indices().skip(1).map(|(offset, _)| offset);
     let ends = offsets.filter(move |&offset| is_boundary(offset)).chain([word.len()]);
@@ -58,8 +92,19 @@ fn is_identifier_part(character: char) -> bool {
     character.is_alphanumeric() || character == '_'
 }
 
-fn is_ideograph(character: char) -> bool {
-    let blocks =
-        [0x3006..=0x3007, 0x3400..=0x4dbf, 0x4e00..=0x9fff, 0xf900..=0xfaff, 0x20000..=0x3ffff];
-    blocks.iter().any(|block| block.contains(&u32::from(character)))
+fn is_unspaced_letter(character: char) -> bool {
+    let ideographs =
+        [0x3005..=0x3007, 0x3400..=0x4dbf, 0x4e00..=0x9fff, 0xf900..=0xfaff, 0x20000..=0x3ffff];
+    let scripts = [
+        0xe00..=0xeff,
+        0x1000..=0x109f,
+        0x1100..=0x11ff,
+        0x1780..=0x17ff,
+        0x3040..=0x30ff,
+        0xac00..=0xd7af,
+        0xff66..=0xff9f,
+    ];
+    let code_point = u32::from(character);
+    ideographs.iter().any(|block| block.contains(&code_point))
+        || character.is_alphanumeric() && scripts.iter().any(|block| block.contains(&code_point))
 }

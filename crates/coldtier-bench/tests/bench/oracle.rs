@@ -42,7 +42,8 @@ fn tokenizer_emits_identifiers_and_their_parts() {
         ("parseHTTPResponse", "parsehttpresponse parse http response"),
         ("base64Encode User", "base64encode base64 encode user"),
         ("__init__ ___ a.b", "__init__ init a b"),
-        ("Größe—漢字 e\u{301}t", "größe 漢 字 e\u{301}t"),
+        ("Größe—漢字 e\u{301}t", "größe 漢字 漢 字 e\u{301}t"),
+        ("C++ $getURLs a@b", "c++ c $geturls geturls get urls a b"),
         (&"a".repeat(129), ""),
     ] {
         assert_eq!(tokenize_code(text).join(" "), expected);

@@ -7,8 +7,8 @@ use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldtier_index::model::Schema;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
+use coldtier_index::model::{InferenceState, Schema, TokenizerKind};
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{FormatVersion, LiveSegment, Segment};
 use postcard::ser_flavors::Size;
@@ -52,6 +52,7 @@ struct SegmentRecord {
 struct ExtensionRecord {
     origins: BTreeMap<u128, NamespaceName>,
     deletion_times_ms: BTreeMap<u128, i64>,
+    inference: InferenceState,
 }
 
 impl Head {
@@ -86,7 +87,9 @@ impl Head {
             ObjectName::Marker(_) => false,
             ObjectName::Shared(..) => true,
         };
-        if self.list_live_objects().chain(garbage).any(requires_version_2) {
+        if self.list_live_objects().chain(garbage).any(requires_version_2)
+            || self.contents.as_ref().is_some_and(|contents| needs_version_2(&contents.schema))
+        {
             return FormatVersion::V2;
         }
         let versions = self.get_segments().iter().map(|s| s.live.segment.get_format_version());
@@ -98,6 +101,7 @@ impl Head {
         let record = self.contents.as_ref().map(|contents| ExtensionRecord {
             origins: contents.segments.iter().filter_map(get_origin).collect(),
             deletion_times_ms: contents.deletion_times_ms.clone(),
+            inference: contents.schema.inference.clone(),
         });
         postcard::to_stdvec(&record.unwrap_or_default()).expect("a Vec accepts any record")
     }
@@ -153,11 +157,12 @@ fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
 }
 
 fn decode_contents(
-    record: ContentsRecord,
-    ExtensionRecord { mut origins, deletion_times_ms }: ExtensionRecord,
+    mut record: ContentsRecord,
+    ExtensionRecord { mut origins, deletion_times_ms, inference }: ExtensionRecord,
     known: &[HeadSegment],
 ) -> DecodeResult<Contents> {
     check_schema(&record.schema)?;
+    Arc::make_mut(&mut record.schema).inference = inference;
     let segments = record.segments.into_iter().map(|segment| {
         let (id, origin) = (segment.id, origins.remove(&segment.id));
         Ok(HeadSegment { id, live: decode_segment(segment, known)?, origin })
@@ -170,6 +175,12 @@ fn decode_contents(
         read_only: record.read_only,
         deletion_times_ms,
     })
+}
+
+fn needs_version_2(schema: &Schema) -> bool {
+    let mut text_options = schema.attributes.values().flat_map(|attribute| &attribute.full_text);
+    schema.inference != InferenceState::default()
+        || text_options.any(|options| options.tokenizer == TokenizerKind::Code)
 }
 
 /// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.

@@ -4,6 +4,7 @@
 mod resolve;
 mod rows;
 mod serial;
+mod widen;
 
 use std::sync::Arc;
 
@@ -132,13 +133,18 @@ fn build_write(
     version: FormatVersion,
     uncompressed_bytes_max: u64,
 ) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
-    let (schema, mut bound) = bind_write(base_schema, &request)?;
+    let (schema, mut bound) = bind_write(base_schema, &request, version)?;
     let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
     let operations = RowOperations::new(bound, &documents, &request);
     drop(request);
     let output = (!documents.is_empty())
         .then(|| SegmentOutput::build(schema.clone(), version, documents, uncompressed_bytes_max));
     Ok((schema, operations, output.transpose()?))
+}
+
+fn create_snapshot(schema: &Arc<Schema>, segments: &[HeadSegment]) -> Snapshot {
+    let segments = segments.iter().map(|segment| segment.live.clone()).collect();
+    Snapshot { schema: schema.clone(), segments }
 }
 
 fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<()> {
@@ -157,7 +163,7 @@ impl PreparedMutation for PreparedWrite {
 #[async_trait]
 impl Mutation for PreparedWrite {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, context, now_ms } = *scope;
+        let CommitScope { engine, namespace, .. } = *scope;
         check_target(&namespace.name, head, self.may_create)?;
         let current_schema = head.contents.as_ref().map(|contents| &contents.schema);
         let is_schema_valid =
@@ -169,6 +175,62 @@ impl Mutation for PreparedWrite {
         namespace.write_activity.lock().latest_kind = self.get_kind();
         engine.check_capacity(namespace, head, &self.get_new_segments())?;
 
+        let Some((mut widened_head, converted)) = self.widen_attributes(scope, head).await? else {
+            return self.apply_operations(scope, head).await;
+        };
+        let outcome = async {
+            check_generation(head, &converted)?;
+            self.apply_operations(scope, &mut widened_head).await
+        };
+        let outcome = (outcome.await)
+            .inspect_err(|_| engine.discard_segments(&namespace.name, converted.as_slice()))?;
+        *head = widened_head;
+        Ok(outcome)
+    }
+}
+
+impl PreparedWrite {
+    /// If the write widens a type, returns `head` with the values converted, and their segment.
+    async fn widen_attributes(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &Head,
+    ) -> Result<Option<(Head, Option<HeadSegment>)>> {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let Some(contents) = &head.contents else { return Ok(None) };
+        let names = widen::list_widened_names(&contents.schema, &self.schema);
+        if names.is_empty() {
+            return Ok(None);
+        }
+        let (snapshot, schema) =
+            (create_snapshot(&contents.schema, &contents.segments), self.schema.clone());
+        let (rows, documents) = engine
+            .create_executor(
+                &namespace.name,
+                &contents.segments,
+                context,
+                Some(BlockingClass::BulkDisk),
+            )
+            .run_plan(|reader| async move {
+                widen::convert_rows(&snapshot, &reader, &schema, &names).await
+            })
+            .await?;
+        let converted = engine.write_documents(namespace, self.schema.clone(), documents, context);
+        let converted = converted.await?.map(|converted| converted.segment);
+        let mut contents = contents.clone();
+        for (segment, ordinals) in contents.segments.iter_mut().zip(&rows) {
+            segment.delete_rows(ordinals);
+        }
+        contents.segments.extend(converted.clone());
+        Ok(Some((Head { log: head.log.clone(), contents: Some(contents) }, converted)))
+    }
+
+    async fn apply_operations(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &mut Head,
+    ) -> CommitResult<WriteOutcome> {
+        let CommitScope { engine, namespace, context, now_ms } = *scope;
         let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
             self.resolve(scope, head.get_segments()).await?;
         let patched = engine
@@ -191,9 +253,7 @@ impl Mutation for PreparedWrite {
         }
         Ok(outcome)
     }
-}
 
-impl PreparedWrite {
     fn get_kind(&self) -> WriteKind {
         match &self.upserts {
             _ if self.operations.disable_backpressure => WriteKind::Unthrottled,
@@ -223,10 +283,7 @@ impl PreparedWrite {
         segments: &[HeadSegment],
     ) -> Result<Resolution> {
         let CommitScope { engine, namespace, context, .. } = *scope;
-        let snapshot = Snapshot {
-            schema: self.schema.clone(),
-            segments: segments.iter().map(|segment| segment.live.clone()).collect(),
-        };
+        let snapshot = create_snapshot(&self.schema, segments);
         let operations = self.operations.clone();
         let is_edit = self.get_kind() == WriteKind::Edit;
         let pool = if is_edit { BlockingClass::Foreground } else { BlockingClass::BulkDisk };

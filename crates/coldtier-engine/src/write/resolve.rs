@@ -18,7 +18,7 @@ use super::rows::{
 use crate::WriteOutcome;
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
-const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
+pub(super) const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
 /// Each row gets a copy of the patch. Together they are no larger than the largest write body.
 const PATCH_BY_FILTER_BYTES_MAX: usize = 256 << 20;
 

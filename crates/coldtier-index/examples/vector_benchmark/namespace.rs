@@ -142,5 +142,5 @@ fn create_schema(dimension_count: u32) -> Schema {
         (name.to_owned(), Attribute { id, value_type, filterable, full_text: None, glob, regex })
     };
     let attributes = types.into_iter().zip(0..).map(create_attribute).collect();
-    Schema { id_type: None, attributes, next_attribute_id: 2 }
+    Schema { id_type: None, attributes, next_attribute_id: 2, ..Schema::default() }
 }

@@ -34,11 +34,11 @@ pub enum Predicate {
     },
     /// The string, or some array element, contains a match of the regular expression.
     Regex(String),
-    /// The attribute has every token.
+    /// The attribute has every token. An identifier also matches its parts, adjacent and in order.
     ContainsAllTokens(TextQuery),
     /// The attribute has some token.
     ContainsAnyToken(TextQuery),
-    /// The tokens are adjacent and in order within one array element.
+    /// The words are adjacent and in order within one array element. The query has no prefix.
     ContainsTokenSequence(TextQuery),
 }
 
@@ -69,4 +69,14 @@ pub enum TextInput {
     Text(String),
     /// Tokens that the client has split.
     Tokens(Vec<String>),
+}
+
+impl TextInput {
+    /// Returns the strings to tokenize.
+    pub fn get_texts(&self) -> &[String] {
+        match self {
+            Self::Text(text) => std::slice::from_ref(text),
+            Self::Tokens(tokens) => tokens,
+        }
+    }
 }

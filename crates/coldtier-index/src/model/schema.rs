@@ -1,7 +1,7 @@
 //! The schema is stored in the head with a positional encoding: fields and variants keep their
 //! order, and use no serde attribute that needs a self-describing format.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,18 @@ pub struct Schema {
     pub attributes: BTreeMap<String, Attribute>,
     /// The id of the next new attribute.
     pub next_attribute_id: u32,
+    /// Stored in the head's extension, so it is empty before format version 2.
+    #[serde(skip)]
+    pub inference: InferenceState,
+}
+
+/// The attributes whose type a later write may still determine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InferenceState {
+    /// The attributes with an undeclared integer type, which a later number can widen.
+    pub integer_ids: BTreeSet<AttributeId>,
+    /// The names that were written only with null or an empty array. They are not attributes yet.
+    pub untyped_names: BTreeSet<String>,
 }
 
 impl Schema {
@@ -41,7 +53,7 @@ impl Schema {
 pub struct Attribute {
     /// The id in stored data.
     pub id: AttributeId,
-    /// The type, which never changes.
+    /// The type, which never changes for an `id`.
     pub value_type: ValueType,
     /// Enables comparison filters, ordering and grouping.
     pub filterable: bool,
@@ -158,7 +170,7 @@ impl FullTextOptions {
             ascii_folding: false,
             language: Language::English,
             // A SHA-512 digest in hexadecimal has 128 characters.
-            max_token_length: if tokenizer == TokenizerKind::Code { 128 } else { 39 },
+            max_token_length: if tokenizer.is_code() { 128 } else { 39 },
         }
     }
 
@@ -187,7 +199,18 @@ pub enum TokenizerKind {
     /// Each array element is one token.
     PreTokenizedArray,
     /// Whole identifiers and their parts.
+    #[serde(rename(serialize = "code"))]
+    CodeV1,
+    /// Adds plural acronyms, symbols and scripts without spaces. It needs format version 2.
+    #[serde(rename(deserialize = "code_v2"))]
     Code,
+}
+
+impl TokenizerKind {
+    /// Reports whether this is a revision of the `code` tokenizer.
+    pub(crate) fn is_code(self) -> bool {
+        matches!(self, Self::CodeV1 | Self::Code)
+    }
 }
 
 /// A language for stemming and stop words.

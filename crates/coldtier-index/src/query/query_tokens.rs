@@ -1,6 +1,6 @@
 //! The tokens of a full-text operand.
 
-use crate::model::{TextInput, TextQuery};
+use crate::model::TextQuery;
 use crate::text::Tokenizer;
 
 /// A tokenized [`TextQuery`].
@@ -14,10 +14,7 @@ pub(super) struct QueryTokens {
 impl QueryTokens {
     /// Tokens that the client has split also pass through `tokenizer`, which normalizes them.
     pub(super) fn new(tokenizer: &Tokenizer, query: &TextQuery) -> Self {
-        let texts = match &query.input {
-            TextInput::Text(text) => std::slice::from_ref(text),
-            TextInput::Tokens(tokens) => tokens,
-        };
+        let texts = query.input.get_texts();
         let last_word = match query.last_as_prefix {
             true => texts.iter().rev().find_map(|text| tokenizer.find_last_word(text)),
             false => None,

@@ -3,6 +3,7 @@
 //! Text is split, and each token is then lowercased, checked against the stop words, stemmed,
 //! folded to ASCII and checked against `max_token_length`, in that order.
 
+mod code;
 mod language;
 mod search;
 mod split;
@@ -15,6 +16,17 @@ use std::ops::Range;
 use rust_stemmers::Stemmer;
 
 use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
+
+/// How a token relates to the others of its text. Only the `code` tokenizer has overlapping tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TokenRole {
+    /// A word, or a part of an identifier. These do not overlap, and sequences consist of them.
+    Word,
+    /// A whole identifier, whose parts follow.
+    Compound,
+    /// A more specific form of the next words: `c++`, or two characters of a script without spaces.
+    Refinement,
+}
 
 /// Converts text to the tokens that are indexed and searched. Construction does not allocate.
 pub struct Tokenizer {
@@ -50,16 +62,34 @@ impl Tokenizer {
 
     /// Like [`Self::for_each_token`], and also passes the slice of `text` that gave the token.
     pub fn for_each_token_with_source(&self, text: &str, mut emit: impl FnMut(&str, &str)) {
+        self.for_each_token_with_role(text, |token, source, _| emit(token, source));
+    }
+
+    /// Like [`Self::for_each_token_with_source`], and also passes the token's role.
+    pub fn for_each_token_with_role(
+        &self,
+        text: &str,
+        mut emit: impl FnMut(&str, &str, TokenRole),
+    ) {
         let mut buffer = String::new();
-        self.split_text(text, |raw| {
-            self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw))
+        self.split_text(text, |raw, role| {
+            self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw, role))
+        });
+    }
+
+    /// Calls `emit` with each token of `text` that is a [`TokenRole::Word`].
+    pub fn for_each_word(&self, text: &str, mut emit: impl FnMut(&str)) {
+        self.for_each_token_with_role(text, |token, _, role| {
+            if role == TokenRole::Word {
+                emit(token);
+            }
         });
     }
 
     /// Returns the slice of `text` that is its last word, or its last whole identifier.
     pub(crate) fn find_last_word<'a>(&self, text: &'a str) -> Option<&'a str> {
         let mut last_range = 0..0;
-        self.split_text(text, |raw| {
+        self.split_text(text, |raw, _| {
             let range = locate_slice(text, raw);
             if !raw.is_empty() && range.start >= last_range.end {
                 last_range = range;
@@ -68,9 +98,12 @@ impl Tokenizer {
         Some(&text[last_range]).filter(|word| !word.is_empty())
     }
 
-    fn split_text(&self, text: &str, mut emit: impl FnMut(&str)) {
+    fn split_text(&self, text: &str, mut emit_with_role: impl FnMut(&str, TokenRole)) {
+        let mut emit = |raw: &str| emit_with_role(raw, TokenRole::Word);
         match self.kind {
-            TokenizerKind::Code => split::split_code(text, emit),
+            TokenizerKind::CodeV1 | TokenizerKind::Code => {
+                code::split_code(text, self.kind == TokenizerKind::Code, emit_with_role)
+            }
             TokenizerKind::WordV3 | TokenizerKind::WordV4 => split::split_unicode_words(text, emit),
             TokenizerKind::WordV2 => {
                 let is_standalone = |c| split::is_emoji(c) || split::is_ideograph(c);

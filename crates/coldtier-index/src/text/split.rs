@@ -37,7 +37,7 @@ pub(super) fn split_alphanumeric_runs(
 }
 
 /// Classifies each grapheme cluster by its first character, so combining marks stay in their run.
-fn split_grapheme_runs(
+pub(super) fn split_grapheme_runs(
     text: &str,
     is_run_member: impl Fn(char) -> bool,
     is_standalone: impl Fn(char) -> bool,
@@ -55,91 +55,6 @@ fn split_grapheme_runs(
         }
     }
     emit(&text[run_start..]);
-}
-
-/// Emits each identifier (a run of alphanumeric characters and underscores), followed by its
-/// parts if it has an underscore or a case boundary. Each ideograph is a token by itself.
-pub(super) fn split_code(text: &str, mut emit: impl FnMut(&str)) {
-    let bytes = text.as_bytes();
-    let mut offset = 0;
-    while offset < bytes.len() {
-        if get_class(bytes[offset]) == SEPARATOR {
-            offset += 1;
-            continue;
-        }
-        let start = offset;
-        let mut tail_classes = 0;
-        offset += 1;
-        while offset < bytes.len() && get_class(bytes[offset]) != SEPARATOR {
-            tail_classes |= get_class(bytes[offset]);
-            offset += 1;
-        }
-        let run = &text[start..offset];
-        let classes = tail_classes | get_class(bytes[start]);
-        if classes & NON_ASCII != 0 {
-            let is_member = |c: char| c.is_alphanumeric() || c == '_';
-            split_grapheme_runs(run, is_member, is_ideograph, |identifier| {
-                split_identifier(identifier, &mut emit)
-            });
-        } else if classes & UNDERSCORE != 0 || tail_classes & UPPERCASE != 0 {
-            split_identifier(run, &mut emit);
-        } else {
-            emit(run);
-        }
-    }
-}
-
-/// A part ends at an underscore, and before an uppercase letter that follows a non-uppercase
-/// character (`get|User`, `base64|Encode`) or precedes a lowercase letter (`HTTP|Response`).
-fn split_identifier(identifier: &str, emit: &mut impl FnMut(&str)) {
-    if identifier.bytes().all(|byte| byte == b'_') {
-        return;
-    }
-    emit(identifier);
-    let mut part_start = 0;
-    let mut follows_uppercase = false;
-    let mut characters = identifier.char_indices().peekable();
-    while let Some((offset, character)) = characters.next() {
-        let is_uppercase = character.is_uppercase();
-        if character == '_' {
-            emit(&identifier[part_start..offset]);
-            part_start = offset + 1;
-        } else if is_uppercase
-            && (!follows_uppercase || characters.peek().is_some_and(|next| next.1.is_lowercase()))
-        {
-            emit(&identifier[part_start..offset]);
-            part_start = offset;
-        }
-        follows_uppercase = is_uppercase;
-    }
-    if part_start > 0 {
-        emit(&identifier[part_start..]);
-    }
-}
-
-const SEPARATOR: u8 = 0;
-const LOWERCASE_OR_DIGIT: u8 = 1;
-const UPPERCASE: u8 = 2;
-const UNDERSCORE: u8 = 4;
-const NON_ASCII: u8 = 8;
-
-fn get_class(byte: u8) -> u8 {
-    const CLASSES: [u8; 256] = {
-        let mut classes = [SEPARATOR; 256];
-        let mut byte = 0;
-        while byte < 256 {
-            classes[byte] = match byte as u8 {
-                b'a'..=b'z' | b'0'..=b'9' => LOWERCASE_OR_DIGIT,
-                b'A'..=b'Z' => UPPERCASE,
-                b'_' => UNDERSCORE,
-                0x80.. => NON_ASCII,
-                _ => SEPARATOR,
-            };
-            byte += 1;
-        }
-        classes
-    };
-    CLASSES[usize::from(byte)]
 }
 
 /// ASCII digits, `#` and `*` have the Unicode `Emoji` property but are not treated as emoji.

@@ -16,7 +16,8 @@ fn splits_text_by_tokenizer_kind() {
         (TokenizerKind::WordV1, "obj|method|snake|case|日本|a|😀|3|14"),
         (TokenizerKind::WordV0, "obj|method|snake|case|日本|a|3|14"),
         (TokenizerKind::Whitespace, "obj.method(snake_case)|日本|a😀|3.14"),
-        (TokenizerKind::Code, "obj|method|snake_case|snake|case|日|本|a|3|14"),
+        (TokenizerKind::CodeV1, "obj|method|snake_case|snake|case|日|本|a|3|14"),
+        (TokenizerKind::Code, "obj|method|snake_case|snake|case|日本|日|本|a|3|14"),
     ] {
         assert_eq!(join_tokens(&FullTextOptions::new(kind), text), expected, "{kind:?}");
     }
@@ -37,11 +38,26 @@ fn code_tokenizer_emits_identifiers_and_their_parts() {
         ("parseHTTP2Header", "parsehttp2header|parse|http2|header"),
         ("MAX_SIZE", "max_size|max|size"),
         ("größeÄndern→x", "größeändern|größe|ändern|x"),
+        ("parseURLs getIDsOf", "parseurls|parse|urls|getidsof|get|ids|of"),
+        ("URLAsText APIsOf DBUser", "urlastext|url|as|text|apisof|apis|of|dbuser|db|user"),
+        ("C++17 C#, $userId", "c++|c|17|c#|c|$userid|userid|user|id"),
+        ("@Test #if a@b a#b", "@test|test|#if|if|a|b|a|b"),
+        ("ユーザ・idを", "ユー|ユ|ーザ|ー|ザ|id|を"),
+        ("사용자 ผู้ใช้", "사용|사|용자|용|자|ผู้ใ|ผู้|ใช้|ใ|ช้"),
         ("for x in y", "for|x|in|y"),
         (&hash, &hash),
     ] {
         assert_eq!(join_tokens(&options, text), expected);
     }
+}
+
+#[test]
+fn first_code_revision_keeps_its_tokens() {
+    let options = FullTextOptions::new(TokenizerKind::CodeV1);
+    assert_eq!(
+        join_tokens(&options, "parseURLs C++ $a ユーザ"),
+        "parseurls|parse|ur|ls|c|a|ユーザ"
+    );
 }
 
 #[test]

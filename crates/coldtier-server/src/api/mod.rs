@@ -33,6 +33,7 @@ pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{Forwarded, process_request};
 pub(crate) use retry::WriteAttempt;
 pub(crate) use route::{NamespaceOperation, Route};
+pub use wire::replace_lone_surrogates;
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");

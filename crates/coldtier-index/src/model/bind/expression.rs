@@ -1,5 +1,6 @@
 //! Binds filters and score expressions.
 
+use super::number::round_comparison;
 use super::pattern_budget::PatternBudget;
 use super::value::coerce_scalar;
 use super::{add_context, check_limit, check_positive, check_range};
@@ -79,6 +80,11 @@ impl<'a> ExpressionBinder<'a> {
                 Filter::And(filters) => Filter::And(binder.bind_filters(filters)?),
                 Filter::Or(filters) => Filter::Or(binder.bind_filters(filters)?),
                 Filter::Not(filter) => Filter::Not(Box::new(binder.bind_filter(filter)?)),
+                Filter::Attribute(name, predicate)
+                    if let Some(is_match) = binder.evaluate_untyped(name, predicate) =>
+                {
+                    if is_match { Filter::And(Vec::new()) } else { Filter::Or(Vec::new()) }
+                }
                 Filter::Attribute(name, predicate) => {
                     let predicate = binder.bind_predicate(name, predicate).map_err(|error| {
                         add_context(error, format_args!("filter on {}", quote_text(name)))
@@ -150,19 +156,40 @@ impl<'a> ExpressionBinder<'a> {
         scores.iter().map(|score| self.bind_score(score)).collect()
     }
 
+    /// Returns the result of `predicate` for every row, if `name` has had only null or `[]`.
+    fn evaluate_untyped(&self, name: &str, predicate: &Predicate) -> Option<bool> {
+        use Comparison::{Eq, Gte, Lt, Lte};
+        let untyped_names = &self.schema.inference.untyped_names;
+        match predicate {
+            _ if !untyped_names.contains(name) => None,
+            Predicate::CompareWithNew(_, new_name) if !untyped_names.contains(new_name) => None,
+            Predicate::Compare(comparison, Value::Null)
+            | Predicate::CompareWithNew(comparison, _) => {
+                Some(matches!(comparison, Eq | Lte | Gte))
+            }
+            Predicate::Compare(comparison, _) => Some(matches!(comparison, Lt | Lte)),
+            Predicate::In(operands) => Some(operands.contains(&Value::Null)),
+            _ => Some(false),
+        }
+    }
+
     fn bind_predicate(&self, name: &str, predicate: &Predicate) -> Result<Predicate> {
         match predicate {
             Predicate::Compare(Comparison::Eq, Value::Null) => {
                 find_column_type(self.schema, name)?;
             }
             Predicate::Compare(comparison, operand) => {
-                let operand = coerce_operand(operand, find_scalar_type(self.schema, name)?)?;
-                return Ok(Predicate::Compare(*comparison, operand));
+                let scalar_type = find_scalar_type(self.schema, name)?;
+                return bind_comparison(Predicate::Compare, *comparison, operand, scalar_type);
             }
             Predicate::In(operands) => {
                 check_limit("the list length", operands.len(), LIST_LENGTH_MAX)?;
                 let scalar_type = find_column_type(self.schema, name)?.scalar_type;
-                let operands = operands.iter().map(|operand| coerce_operand(operand, scalar_type));
+                let operands = (operands.iter())
+                    .filter(|operand| {
+                        round_comparison(Comparison::Eq, operand, scalar_type).is_none()
+                    })
+                    .map(|operand| coerce_operand(operand, scalar_type));
                 return Ok(Predicate::In(operands.collect::<Result<_>>()?));
             }
             Predicate::AnyCompare(comparison, operand) => {
@@ -170,8 +197,10 @@ impl<'a> ExpressionBinder<'a> {
                 if !is_array {
                     reject!("Any{comparison:?} requires an array attribute, not {scalar_type}");
                 }
-                let operand = coerce_scalar(operand, scalar_type)?;
-                return Ok(Predicate::AnyCompare(*comparison, operand));
+                if *operand == Value::Null {
+                    reject!("value is null, expected type {scalar_type}");
+                }
+                return bind_comparison(Predicate::AnyCompare, *comparison, operand, scalar_type);
             }
             Predicate::CompareWithNew(_, new_name) => self.check_reference(name, new_name)?,
             Predicate::Glob { pattern, .. } => self.check_glob(name, pattern)?,
@@ -249,6 +278,19 @@ impl<'a> ExpressionBinder<'a> {
         };
         coerce_scalar(origin, origin_type).map_err(|error| add_context(error, "origin of Dist"))
     }
+}
+
+fn bind_comparison(
+    create_predicate: fn(Comparison, Value) -> Predicate,
+    comparison: Comparison,
+    operand: &Value,
+    scalar_type: ScalarType,
+) -> Result<Predicate> {
+    Ok(match round_comparison(comparison, operand, scalar_type) {
+        None => create_predicate(comparison, coerce_operand(operand, scalar_type)?),
+        Some((Some(comparison), bound)) => create_predicate(comparison, bound),
+        Some((None, _)) => Predicate::In(Vec::new()),
+    })
 }
 
 fn coerce_operand(operand: &Value, scalar_type: ScalarType) -> Result<Value> {

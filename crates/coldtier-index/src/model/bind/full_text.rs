@@ -6,14 +6,21 @@ use serde::de::value::{Error, StrDeserializer};
 use super::check_range;
 use crate::model::limits::SCORE_PARAMETER_MAX;
 use crate::model::{FullTextChange, FullTextOptions, Result, TokenizerKind, ValueType, quote_text};
+use crate::segment::FormatVersion;
 
 /// An omitted setting keeps its value. If that is the tokenizer's default, it follows the tokenizer.
 pub(super) fn apply_full_text_change(
     current: Option<FullTextOptions>,
     change: &FullTextChange,
+    version: FormatVersion,
 ) -> Result<FullTextOptions> {
     let mut current = current.unwrap_or(FullTextOptions::new(TokenizerKind::WordV4));
-    let tokenizer = change.tokenizer.as_deref().map_or(Ok(current.tokenizer), parse_tokenizer)?;
+    let tokenizer = match change.tokenizer.as_deref() {
+        None => current.tokenizer,
+        // Clients repeat their schema in every write, which must not start a rebuild.
+        Some("code") if current.tokenizer.is_code() => current.tokenizer,
+        Some(name) => parse_tokenizer(name, version)?,
+    };
     let [old_defaults, new_defaults] = [current.tokenizer, tokenizer].map(FullTextOptions::new);
     if current.case_sensitive == old_defaults.case_sensitive {
         current.case_sensitive = new_defaults.case_sensitive;
@@ -39,8 +46,18 @@ pub(super) fn apply_full_text_change(
     })
 }
 
-fn parse_tokenizer(name: &str) -> Result<TokenizerKind> {
+fn parse_tokenizer(name: &str, version: FormatVersion) -> Result<TokenizerKind> {
+    if name == "code" {
+        return Ok(if version < FormatVersion::V2 {
+            TokenizerKind::CodeV1
+        } else {
+            TokenizerKind::Code
+        });
+    }
     match TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) {
+        Ok(TokenizerKind::Code) if version < FormatVersion::V2 => {
+            reject!("tokenizer {name} requires that every node reads format version 2")
+        }
         Ok(tokenizer) => Ok(tokenizer),
         Err(_) => reject!("tokenizer {} is not supported", quote_text(name)),
     }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::add_context;
+use super::value::coerce_attribute_value;
 use super::vector::read_vector_elements;
+use super::{add_context, check_name};
+use crate::model::limits::ATTRIBUTE_COUNT_MAX;
 use crate::model::{
-    DeclaredType, ElementType, NamedValues, Result, ScalarType, Schema, VECTOR_ATTRIBUTE, Value,
-    WriteRequest, quote_text,
+    Attribute, DeclaredType, ElementType, NamedValues, Result, ScalarType, Schema,
+    VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
 };
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
@@ -18,7 +20,8 @@ pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
     }
 }
 
-/// Returns the type of each new attribute's first value that is neither null nor an empty array.
+/// Returns the type of each new attribute's first value that is neither null nor an empty array,
+/// and the wider type of each inferred integer attribute that cannot hold a value.
 pub(super) fn infer_attribute_types<'a>(
     schema: &Schema,
     request: &'a WriteRequest,
@@ -37,6 +40,33 @@ pub(super) fn infer_attribute_types<'a>(
     Ok(types)
 }
 
+/// Updates `schema.inference` after `request`, whose new attributes have ids from `first_new_id`.
+pub(super) fn update_inference_state(
+    schema: &mut Schema,
+    request: &WriteRequest,
+    first_new_id: u32,
+) {
+    let Schema { attributes, inference, .. } = schema;
+    let integers = attributes.iter().filter(|(name, attribute)| {
+        matches!(attribute.value_type.get_scalar_type(), Some(ScalarType::Int | ScalarType::Uint))
+            && (attribute.id.0 >= first_new_id || inference.integer_ids.contains(&attribute.id))
+            && request.schema.get(*name).is_none_or(|change| change.declared_type.is_none())
+    });
+    inference.integer_ids = integers.map(|(_, attribute)| attribute.id).collect();
+
+    let names = &mut inference.untyped_names;
+    let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
+    for (name, _) in rows.chain(request.patch_by_filter.iter().map(|(_, patch)| patch)).flatten() {
+        if !attributes.contains_key(name)
+            && names.len() < ATTRIBUTE_COUNT_MAX
+            && check_name(name).is_ok()
+        {
+            names.insert(name.clone());
+        }
+    }
+    names.retain(|name| !attributes.contains_key(name) && !request.schema.contains_key(name));
+}
+
 fn add_inferred_types<'a>(
     types: &mut BTreeMap<&'a str, DeclaredType>,
     schema: &Schema,
@@ -45,13 +75,19 @@ fn add_inferred_types<'a>(
 ) -> Result<()> {
     for (name, value) in values {
         let is_declared = request.schema.get(name).is_some_and(|c| c.declared_type.is_some());
-        if is_declared || schema.attributes.contains_key(name) {
+        let current = schema.attributes.get(name);
+        let keeps_type = |current: &Attribute| {
+            !schema.inference.integer_ids.contains(&current.id)
+                || coerce_attribute_value(value, current).is_ok()
+        };
+        if is_declared || current.is_some_and(keeps_type) {
             continue;
         }
         let inferred = infer_value_type(name, value)
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
         if let Some(inferred) = inferred {
-            let first = types.entry(name.as_str()).or_insert(inferred);
+            let initial = current.map_or(inferred, |current| current.value_type.into());
+            let first = types.entry(name.as_str()).or_insert(initial);
             *first = widen_type(*first, inferred);
         }
     }
@@ -91,7 +127,7 @@ fn infer_scalar_type(value: &Value) -> Option<ScalarType> {
     }
 }
 
-/// A later value can make a new integer attribute a `uint`, or a `float`: JavaScript writes `1.0`
+/// A later value can make an inferred integer attribute a `uint`, or a `float`: JavaScript writes `1.0`
 /// as `1`.
 fn widen_type(first: DeclaredType, later: DeclaredType) -> DeclaredType {
     use DeclaredType::{Array, Scalar};

@@ -12,6 +12,7 @@ macro_rules! reject {
 mod expression;
 mod full_text;
 mod inference;
+mod number;
 mod pattern_budget;
 mod query;
 mod schema;
@@ -23,6 +24,7 @@ mod write;
 
 use std::fmt::Display;
 
+pub use number::widen_value;
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, check_patched_document};

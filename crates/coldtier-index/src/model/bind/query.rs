@@ -127,6 +127,7 @@ fn bind_projection(schema: &Schema, projection: &Projection) -> Result<Projectio
     for name in names.iter().filter(|name| *name != ID_ATTRIBUTE) {
         match find_attribute(schema, name) {
             Ok(_) if !bound.contains(name) => bound.push(name.clone()),
+            Err(_) if schema.inference.untyped_names.contains(name) => {}
             Err(error) if is_inclusion => return Err(add_context(error, "include_attributes")),
             _ => {}
         }

@@ -1,16 +1,21 @@
 //! Schema evolution: applies a write's declarations and inferred types.
 
 use super::full_text::{apply_full_text_change, check_full_text_options};
-use super::inference::{infer_attribute_types, infer_id_type};
+use super::inference::{infer_attribute_types, infer_id_type, update_inference_state};
 use super::{add_context, check_limit, check_name};
 use crate::model::limits::{ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, VECTOR_COLUMN_COUNT_MAX};
 use crate::model::{
     Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, ID_ATTRIBUTE, Result,
     ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
 };
+use crate::segment::FormatVersion;
 
 /// Returns the schema after `request`.
-pub(super) fn evolve_schema(current: Option<&Schema>, request: &WriteRequest) -> Result<Schema> {
+pub(super) fn evolve_schema(
+    current: Option<&Schema>,
+    request: &WriteRequest,
+    version: FormatVersion,
+) -> Result<Schema> {
     let mut schema = current.cloned().unwrap_or_default();
     let inferred_types = infer_attribute_types(&schema, request)?;
     let no_change = AttributeChange::default();
@@ -21,12 +26,16 @@ pub(super) fn evolve_schema(current: Option<&Schema>, request: &WriteRequest) ->
     for (name, change) in changes.filter(|(name, _)| *name != ID_ATTRIBUTE) {
         let declared_type = change.declared_type.or(inferred_types.get(name).copied());
         let metric = change.distance_metric.or(request.distance_metric);
-        apply_change(&mut schema, name, change, declared_type, metric)
+        apply_change(&mut schema, name, change, declared_type, metric, version)
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
     }
     schema.id_type = resolve_id_type(schema.id_type, request)?;
     check_limit("the attribute count", schema.attributes.len(), ATTRIBUTE_COUNT_MAX)?;
     check_vector_columns(&schema, request.distance_metric)?;
+    if version >= FormatVersion::V2 {
+        let first_new_id = current.map_or(0, |current| current.next_attribute_id);
+        update_inference_state(&mut schema, request, first_new_id);
+    }
     Ok(schema)
 }
 
@@ -68,6 +77,7 @@ fn apply_change(
     change: &AttributeChange,
     declared_type: Option<DeclaredType>,
     metric: Option<DistanceMetric>,
+    version: FormatVersion,
 ) -> Result<()> {
     check_name(name)?;
     let current = schema.attributes.remove(name);
@@ -79,7 +89,12 @@ fn apply_change(
     }
     let mut attribute = match (current, declared_type) {
         (Some(current), Some(declared)) if declared != current.value_type.into() => {
-            reject!("the type cannot change from {} to {declared}", current.value_type)
+            if change.declared_type.is_some() {
+                reject!("the type cannot change from {} to {declared}", current.value_type);
+            }
+            // Inference has widened the type. The write moves the stored values to the new id.
+            let widened = create_attribute(schema, name, change, declared, metric)?;
+            Attribute { filterable: current.filterable, ..widened }
         }
         (Some(current), _) => current,
         (None, Some(declared)) => create_attribute(schema, name, change, declared, metric)?,
@@ -88,7 +103,8 @@ fn apply_change(
     attribute.filterable = change.filterable.unwrap_or(attribute.filterable);
     if let Some(change) = &change.full_text {
         let current = attribute.full_text.take();
-        let options = change.as_ref().map(|change| apply_full_text_change(current, change));
+        let options =
+            change.as_ref().map(|change| apply_full_text_change(current, change, version));
         attribute.full_text = options.transpose()?;
     }
     attribute.glob = change.glob.unwrap_or(attribute.glob);

@@ -1,5 +1,7 @@
 //! Coercion of ids and attribute values.
 
+use std::ops::RangeInclusive;
+
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 
@@ -12,6 +14,11 @@ use crate::model::{
 
 /// Every integer of smaller magnitude has an exact `f64`, so a whole `f64` below it was not rounded.
 const EXACT_FLOAT_BOUND: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// The integers that are taken as milliseconds since the Unix epoch, in the years 1 to 9999. A
+/// smaller magnitude could be in seconds, and a larger one in microseconds.
+const EPOCH_MILLISECONDS: [RangeInclusive<i64>; 2] =
+    [-62_135_596_800_000..=-100_000_000_000, 100_000_000_000..=253_402_300_799_999];
 
 pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
     match convert_scalar(value, id_type) {
@@ -30,7 +37,10 @@ pub(super) fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Va
     match convert_scalar(value, scalar_type) {
         Some(value) => Ok(value),
         None if scalar_type == ScalarType::Datetime => {
-            reject!("value is {value}, expected type datetime, such as \"2024-12-31T23:59:00Z\"")
+            reject!(
+                "value is {value}, expected type datetime, such as \"2024-12-31T23:59:00Z\" or \
+                 epoch milliseconds of at least 12 digits"
+            )
         }
         None => reject!("value is {value}, expected type {scalar_type}"),
     }
@@ -49,6 +59,12 @@ fn convert_scalar(value: &Value, scalar_type: ScalarType) -> Option<Value> {
         // Adding zero turns -0 into +0, so that equal numbers have equal index terms.
         (ScalarType::Float, Value::Float(number)) => {
             number.is_finite().then_some(Value::Float(number + 0.0))
+        }
+        (ScalarType::Datetime, Value::Int(_) | Value::Float(_)) => {
+            let milliseconds = read_integer(value)?.try_into().ok()?;
+            let is_unambiguous =
+                EPOCH_MILLISECONDS.iter().any(|range| range.contains(&milliseconds));
+            (is_unambiguous || milliseconds == 0).then_some(Value::Datetime(milliseconds))
         }
         (ScalarType::Uuid, Value::String(text)) => parse_uuid(text).map(Value::Uuid),
         (ScalarType::Datetime, Value::String(text)) => parse_datetime(text).map(Value::Datetime),

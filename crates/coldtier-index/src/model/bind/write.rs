@@ -11,15 +11,17 @@ use crate::model::{
     BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
     UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
 };
+use crate::segment::FormatVersion;
 
 /// Returns the schema after `request`, and the request's operations bound to it. `current` is
 /// `None` when the namespace does not exist. Binding again to the returned schema gives the same
-/// result.
+/// result. The schema uses only what format `version` can store.
 pub fn bind_write(
     current: Option<&Schema>,
     request: &WriteRequest,
+    version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
-    let schema = evolve_schema(current, request)?;
+    let schema = evolve_schema(current, request, version)?;
     let write = match schema.id_type {
         Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request)?,
         // No document has ever existed, so patches and deletes match nothing.

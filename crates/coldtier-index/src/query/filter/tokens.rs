@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use super::bounds::{Check, IndexResult};
+use rustc_hash::FxHashSet;
+
+use super::bounds::{Bounds, Check, IndexResult};
 use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::plan::Reader;
@@ -10,7 +12,7 @@ use crate::query::context::AttributeRef;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
 use crate::segment::{CommonTokens, Field, KeyRange, Segment};
-use crate::text::Tokenizer;
+use crate::text::{TokenRole, Tokenizer};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -23,7 +25,12 @@ pub(super) enum TokenMode {
 /// match every row that has the attribute.
 pub(in crate::query) struct TokenCondition {
     tokenizer: Tokenizer,
+    /// The tokens that may occur anywhere.
     query: QueryTokens,
+    /// Each has two or more words that must be adjacent: a phrase, or the parts of an identifier.
+    sequences: Vec<Vec<String>>,
+    /// Unless it is empty, a row that has all of these matches: each identifier occurs whole.
+    sufficient_keys: Vec<Vec<u8>>,
     mode: TokenMode,
     /// Each array element is one token, so a sequence spans elements.
     is_pre_tokenized: bool,
@@ -33,20 +40,24 @@ impl TokenCondition {
     pub(super) fn new(options: &FullTextOptions, query: &TextQuery, mode: TokenMode) -> Self {
         let tokenizer = Tokenizer::new(options);
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
-        Self { query: QueryTokens::new(&tokenizer, query), tokenizer, mode, is_pre_tokenized }
-    }
-
-    fn needs_positions(&self) -> bool {
-        self.mode == TokenMode::Sequence && self.query.count_tokens() > 1
+        let mut tokens = QueryTokens::new(&tokenizer, query);
+        let sufficient_tokens = tokens.exact.iter().filter(|_| mode == TokenMode::All);
+        let sufficient_keys = sufficient_tokens.map(|token| token.as_bytes().to_vec()).collect();
+        let sequences = extract_sequences(&tokenizer, query, mode, &mut tokens.exact);
+        Self { query: tokens, sequences, sufficient_keys, tokenizer, mode, is_pre_tokenized }
     }
 
     pub(super) fn matches_value(&self, value: &Value) -> bool {
-        if self.needs_positions() {
-            return self.matches_sequence(value);
-        }
+        self.sequences.iter().all(|sequence| self.matches_sequence(value, sequence))
+            && self.matches_tokens(value)
+    }
+
+    fn matches_tokens(&self, value: &Value) -> bool {
         let mut positions = 0..self.query.count_tokens();
         let mut tokens = Vec::new();
-        self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
+        if !positions.is_empty() {
+            self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
+        }
         let is_present = |position| tokens.iter().any(|t| self.query.matches_token(position, t));
         match self.mode {
             TokenMode::Any => positions.any(is_present),
@@ -56,14 +67,17 @@ impl TokenCondition {
         }
     }
 
-    fn matches_sequence(&self, value: &Value) -> bool {
-        let mut matcher = SequenceMatcher::new(&self.query);
+    fn matches_sequence(&self, value: &Value, sequence: &[String]) -> bool {
+        let mut matcher = SequenceMatcher::new(sequence);
         match value {
             Value::Array(elements) if !self.is_pre_tokenized => {
-                return elements.iter().any(|element| self.matches_sequence(element));
+                return elements.iter().any(|element| self.matches_sequence(element, sequence));
             }
             Value::String(text) if self.tokenizer.is_searchable(text) => {
                 self.search_text(text, &mut matcher);
+            }
+            Value::String(text) => {
+                self.tokenizer.for_each_word(text, |word| matcher.add_token(word))
             }
             _ => self.tokenizer.for_each_value_token(value, |token| matcher.add_token(token)),
         }
@@ -72,7 +86,7 @@ impl TokenCondition {
 
     /// Tokenizes only those pieces of `text`, between whitespace, that may start or continue a match.
     fn search_text(&self, text: &str, matcher: &mut SequenceMatcher<'_>) {
-        let (bytes, first_token) = (text.as_bytes(), self.query.exact[0].as_bytes());
+        let (bytes, first_token) = (text.as_bytes(), matcher.sequence[0].as_bytes());
         let mut start = 0;
         while start < bytes.len() && !matcher.is_match {
             if matcher.matched_lengths.is_empty() {
@@ -85,7 +99,7 @@ impl TokenCondition {
             }
             let length = bytes[start..].iter().position(u8::is_ascii_whitespace);
             let end = length.map_or(bytes.len(), |length| start + length);
-            self.tokenizer.for_each_token(&text[start..end], |token| matcher.add_token(token));
+            self.tokenizer.for_each_word(&text[start..end], |word| matcher.add_token(word));
             start = end + 1;
         }
     }
@@ -100,31 +114,42 @@ impl TokenCondition {
     ) -> Result<IndexResult> {
         let (field, attribute_id) =
             (attribute.open_text_field(segment, reader)?, attribute.get_definition()?.id);
-        let (keys, pair_count) = self.list_keys(segment.get_common_tokens(attribute_id));
+        let (keys, is_exact) = self.list_keys(segment.get_common_tokens(attribute_id));
         let rows = self.read_rows(field, &keys, segment.get_row_count());
-        if !self.needs_positions() || (pair_count, self.query.count_tokens()) == (1, 2) {
+        if is_exact {
             return rows.await.map(IndexResult::Exact);
         }
         segment.request_row_index(reader);
-        Ok(IndexResult::from_candidates(rows.await?, Check::Sequence(attribute_id, self.clone())))
+        let check = Check::Sequence(attribute_id, self.clone());
+        if self.sufficient_keys.is_empty() {
+            return Ok(IndexResult::from_candidates(rows.await?, check));
+        }
+        let matches = self.read_rows(field, &self.sufficient_keys, segment.get_row_count());
+        let (subset, superset) = futures::try_join!(matches, rows)?;
+        Ok(IndexResult::Bounded(Bounds { subset, superset, check }))
     }
 
-    /// Returns the keys of a sequence's common pairs and of the other tokens, and the pair count.
-    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, usize) {
-        let tokens = &self.query.exact;
-        let common_tokens = common_tokens.filter(|_| self.mode == TokenMode::Sequence);
-        let (mut keys, mut is_paired) = (Vec::new(), vec![false; tokens.len()]);
-        for (index, [first, second]) in tokens.array_windows().enumerate() {
-            if let Some(key) = common_tokens.and_then(|common| common.find_pair_key(first, second))
-            {
-                keys.push(key.to_vec());
-                is_paired[index..index + 2].fill(true);
+    /// Returns the keys of the sequences' common pairs and of the other tokens, and whether they
+    /// decide the condition.
+    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, bool) {
+        let mut keys =
+            Vec::from_iter(self.query.exact.iter().map(|token| token.as_bytes().to_vec()));
+        let mut is_exact = true;
+        for words in &self.sequences {
+            let mut is_paired = vec![false; words.len()];
+            for (index, [first, second]) in words.array_windows().enumerate() {
+                if let Some(key) =
+                    common_tokens.and_then(|common| common.find_pair_key(first, second))
+                {
+                    keys.push(key.to_vec());
+                    is_paired[index..index + 2].fill(true);
+                }
             }
+            is_exact &= is_paired == [true; 2];
+            let unpaired = words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
+            keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
         }
-        let pair_count = keys.len();
-        let unpaired = tokens.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
-        keys.extend(unpaired.map(|(token, _)| token.as_bytes().to_vec()));
-        (keys, pair_count)
+        (keys, is_exact)
     }
 
     /// Returns the rows that have all or any of `keys` and the prefix, in at most one round.
@@ -137,7 +162,7 @@ impl TokenCondition {
         let exact_rows = async {
             match self.mode {
                 TokenMode::Any => read_key_rows(field, keys, row_count).await,
-                _ if self.query.count_tokens() == 0 => {
+                _ if keys.is_empty() && self.query.prefix.is_none() => {
                     Ok(read_missing_rows(field, row_count).await?.into_complement())
                 }
                 _ => read_intersection(field, keys, row_count).await,
@@ -153,17 +178,53 @@ impl TokenCondition {
     }
 }
 
+/// Returns the sequences that `query` requires, and removes from `tokens` those that they replace.
+fn extract_sequences(
+    tokenizer: &Tokenizer,
+    query: &TextQuery,
+    mode: TokenMode,
+    tokens: &mut Vec<String>,
+) -> Vec<Vec<String>> {
+    let list_words = |text: &str| {
+        let mut words = Vec::new();
+        tokenizer.for_each_word(text, |word| words.push(word.to_owned()));
+        words
+    };
+    let (texts, mut sequences) = (query.input.get_texts(), Vec::new());
+    if mode == TokenMode::Any {
+        return sequences;
+    }
+    for text in texts {
+        tokenizer.for_each_token_with_role(text, |identifier, source, role| {
+            if role == TokenRole::Compound
+                && let Some(index) = tokens.iter().position(|token| token == identifier)
+                && let parts @ [_, _, ..] = &list_words(source)[..]
+            {
+                tokens.swap_remove(index);
+                sequences.push(parts.to_vec());
+            }
+        });
+    }
+    if mode == TokenMode::Sequence {
+        sequences = vec![texts.iter().flat_map(|text| list_words(text)).collect()];
+        sequences.retain(|words| words.len() > 1);
+    }
+    let words = FxHashSet::from_iter(sequences.iter().flatten());
+    tokens.retain(|token| !words.contains(token));
+    sequences
+}
+
 /// Finds a sequence in a stream of tokens.
 struct SequenceMatcher<'a> {
-    query: &'a QueryTokens,
-    /// The lengths of the query's prefixes that end at the last token, longest first.
+    sequence: &'a [String],
+    /// The lengths of the sequence's prefixes that end at the last token, longest first.
     matched_lengths: Vec<usize>,
     is_match: bool,
 }
 
 impl<'a> SequenceMatcher<'a> {
-    fn new(query: &'a QueryTokens) -> Self {
-        Self { query, matched_lengths: Vec::new(), is_match: false }
+    fn new(sequence: &'a [String]) -> Self {
+        Self { sequence, matched_lengths: Vec::new(), is_match: false }
     }
 
     fn add_token(&mut self, token: &str) {
@@ -171,9 +232,9 @@ impl<'a> SequenceMatcher<'a> {
             self.matched_lengths.push(0);
             self.matched_lengths.retain_mut(|length| {
                 *length += 1;
-                self.query.matches_token(*length - 1, token)
+                self.sequence[*length - 1] == token
             });
-            self.is_match = self.matched_lengths.first() == Some(&self.query.count_tokens());
+            self.is_match = self.matched_lengths.first() == Some(&self.sequence.len());
         }
     }
 }
@@ -217,19 +278,19 @@ mod tests {
         #[test]
         fn searching_equals_tokenizing_the_whole_text(
             text in "([aAtT1]{1,3}(y|ying|ies|bility|ization|ed|ively)?[ _.'\n\x0b]{0,2}){0,60}",
-            (kind, flags) in (select(&KINDS), any::<[bool; 4]>()),
+            (kind, flags) in (select(&KINDS), any::<[bool; 3]>()),
             (start, length) in (any::<Index>(), 2..12usize),
         ) {
-            let [case_sensitive, remove_stopwords, stemming, last_as_prefix] = flags;
+            let [case_sensitive, remove_stopwords, stemming] = flags;
             let options =
                 FullTextOptions { case_sensitive, remove_stopwords, stemming, ..FullTextOptions::new(kind) };
             let phrase = text.chars().skip(start.index(text.len() + 1)).take(length).collect();
-            let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix };
+            let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix: false };
             let condition = TokenCondition::new(&options, &query, TokenMode::Sequence);
-            if condition.needs_positions() {
-                let mut expected = SequenceMatcher::new(&condition.query);
-                condition.tokenizer.for_each_token(&text, |token| expected.add_token(token));
-                prop_assert_eq!(condition.matches_value(&Value::String(text)), expected.is_match);
+            for sequence in &condition.sequences {
+                let mut expected = SequenceMatcher::new(sequence);
+                condition.tokenizer.for_each_word(&text, |token| expected.add_token(token));
+                prop_assert_eq!(condition.matches_sequence(&Value::String(text.clone()), sequence), expected.is_match);
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::{Posting, read_varint_posting, write_varint_postings};
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
-use crate::text::Tokenizer;
+use crate::text::{TokenRole, Tokenizer};
 
 /// A merge holds one buffer per run: about 40 MB for ten million rows.
 const RUN_BUFFER_SIZE: u64 = 16 << 10;
@@ -108,14 +108,19 @@ impl<'a> Inverter<'a> {
             if options.tokenizer != TokenizerKind::PreTokenizedArray {
                 previous_index = None;
             }
-            tokenizer.for_each_value_token(element, |token| {
+            let Value::String(text) = element else { continue };
+            tokenizer.for_each_token_with_role(text, |token, _, role| {
                 let term_number = self.table.insert_key(token.as_bytes());
                 self.add_posting(ordinal, term_number, 1);
+                token_count += 1;
+                if role != TokenRole::Word {
+                    return;
+                }
                 let index = ((term_number as usize) < common_count).then_some(term_number as u8);
                 if let (Some(first), Some(second)) = (previous_index, index) {
                     self.add_key(ordinal, &encode_pair_key(first, second), 0);
                 }
-                (token_count, previous_index) = (token_count + 1, index);
+                previous_index = index;
             });
         }
         token_count

@@ -102,6 +102,7 @@ fn create_schema_with(attributes: &[(&str, ValueType)]) -> Schema {
         id_type: None,
         attributes: (0..).zip(attributes).map(create_attribute).collect(),
         next_attribute_id: attributes.len() as u32,
+        inference: Default::default(),
     }
 }
 

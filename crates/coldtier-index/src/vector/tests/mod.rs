@@ -180,7 +180,7 @@ fn create_schema(vector_type: VectorType, column_count: u32) -> Schema {
         (format!("vector_{id}"), attribute)
     };
     let attributes = (0..column_count).map(create_attribute).collect();
-    Schema { id_type: None, attributes, next_attribute_id: column_count }
+    Schema { id_type: None, attributes, next_attribute_id: column_count, ..Schema::default() }
 }
 
 fn convert_vector(element_type: ElementType, vector: &[f32]) -> Vector {

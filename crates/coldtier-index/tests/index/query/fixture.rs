@@ -38,7 +38,12 @@ pub(super) fn create_schema(id_type: ScalarType) -> Schema {
             (name.into(), Attribute { id, value_type, filterable, full_text, glob: false, regex })
         })
         .collect();
-    Schema { id_type: Some(id_type), next_attribute_id: attributes.len() as u32, attributes }
+    Schema {
+        id_type: Some(id_type),
+        next_attribute_id: attributes.len() as u32,
+        attributes,
+        ..Schema::default()
+    }
 }
 
 /// Returns a document whose vector is zero unless `values` has one.

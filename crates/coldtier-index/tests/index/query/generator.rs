@@ -169,7 +169,10 @@ impl Generator {
             8 => ("tags", Predicate::Compare(Comparison::Eq, Value::Null)),
             9 => (&*text_attribute, Predicate::ContainsAllTokens(query)),
             10 => (&*text_attribute, Predicate::ContainsAnyToken(query)),
-            _ => (&*text_attribute, Predicate::ContainsTokenSequence(query)),
+            _ => (
+                &*text_attribute,
+                Predicate::ContainsTokenSequence(TextQuery { last_as_prefix: false, ..query }),
+            ),
         };
         create_filter(attribute, predicate)
     }

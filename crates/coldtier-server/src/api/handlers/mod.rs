@@ -22,7 +22,7 @@ use super::body::{
     COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
 };
 use super::error::{ApiError, ErrorKind, Result};
-use super::{Api, ApiState, NamespaceOperation, Route};
+use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};
 
 pub(super) use query::SlowQueryLog;
 
@@ -111,7 +111,10 @@ impl RequestScope<'_> {
     /// Runs `parse` on the body, off the async threads when the body is large.
     async fn parse_body<T: Send + 'static>(&self, parse: fn(&[u8]) -> Result<T>) -> Result<T> {
         let body = self.body.clone();
-        run_body_work(&self.api.runtime, self.route, body.len(), move || parse(&body)).await
+        run_body_work(&self.api.runtime, self.route, body.len(), move || {
+            parse(&replace_lone_surrogates(&body))
+        })
+        .await
     }
 
     async fn build_response(&self, json: Vec<u8>) -> Result<Response> {

@@ -12,6 +12,7 @@ mod ranking;
 mod response;
 mod rows;
 mod schema;
+mod surrogates;
 mod vector;
 mod write;
 
@@ -22,4 +23,5 @@ pub(super) use response::{
     get_result_size,
 };
 pub(super) use schema::{describe_metadata, describe_schema};
+pub use surrogates::replace_lone_surrogates;
 pub(super) use write::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};

@@ -123,6 +123,7 @@ impl TestNode {
                 "text": {"type": "string", "full_text_search": {"tokenizer": "code"}},
                 "path": {"type": "string", "regex": true, "filterable": true},
                 "edited_at": "datetime",
+                "size": "int",
             },
             "upsert_rows": [
                 {"id": 1, "vector": [0, 0], "path": "src/a.rs", "text": "fn getUserName",
@@ -218,4 +219,15 @@ pub(super) fn encode_vector(elements: &[f32]) -> String {
     use base64::Engine as _;
     let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
     base64::prelude::BASE64_STANDARD.encode(bytes)
+}
+
+impl TestNode {
+    /// Checks each `[filter, expected ids]` of `cases`.
+    pub(super) async fn assert_matches(&self, cases: Value) {
+        for case in cases.as_array().unwrap() {
+            let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "filters": case[0]});
+            let response = self.post(&format!("{NAMESPACE_PATH}/query"), query).await.expect_json();
+            assert_eq!(collect_ids(&response["rows"]), case[1], "{}", case[0]);
+        }
+    }
 }

@@ -2,8 +2,10 @@
 
 mod authentication;
 mod client;
+mod code_search;
 mod fuzz;
 mod highlights;
+mod inference;
 mod invalid_input;
 mod limits;
 mod namespaces;

@@ -130,3 +130,16 @@ async fn an_invalid_write_does_not_affect_concurrent_writes() {
     assert_eq!(replies.iter().map(|reply| reply.status).collect::<Vec<_>>(), [200, 400].repeat(10));
     assert_eq!(node.export_rows().await.as_array().unwrap().len(), 14);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaces_only_unpaired_surrogates() {
+    let node = TestNode::start().await;
+    let body = r#"{"upsert_rows": [{"id": 1, "texts":
+        ["done \ud83d", "\uDE00\ud83d\ud83d\ude00", "\\ud83d\ude00", "\\\ud83d\n"]}]}"#;
+    node.send_unchecked_request("POST", NAMESPACE_PATH, &[], axum::body::Body::from(body))
+        .await
+        .expect_json();
+    let expected =
+        json!(["done \u{fffd}", "\u{fffd}\u{fffd}😀", "\\ud83d\u{fffd}", "\\\u{fffd}\n"]);
+    assert_eq!(node.export_rows().await[0]["texts"], expected);
+}

@@ -1,6 +1,7 @@
 //! Filters, by linear scan.
 
 use coldtier_index::model::*;
+use coldtier_index::text::Tokenizer;
 
 use super::{Reference, compare_values, list_elements};
 
@@ -58,11 +59,12 @@ impl Reference<'_> {
                     &|e| matches!(e, Value::String(text) if regex.is_match(text.as_bytes())),
                 )
             }
-            Predicate::ContainsAllTokens(query)
-            | Predicate::ContainsAnyToken(query)
-            | Predicate::ContainsTokenSequence(query) => {
-                let query = self.tokenize_query(name, query);
-                self.map_values(name, |value| self.match_tokens(name, value, predicate, &query))
+            Predicate::ContainsAllTokens(query) | Predicate::ContainsAnyToken(query) => {
+                self.map_values(name, |value| self.match_tokens(name, value, predicate, query))
+            }
+            Predicate::ContainsTokenSequence(query) => {
+                let words = self.list_words(name, &query.input.get_texts().join(" "));
+                self.map_values(name, |value| self.match_sequence(name, value, &words))
             }
             Predicate::CompareWithNew(..) => unreachable!("only write conditions have $ref_new"),
         }
@@ -73,22 +75,43 @@ impl Reference<'_> {
         name: &str,
         value: &Value,
         predicate: &Predicate,
-        query: &[(String, bool)],
+        text_query: &TextQuery,
     ) -> bool {
+        let query = self.tokenize_query(name, text_query);
         let is_match = |(expected, is_prefix): &(String, bool), token: &String| {
             token == expected || *is_prefix && token.starts_with(expected)
         };
         let tokens = self.tokenize_value(name, value);
         let is_present = |expected| tokens.iter().any(|token| is_match(expected, token));
+        let has_parts = |(token, is_prefix): &(String, bool)| {
+            let texts = text_query.input.get_texts().iter().flat_map(|text| text.split(' '));
+            let identifiers = texts.filter(|text| !is_prefix && text.eq_ignore_ascii_case(token));
+            let mut part_lists = identifiers.map(|identifier| self.list_words(name, identifier));
+            part_lists.any(|parts| parts.len() > 1 && self.match_sequence(name, value, &parts))
+        };
         match predicate {
             Predicate::ContainsAnyToken(_) => query.iter().any(is_present),
-            _ if query.is_empty() => *value != Value::Null,
-            Predicate::ContainsAllTokens(_) => query.iter().all(is_present),
-            _ => list_elements(value).iter().any(|element| {
-                let tokens = self.tokenize_value(name, element);
-                let mut windows = tokens.windows(query.len());
-                windows.any(|window| query.iter().zip(window).all(|(q, t)| is_match(q, t)))
-            }),
+            _ => {
+                *value != Value::Null
+                    && query.iter().all(|token| is_present(token) || has_parts(token))
+            }
         }
+    }
+
+    fn match_sequence(&self, name: &str, value: &Value, expected: &[String]) -> bool {
+        if expected.is_empty() {
+            return *value != Value::Null;
+        }
+        list_elements(value).iter().any(|element| {
+            let Value::String(text) = element else { return false };
+            self.list_words(name, text).windows(expected.len()).any(|window| window == expected)
+        })
+    }
+
+    fn list_words(&self, name: &str, text: &str) -> Vec<String> {
+        let mut words = Vec::new();
+        Tokenizer::new(self.schema.attributes[name].full_text.as_ref().unwrap())
+            .for_each_word(text, |word| words.push(word.to_owned()));
+        words
     }
 }

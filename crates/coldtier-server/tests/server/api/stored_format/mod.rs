@@ -55,7 +55,8 @@ async fn every_fixture_can_be_queried_and_written() {
         let expected = json!(["documents", "read-only", "tokens", "vectors"]);
         assert_eq!(collect_ids(&listing["namespaces"]), expected);
         log::check_contents(&node).await;
-        tokens::check_contents(&node).await;
+        let code_tokenizer = if directory.ends_with("0.1.0") { "code_v1" } else { "code_v2" };
+        tokens::check_contents(&node, code_tokenizer).await;
         values::check_contents(&node).await;
         vectors::check_contents(&node).await;
     }

@@ -45,7 +45,7 @@ fn list_attributes() -> impl Iterator<Item = (&'static str, Value, &'static str)
     }))
 }
 
-async fn write_row(node: &TestNode, path: &str) {
+async fn write_row(node: &TestNode, path: &str, code_tokenizer: &str) {
     let mut schema = json!({
         "glob": {"type": "string", "glob": true, "full_text_search": {"stemming": true}},
         "regex": {"type": "string", "regex": true},
@@ -55,15 +55,17 @@ async fn write_row(node: &TestNode, path: &str) {
         schema[name] = json!({"type": "[]string", "full_text_search": options});
         row[name] = json!([text]);
     }
+    schema["code"]["full_text_search"]["tokenizer"] = json!(code_tokenizer);
     node.post(path, json!({"schema": schema, "upsert_rows": [row]})).await.expect_json();
 }
 
 pub(super) async fn write_contents(node: &TestNode) {
-    write_row(node, NAMESPACE_PATH).await;
+    write_row(node, NAMESPACE_PATH, "code").await;
 }
 
-pub(super) async fn check_contents(node: &TestNode) {
-    write_row(node, "/v2/namespaces/expected").await;
+/// `code_tokenizer` names the revision with which the fixture was written.
+pub(super) async fn check_contents(node: &TestNode, code_tokenizer: &str) {
+    write_row(node, "/v2/namespaces/expected", code_tokenizer).await;
     let expected = node.get("/v1/namespaces/expected/schema").await.expect_json();
     assert_eq!(node.get("/v1/namespaces/tokens/schema").await.expect_json(), expected);
 

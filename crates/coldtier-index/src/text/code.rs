@@ -1,0 +1,172 @@
+//! Splits source code into raw tokens. See `journal/code-tokenizer.md`.
+
+use unicode_segmentation::UnicodeSegmentation;
+
+use super::split::{is_ideograph, split_grapheme_runs};
+use super::{TokenRole, locate_slice};
+
+/// After this many uppercase letters, `As` and `Is` are words: `URLAsText`, but `APIsByName`.
+const ACRONYM_LENGTH_MIN: usize = 3;
+
+/// Emits each identifier (a run of alphanumeric characters and underscores), followed by its
+/// parts if it has an underscore or a case boundary. Each ideograph is a word by itself.
+/// `is_revision_2` adds plural acronyms, symbols and the other scripts without spaces.
+pub(super) fn split_code(text: &str, is_revision_2: bool, emit: impl FnMut(&str, TokenRole)) {
+    let mut splitter = CodeSplitter { text, is_revision_2, emit };
+    let bytes = text.as_bytes();
+    let mut offset = 0;
+    while offset < bytes.len() {
+        if get_class(bytes[offset]) == SEPARATOR {
+            offset += 1;
+            continue;
+        }
+        let start = offset;
+        let mut tail_classes = 0;
+        offset += 1;
+        while offset < bytes.len() && get_class(bytes[offset]) != SEPARATOR {
+            tail_classes |= get_class(bytes[offset]);
+            offset += 1;
+        }
+        let run = &text[start..offset];
+        let classes = tail_classes | get_class(bytes[start]);
+        if classes & NON_ASCII != 0 {
+            splitter.split_non_ascii_run(run);
+        } else if classes & UNDERSCORE != 0 || tail_classes & UPPERCASE != 0 {
+            splitter.split_identifier(run);
+        } else {
+            splitter.emit_with_symbol(run);
+            (splitter.emit)(run, TokenRole::Word);
+        }
+    }
+}
+
+/// Its methods take slices of `text`.
+struct CodeSplitter<'a, F> {
+    text: &'a str,
+    is_revision_2: bool,
+    emit: F,
+}
+
+impl<F: FnMut(&str, TokenRole)> CodeSplitter<'_, F> {
+    fn split_non_ascii_run(&mut self, run: &str) {
+        let is_member = |character: char| character.is_alphanumeric() || character == '_';
+        let is_standalone = if self.is_revision_2 { is_unspaced_letter } else { is_ideograph };
+        split_grapheme_runs(run, is_member, is_standalone, |word| {
+            if !(self.is_revision_2 && word.starts_with(is_unspaced_letter)) {
+                return self.split_identifier(word);
+            }
+            let range = locate_slice(run, word);
+            let next = run[range.end..].graphemes(true).next();
+            if let Some(next) = next.filter(|next| next.starts_with(is_unspaced_letter)) {
+                (self.emit)(&run[range.start..range.end + next.len()], TokenRole::Refinement);
+            }
+            (self.emit)(word, TokenRole::Word);
+        });
+    }
+
+    /// Emits `$user`, `@Override`, `#include`, `C++` or `C#`, but nothing for `a@b` or `a#b`.
+    #[inline]
+    fn emit_with_symbol(&mut self, identifier: &str) {
+        let (bytes, range) = (self.text.as_bytes(), locate_slice(self.text, identifier));
+        let is_boundary = |byte: Option<&u8>| !byte.is_some_and(u8::is_ascii_alphanumeric);
+        let range = match (&bytes[..range.start], &bytes[range.end..]) {
+            _ if !self.is_revision_2 => return,
+            ([before @ .., b'$' | b'@' | b'#'], _) if is_boundary(before.last()) => {
+                range.start - 1..range.end
+            }
+            (_, [b'+', b'+', ..]) => range.start..range.end + 2,
+            (_, [b'#', after @ ..]) if is_boundary(after.first()) => range.start..range.end + 1,
+            _ => return,
+        };
+        (self.emit)(&self.text[range], TokenRole::Refinement);
+    }
+
+    fn split_identifier(&mut self, identifier: &str) {
+        if identifier.bytes().all(|byte| byte == b'_') {
+            return;
+        }
+        self.emit_with_symbol(identifier);
+        let mut remaining = identifier;
+        while !remaining.is_empty() {
+            let (part, after) = remaining.split_at(self.find_part_end(remaining));
+            if remaining.len() == identifier.len() && !after.is_empty() {
+                (self.emit)(identifier, TokenRole::Compound);
+            }
+            (self.emit)(part, TokenRole::Word);
+            remaining = after.strip_prefix('_').unwrap_or(after);
+        }
+    }
+
+    /// A part ends at an underscore, and before an uppercase letter that follows a non-uppercase
+    /// character (`get|User`, `base64|Encode`) or precedes a lowercase letter (`HTTP|Response`).
+    fn find_part_end(&self, identifier: &str) -> usize {
+        let mut uppercase_count = 0;
+        for (offset, character) in identifier.char_indices() {
+            let is_uppercase = character.is_uppercase();
+            let starts_word = || {
+                let after = &identifier[offset + character.len_utf8()..];
+                after.starts_with(char::is_lowercase)
+                    && !(self.is_revision_2
+                        && ends_plural_acronym(uppercase_count, character, after))
+            };
+            if character == '_'
+                || is_uppercase && offset > 0 && (uppercase_count == 0 || starts_word())
+            {
+                return offset;
+            }
+            uppercase_count = if is_uppercase { uppercase_count + 1 } else { 0 };
+        }
+        identifier.len()
+    }
+}
+
+/// Whether `letter`, which follows `uppercase_count` uppercase letters, is like the `L` of `URLs`.
+fn ends_plural_acronym(uppercase_count: usize, letter: char, after: &str) -> bool {
+    after.strip_prefix('s').is_some_and(|remaining| {
+        let is_word = matches!(letter, 'A' | 'I')
+            && uppercase_count >= ACRONYM_LENGTH_MIN
+            && remaining.starts_with(char::is_uppercase);
+        !is_word && !remaining.starts_with(char::is_lowercase)
+    })
+}
+
+/// Whether `character` belongs to a script that joins words, or words and particles, without spaces.
+fn is_unspaced_letter(character: char) -> bool {
+    let is_in_script = matches!(
+        character,
+        '\u{0E00}'..='\u{0EFF}' // Thai and Lao
+            | '\u{1000}'..='\u{109F}' // Myanmar
+            | '\u{1100}'..='\u{11FF}' // Hangul Jamo
+            | '\u{1780}'..='\u{17FF}' // Khmer
+            | '\u{3005}' // The ideographic iteration mark
+            | '\u{3040}'..='\u{30FF}' // Hiragana and Katakana
+            | '\u{AC00}'..='\u{D7AF}' // Hangul syllables
+            | '\u{FF66}'..='\u{FF9F}' // Halfwidth Katakana
+    );
+    is_ideograph(character) || is_in_script && character.is_alphanumeric()
+}
+
+const SEPARATOR: u8 = 0;
+const LOWERCASE_OR_DIGIT: u8 = 1;
+const UPPERCASE: u8 = 2;
+const UNDERSCORE: u8 = 4;
+const NON_ASCII: u8 = 8;
+
+fn get_class(byte: u8) -> u8 {
+    const CLASSES: [u8; 256] = {
+        let mut classes = [SEPARATOR; 256];
+        let mut byte = 0;
+        while byte < 256 {
+            classes[byte] = match byte as u8 {
+                b'a'..=b'z' | b'0'..=b'9' => LOWERCASE_OR_DIGIT,
+                b'A'..=b'Z' => UPPERCASE,
+                b'_' => UNDERSCORE,
+                0x80.. => NON_ASCII,
+                _ => SEPARATOR,
+            };
+            byte += 1;
+        }
+        classes
+    };
+    CLASSES[usize::from(byte)]
+}

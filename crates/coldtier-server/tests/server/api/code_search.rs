@@ -1,0 +1,72 @@
+//! The `code` tokenizer in filters and rankings.
+
+use serde_json::{Value, json};
+
+use super::client::{NAMESPACE_PATH, TestNode, collect_ids};
+
+const TEXTS: [&str; 12] = [
+    "get_user_name()",
+    "getUserName()",
+    "user.get(name)",
+    "get_user()",
+    "parseURLs",
+    "C",
+    "in C++ or Go",
+    "in C# or Go",
+    "echo $user . $other",
+    "ユーザーアカウントを作成",
+    "ザ・ユーロのレートを作成",
+    "ชื่อผู้ใช้งาน 사용자는",
+];
+
+fn create_schema(tokenizer: &str) -> Value {
+    json!({"text": {"type": "string", "full_text_search": {"tokenizer": tokenizer}}})
+}
+
+async fn start_node(tokenizer: &str) -> TestNode {
+    let node = TestNode::start().await;
+    let columns = json!({"id": Vec::from_iter(0..TEXTS.len()), "text": TEXTS});
+    node.write(json!({"schema": create_schema(tokenizer), "upsert_columns": columns})).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn filters_match_adjacent_parts_symbols_and_unspaced_scripts() {
+    let node = start_node("code").await;
+    node.assert_matches(json!([
+        [["text", "ContainsAllTokens", "get_user"], [0, 1, 3]],
+        [["text", "ContainsAllTokens", "UserName"], [0, 1]],
+        [["text", "ContainsAllTokens", "getUs", {"last_as_prefix": true}], [1]],
+        [["text", "ContainsTokenSequence", "user_name"], [0, 1]],
+        [["text", "ContainsAllTokens", "urls"], [4]],
+        [["text", "ContainsAllTokens", "C"], [5, 6, 7]],
+        [["text", "ContainsAllTokens", "c++"], [6]],
+        [["text", "ContainsTokenSequence", "in C# or"], [7]],
+        [["text", "ContainsAllTokens", "ユーザー"], [9]],
+        [["text", "ContainsTokenSequence", "アカウントを"], [9]],
+        [["text", "ContainsAllTokens", "ผู้ใช้ 사용자"], [11]],
+    ]))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_word_with_its_symbol_ranks_first() {
+    let node = start_node("code").await;
+    for (text, expected_id) in [("C++", 6), ("C#", 7), ("$user", 8), ("ユーザー", 9)] {
+        let query = json!({"rank_by": ["text", "BM25", text], "top_k": 1});
+        let response = node.post(&format!("{NAMESPACE_PATH}/query"), query).await.expect_json();
+        assert_eq!(collect_ids(&response["rows"]), json!([expected_id]), "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeating_the_schema_keeps_the_stored_revision() {
+    let node = start_node("code_v1").await;
+    let rows = json!([{"id": 20, "text": "parseURLs"}]);
+    node.write(json!({"schema": create_schema("code"), "upsert_rows": rows})).await;
+    node.assert_matches(json!([
+        [["text", "ContainsAllTokens", "ls"], [4, 20]],
+        [["text", "ContainsAllTokens", "get_user"], [0, 1, 3]],
+    ]))
+    .await;
+}

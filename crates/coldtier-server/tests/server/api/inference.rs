@@ -1,0 +1,86 @@
+//! Values whose JSON form does not determine their type.
+
+use serde_json::json;
+
+use super::client::{NAMESPACE_PATH, TestNode};
+
+#[tokio::test(start_paused = true)]
+async fn a_fraction_widens_an_inferred_integer_type() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": [1, 2, 3, 4], "n": [1, 2, 3, null], "list": [[1], [], null, [7]]});
+    node.write(json!({"upsert_columns": columns})).await;
+    node.write(json!({
+        "upsert_rows": [{"id": 5, "n": 1.5}],
+        "patch_rows": [{"id": 2, "list": [0.5]}],
+        "delete_by_filter": ["n", "Gt", 2.5],
+    }))
+    .await;
+    let expected = json!([
+        {"id": 1, "n": 1.0, "list": [1.0]}, {"id": 2, "n": 2.0, "list": [0.5]},
+        {"id": 4, "list": [7.0]}, {"id": 5, "n": 1.5},
+    ]);
+    assert_eq!(node.export_rows().await, expected);
+    node.assert_matches(json!([[["n", "Gt", 1], [2, 5]], [["list", "Contains", 7], [4]]])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn widening_changes_neither_a_declared_type_nor_a_value() {
+    let node = TestNode::start().await;
+    let rows = json!([{"id": 1, "declared": 1, "large": (1_i64 << 53) + 1}]);
+    node.write(json!({"schema": {"declared": "int"}, "upsert_rows": rows})).await;
+    for (name, expected) in [("declared", "expected type int"), ("large", "would be rounded")] {
+        let body = json!({"upsert_rows": [{"id": 2, name: 1.5}]});
+        node.post(NAMESPACE_PATH, body).await.assert_error(400, expected);
+    }
+    assert_eq!(node.export_rows().await, rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn filters_compare_integers_with_any_number() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": [0, 1, 2], "n": [-2, 1, null], "list": [[1], [2], []]});
+    node.write(json!({"upsert_columns": columns})).await;
+    node.assert_matches(json!([
+        [["n", "Gte", -1.5], [1]],
+        [["n", "Lt", 1.5], [0, 1, 2]],
+        [["n", "Lte", 0.5], [0, 2]],
+        [["n", "Eq", 1.5], []],
+        [["n", "In", [1.5, -2]], [0]],
+        [["n", "Gt", -1e300], [0, 1]],
+        [["n", "Gte", u64::MAX], []],
+        [["id", "Gt", -1], [0, 1, 2]],
+        [["id", "Lte", -0.5], []],
+        [["list", "AnyGte", 1.5], [1]],
+    ]))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attribute_without_a_type_is_missing_in_every_row() {
+    let node = TestNode::start().await;
+    node.write(json!({"upsert_rows": [{"id": 1, "tags": [], "owner": null}]})).await;
+    node.assert_matches(json!([
+        [["tags", "Contains", "a"], []],
+        [["tags", "NotContains", "a"], [1]],
+        [["owner", "Eq", null], [1]],
+        [["owner", "Lt", 5], [1]],
+        [["owner", "Glob", "*"], []],
+    ]))
+    .await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["tags"]});
+    let response = node.post(&format!("{NAMESPACE_PATH}/query"), query).await.expect_json();
+    assert_eq!(response["rows"], json!([{"id": 1}]));
+    node.write(json!({"upsert_rows": [{"id": 2, "tags": ["a"]}]})).await;
+    node.assert_matches(json!([[["tags", "Contains", "a"], [2]]])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_datetime_accepts_epoch_milliseconds_but_no_other_unit() {
+    let node = TestNode::start().await;
+    let build_write = |time: i64| json!({"schema": {"time": "datetime"}, "upsert_rows": [{"id": 1, "time": time}]});
+    node.write(build_write(1_700_000_000_123)).await;
+    assert_eq!(node.export_rows().await[0]["time"], "2023-11-14T22:13:20.123000000Z");
+    for time in [1_700_000_000, 1_700_000_000_123_000] {
+        node.post(NAMESPACE_PATH, build_write(time)).await.assert_error(400, "epoch milliseconds");
+    }
+}
