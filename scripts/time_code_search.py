@@ -2,8 +2,9 @@
 """Measures regex, substring, phrase and listing queries on real source code, beside ripgrep.
 
 The table and the checks are those of time_operators.py. The rows are the chunks.jsonl of a corpus,
-repeated as needed, with its vectors.npy or else random vectors. ripgrep counts the matching chunks
-of one cached file on one thread; its time excludes that of the same command on an empty file.
+with its vectors.npy or else random vectors. Repeated chunks differ by trailing line ends. ripgrep
+counts the matching chunks of one cached file on one thread; its time excludes that of the same
+command on an empty file.
 """
 
 import base64
@@ -58,7 +59,7 @@ def create_rows(chunks: list[Json], vectors: np.ndarray, row_count: int) -> list
                 "path": path,
                 "file_hash": digest[64:],
                 "chunk_index": chunk_index,
-                "text": chunks[position]["text"],
+                "text": chunks[position]["text"] + "\n" * copy_index,
             }
         )
     return rows

@@ -31,6 +31,7 @@ use self::fields::write_field;
 use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
+use self::patterns::DistinctValues;
 use self::rows::RowWriter;
 use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;
@@ -71,6 +72,8 @@ pub struct SegmentBuilder {
     scratch_directory: Option<PathBuf>,
     /// For each attribute of the schema.
     value_totals: BTreeMap<AttributeId, ValueTotals>,
+    /// For each `glob` or `regex` attribute.
+    distinct_values: BTreeMap<AttributeId, DistinctValues>,
     id_type: Option<ScalarType>,
     rows: StagedRows,
     encoder: RowEncoder<'static>,
@@ -101,6 +104,9 @@ impl SegmentBuilder {
         vector_columns.sort_unstable_by_key(|column| column.attribute_id);
         Self {
             value_totals: schema.attributes.values().map(|a| (a.id, Default::default())).collect(),
+            distinct_values: (schema.attributes.values().filter(|a| a.glob || a.regex))
+                .map(|a| (a.id, Default::default()))
+                .collect(),
             id_type: schema.id_type,
             rows: StagedRows::new(scratch_directory.clone()),
             encoder: RowEncoder::default(),
@@ -147,6 +153,7 @@ impl SegmentBuilder {
                 totals.row_count += 1;
                 totals.byte_count += value.get_logical_size() as u64;
             }
+            self.distinct_values.entry(*id).and_modify(|distinct| distinct.add_value(value));
         }
         Ok(())
     }
@@ -164,6 +171,11 @@ impl SegmentBuilder {
         for (totals, other) in self.value_totals.values_mut().zip(batch.value_totals.values()) {
             totals.row_count += other.row_count;
             totals.byte_count += other.byte_count;
+        }
+        for (distinct, other) in
+            self.distinct_values.values_mut().zip(batch.distinct_values.into_values())
+        {
+            distinct.sampled_hashes.extend(other.sampled_hashes);
         }
         Ok(())
     }

@@ -218,3 +218,20 @@ fn corrupt_data_gives_an_error_or_a_result() {
     };
     assert!((0..200).filter(is_corrupt).count() > 0);
 }
+
+#[test]
+fn long_repeated_strings_keep_their_dictionary() {
+    let schema = create_schema(ScalarType::Uint);
+    let create_row = |id: u64| {
+        let path = Value::String(format!("{}{}.java", "directory/".repeat(20), id / 10));
+        Document { id: Id::Uint(id), attributes: vec![(schema.attributes["path"].id, path)] }
+    };
+    let documents = Vec::from_iter((0..20_000).map(create_row));
+    let [first_size, second_size] = FormatVersion::ALL.map(|version| {
+        let mut namespace = Namespace::new(schema.clone());
+        namespace.version = version;
+        namespace.add_segment(&documents, &[], false);
+        namespace.snapshot.segments[0].segment.get_data_length()
+    });
+    assert!(second_size <= first_size, "{second_size} bytes exceed the {first_size} of version 1");
+}
