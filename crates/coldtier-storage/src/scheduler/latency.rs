@@ -36,23 +36,25 @@ impl Default for LatencyBaseline {
 }
 
 impl LatencyBaseline {
-    /// Once there are enough samples, only those that are `is_unloaded` replace them, so that the
-    /// baseline does not follow the delay that bulk reads cause.
+    /// The tail rises only with samples that are `is_unloaded`, so that it does not follow the delay
+    /// that bulk reads cause.
     pub(super) fn record_sample(&mut self, latency: Duration, is_unloaded: bool) {
-        if self.samples.len() == SAMPLE_COUNT {
-            if !is_unloaded {
-                return;
-            }
-            self.samples.pop_front();
-        }
-        self.samples.push_back(latency);
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(latency);
         let (mut samples, count) = (Vec::from(self.samples.clone()), self.samples.len());
         self.median = *samples.select_nth_unstable(count / 2).1;
         let first_decile = *samples.select_nth_unstable(count / 10).1;
         // Congestion inflates the upper quantiles, so the spread is that of the lower half. In a
         // log-normal distribution it is 1.28 standard deviations, and its cube 3.8.
         let spread = self.median.div_duration_f64(first_decile).min(2.0);
-        self.tail = self.median.mul_f64(spread.powi(3));
+        let tail = self.median.mul_f64(spread.powi(3));
+        if count < SAMPLE_COUNT / 8 {
+            self.tail = tail;
+        } else if tail < self.tail {
+            self.tail -= (self.tail - tail) / (SAMPLE_COUNT as u32 / 4);
+        } else if is_unloaded {
+            self.tail += (tail - self.tail).min(self.tail) / (SAMPLE_COUNT as u32 * 4);
+        }
     }
 
     pub(super) fn record_part_interval(&mut self, interval: Duration) {
