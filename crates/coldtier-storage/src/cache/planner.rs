@@ -11,9 +11,9 @@ use super::shared_read::{PendingReads, ReadKind};
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
-/// A round waits for its slowest GET, so the cost is multiplied by the first of these factors that
-/// gives at most [`ROUND_REQUEST_COUNT`] times as many GETs, or else by the last.
-const COST_FACTORS: [u64; 4] = [1, 2, 4, 8];
+/// A round waits for its slowest GET, so the cost doubles beyond [`ROUND_REQUEST_COUNT`] GETs, and
+/// with each doubling of that count, while that adds at most half of the round's bytes.
+const COST_FACTORS: [u64; 3] = [2, 4, 8];
 const ROUND_REQUEST_COUNT: u64 = 24;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
@@ -44,11 +44,15 @@ pub(super) fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -
     if is_throttled {
         return plan_with_cost(THROTTLED_REQUEST_COST_BYTES);
     }
-    let mut reads = Vec::new();
+    let mut reads = plan_with_cost(REQUEST_COST_BYTES);
+    let max_bytes = sum_lengths(&reads) * 3 / 2;
     for factor in COST_FACTORS {
-        reads = plan_with_cost(factor * REQUEST_COST_BYTES);
-        if reads.len() as u64 <= factor * ROUND_REQUEST_COUNT {
+        if reads.len() as u64 <= factor / 2 * ROUND_REQUEST_COUNT {
             break;
+        }
+        match plan_with_cost(factor * REQUEST_COST_BYTES) {
+            merged_reads if sum_lengths(&merged_reads) <= max_bytes => reads = merged_reads,
+            _ => break,
         }
     }
     reads

@@ -21,14 +21,18 @@ async fn send_queries(fixture: &Fixture, object: &CachedObject, query_count: u32
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_of_a_popular_object_do_not_grow_with_its_query_rate() {
+async fn queries_of_a_popular_object_share_their_requests() {
     let fixture = Fixture::new(LENGTH).await;
     fixture.client.start_foreground_traffic().await;
-    for query_count in [1400, 5600] {
+    // Unshared, each query takes eight GETs.
+    for (query_count, max_request_count) in [(1400, 400), (5600, 550)] {
         let max_duration = send_queries(&fixture, &fixture.open_uncached(), query_count).await;
         let requests = fixture.store.take_requests();
         let request_count = requests.iter().filter(|read| read.key.ends_with("object")).count();
-        assert!(request_count <= 600, "{request_count} GETs for {query_count} queries");
+        assert!(
+            request_count <= max_request_count,
+            "{request_count} GETs for {query_count} queries"
+        );
         // A round may wait for one chunk of the load.
         assert!(max_duration < Duration::from_millis(180), "{max_duration:?}");
     }

@@ -75,7 +75,8 @@ async fn limit_serves_answered_queries_and_every_lease() {
         let useful_count = answered.len() * ROUND_REQUEST_COUNTS.iter().sum::<usize>();
         let share = useful_count as f64 / f64::from(OVERLOAD_SECONDS) / requests_per_second as f64;
         assert!(share >= 0.8, "answered queries used {share} of {requests_per_second} requests/s");
-        for (result, _) in refused {
+        for (result, duration) in refused {
+            assert!(duration.as_secs() < 5, "refused after {duration:?}");
             assert!(matches!(result, Err(StorageError::Overloaded { .. })), "{result:?}");
         }
         assert!(lease_ages.iter().all(|age| age.as_secs() < 2), "{lease_ages:?}");
