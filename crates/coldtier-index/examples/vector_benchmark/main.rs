@@ -96,8 +96,8 @@ fn main() -> Result<()> {
         "row_gets",
         "row_mb",
         "slow_percent",
+        "p90_mb",
         "p99_mb",
-        "max_mb",
         "query_us"
     );
     for (name, class) in list_classes().iter().filter(|(name, _)| arguments.class.is_match(name)) {
@@ -156,7 +156,7 @@ fn measure_class(
     let mut megabytes: Vec<_> = figures.iter().map(|query| query[2]).collect();
     megabytes.sort_by(f64::total_cmp);
     let get_percentile = |percent: usize| megabytes[(megabytes.len() - 1) * percent / 100];
-    print!("{:8.1}{:8.1}", get_percentile(99), get_percentile(100));
+    print!("{:8.1}{:8.1}", get_percentile(90), get_percentile(99));
     let run_request =
         |request: &_| namespace.run_request(namespace.data.clone(), request).map(drop);
     println!("{:9.1}", time_calls(&requests, arguments.pass_count, run_request)?);

@@ -24,9 +24,10 @@ const SPECULATIVE_CODES_LENGTH_MAX: u64 = 7_000_000;
 /// In a larger segment, up to this many matches may be scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
 
-/// Beyond this length of the codes, the cost of a request grows with its square root, as the storage
+/// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
 /// planner raises it for a round of many requests.
-const FIXED_COST_CODES_LENGTH_MAX: f32 = 6e6;
+const FIXED_COST_CODES_LENGTH_MAX: f32 = 20e6;
+const COST_FACTOR_MAX: f32 = 8.0;
 
 pub(super) struct Column<'a> {
     pub(super) segment_index: usize,
@@ -113,7 +114,7 @@ impl<'a> Column<'a> {
     /// Returns the unneeded bytes that cost as much as one more request.
     pub(super) fn get_request_cost(&self) -> f32 {
         let ratio = self.index.get_codes_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
-        REQUEST_COST * ratio.max(1.0).sqrt()
+        REQUEST_COST * ratio.clamp(1.0, COST_FACTOR_MAX)
     }
 
     /// Returns about the bytes of the row of `position`. In a further column, no two are near.

@@ -27,6 +27,8 @@ pub(super) struct Prices {
     pub(super) bytes_per_weight: f32,
     /// `bytes_per_weight` rises until no more than this is dropped.
     pub(super) dropped_weight_max: f32,
+    /// Within that bound, it falls until the reads cost no more than this.
+    pub(super) cost_max: f32,
 }
 
 /// Returns the cost in bytes of reading the ascending `ranges`.
@@ -44,15 +46,30 @@ pub(super) fn compute_read_cost<'a>(
 
 /// Reports for each of the ascending `ranges` whether it is in an extent that is worth its cost.
 pub(super) fn select_ranges(ranges: &[WeightedRange], mut prices: Prices) -> Vec<bool> {
-    for _ in 0..ATTEMPT_COUNT_MAX {
+    let evaluate_prices = |prices: Prices| {
         let selection = select_extents(ranges, prices);
-        let dropped = ranges.iter().zip(&selection).filter(|(_, is_read)| !**is_read);
-        if dropped.map(|(range, _)| range.weight).sum::<f32>() <= prices.dropped_weight_max {
-            return selection;
+        let filter_ranges = |expected: bool| {
+            let pairs = ranges.iter().zip(&selection);
+            pairs.filter_map(move |(range, &is_read)| (is_read == expected).then_some(range))
+        };
+        let dropped_weight: f32 = filter_ranges(false).map(|range| range.weight).sum();
+        let cost =
+            compute_read_cost(filter_ranges(true).map(|range| &range.bytes), prices.request_cost);
+        (dropped_weight <= prices.dropped_weight_max).then_some((selection, cost))
+    };
+    let mut accepted = None;
+    for _ in 0..ATTEMPT_COUNT_MAX {
+        match evaluate_prices(prices) {
+            Some((selection, cost)) if cost <= prices.cost_max => return selection,
+            Some((selection, _)) => {
+                accepted = Some(selection);
+                prices.bytes_per_weight /= WORTH_FACTOR;
+            }
+            None if accepted.is_some() => break,
+            None => prices.bytes_per_weight *= WORTH_FACTOR,
         }
-        prices.bytes_per_weight *= WORTH_FACTOR;
     }
-    vec![true; ranges.len()]
+    accepted.unwrap_or_else(|| vec![true; ranges.len()])
 }
 
 /// Returns the selection that minimizes the sum of its bytes, its requests and the dropped weight.
@@ -93,7 +110,12 @@ mod tests {
         let mut ranks = Vec::from_iter(0..100);
         ranks.sort_by_key(|&rank| locate_cluster(rank));
         let ranges: Vec<_> = ranks.iter().map(create_range).collect();
-        let prices = Prices { request_cost: 1e6, bytes_per_weight: 1e8, dropped_weight_max };
+        let prices = Prices {
+            request_cost: 1e6,
+            bytes_per_weight: 1e8,
+            dropped_weight_max,
+            cost_max: f32::INFINITY,
+        };
         let mut is_kept = select_ranges(&ranges, prices).into_iter();
         ranks.retain(|_| is_kept.next() == Some(true));
         ranks.sort_unstable();

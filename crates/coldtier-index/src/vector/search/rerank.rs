@@ -52,6 +52,7 @@ pub(super) fn select_rerank_rows(
         request_cost,
         bytes_per_weight: REQUESTS_PER_NEIGHBOR * request_cost,
         dropped_weight_max: missed_share_max * neighbor_count as f32,
+        cost_max: f32::INFINITY,
     };
     let ranges: Vec<_> = candidates.iter().map(create_range).collect();
     let selection = select_ranges(&ranges, prices);

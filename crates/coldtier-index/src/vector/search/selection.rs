@@ -21,16 +21,20 @@ const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
 const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
 
 /// Shorter codes are priced at this length a row, since their requests are no cheaper.
-const PRICED_ROW_LENGTH_MIN: f32 = 88.0;
+const PRICED_ROW_LENGTH_MIN: f32 = 100.0;
 
 /// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
 const MISSED_SHARE_MAX: f32 = 0.04;
 
-/// The bound does not apply where the neighbors are among this many nearest rows. Their worth then
-/// gives the recall, and the bound would only lengthen the largest reads.
-const UNBOUNDED_RANK_MAX: f32 = 40.0;
+/// Where the neighbors are among this many nearest rows, their worth alone gives the recall. The
+/// largest rounds set the tail of the latency, so a probe that costs more than this share of the codes,
+/// and more than this many bytes, may instead drop up to this share of its neighbors.
+const CAPPED_RANK_MAX: f32 = 40.0;
+const CAPPED_COST_SHARE: f32 = 0.27;
+const CAPPED_COST_MIN: f32 = 4e6;
+const CAPPED_MISSED_SHARE_MAX: f32 = 0.1;
 
-/// The same share for matches that are scored without their codes, which is always reached.
+/// The missed share for matches that are scored without their codes, which is always reached.
 const DIRECT_MISSED_SHARE: f32 = 0.02;
 
 /// Behind a filter that removes most near rows, scores predict the neighbors less well. The missed
@@ -64,16 +68,14 @@ pub(super) struct Selection {
     /// Whether their matches are so few that their codes are not worth a round.
     pub(super) are_rows_cheaper: bool,
     pub(super) opposition: Opposition,
-    /// The worth in bytes of the neighbors that are expected in other clusters.
-    missed_worth: f32,
 }
 
 impl Selection {
-    /// Returns the cost in bytes of reading the clusters and missing the other neighbors.
+    /// Returns the cost in bytes of reading the clusters.
     pub(super) fn compute_cost(&self, column: &Column<'_>) -> f32 {
         let mut ranges: Vec<_> = self.clusters.iter().map(|cluster| &cluster.range.bytes).collect();
         ranges.sort_unstable_by_key(|range| range.start);
-        compute_read_cost(ranges, column.get_request_cost()) + self.missed_worth
+        compute_read_cost(ranges, column.get_request_cost())
     }
 }
 
@@ -215,12 +217,7 @@ impl ClusterSelector<'_> {
             }
         }
         let are_rows_cheaper = self.may_score_directly();
-        Ok(Selection {
-            clusters,
-            are_rows_cheaper,
-            opposition: Opposition::NONE,
-            missed_worth: 0.0,
-        })
+        Ok(Selection { clusters, are_rows_cheaper, opposition: Opposition::NONE })
     }
 
     /// Takes the clusters that are cheapest to read among those that hold nearly all of the neighbors
@@ -276,12 +273,7 @@ impl ClusterSelector<'_> {
             let kept_count = last_rank.map_or(0, |rank| rank + 1);
             if kept_count.saturating_sub(neighbor_count as usize) <= SPARSE_CODES_REQUEST_COUNT {
                 clusters.truncate(kept_count);
-                return Ok(Selection {
-                    clusters,
-                    are_rows_cheaper: true,
-                    opposition,
-                    missed_worth: 0.0,
-                });
+                return Ok(Selection { clusters, are_rows_cheaper: true, opposition });
             }
         }
         let length = (self.column.index.get_codes_length() as f32)
@@ -289,33 +281,34 @@ impl ClusterSelector<'_> {
         let worth = NEIGHBORS_WORTH_RATIO
             * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
                 .sqrt();
-        let is_bounded = neighbor_count * row_count as f32 > UNBOUNDED_RANK_MAX * total_count;
-        let missed_share_max = if is_bounded { MISSED_SHARE_MAX } else { 1.0 };
+        let is_capped = neighbor_count * row_count as f32 <= CAPPED_RANK_MAX * total_count;
+        let (missed_share_max, cost_max) = match is_capped {
+            true => (CAPPED_MISSED_SHARE_MAX, CAPPED_COST_MIN.max(CAPPED_COST_SHARE * length)),
+            false => (MISSED_SHARE_MAX, f32::INFINITY),
+        };
         let prices = Prices {
             request_cost: self.column.get_request_cost(),
             bytes_per_weight: worth / total_weight.max(1.0),
             dropped_weight_max: missed_share_max * share_factor * total_weight,
+            cost_max,
         };
-        let missed_worth = drop_costly_clusters(&mut clusters, prices) * prices.bytes_per_weight;
-        Ok(Selection { clusters, are_rows_cheaper: false, opposition, missed_worth })
+        drop_costly_clusters(&mut clusters, prices);
+        Ok(Selection { clusters, are_rows_cheaper: false, opposition })
     }
 }
 
-/// Removes the `clusters` that are not worth their reads, and returns their weight.
-fn drop_costly_clusters(clusters: &mut Vec<RankedCluster>, prices: Prices) -> f32 {
+/// Removes the `clusters` that are not worth their reads.
+fn drop_costly_clusters(clusters: &mut Vec<RankedCluster>, prices: Prices) {
     let create_key =
         |(cluster, rank): (&RankedCluster, u64)| u64::from(cluster.positions.start) << 32 | rank;
     let mut keys: Vec<_> = clusters.iter().zip(0..).map(create_key).collect();
     keys.sort_unstable();
     let ranks = keys.iter().map(|&key| key as u32 as usize);
     let ranges: Vec<_> = ranks.clone().map(|rank| clusters[rank].range.clone()).collect();
-    let mut dropped_weight = 0.0;
     for (rank, is_read) in ranks.zip(select_ranges(&ranges, prices)) {
         if !is_read {
-            dropped_weight += clusters[rank].range.weight;
             clusters[rank].positions = 0..0;
         }
     }
     clusters.retain(|cluster| !cluster.positions.is_empty());
-    dropped_weight
 }
