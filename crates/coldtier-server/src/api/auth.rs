@@ -1,6 +1,7 @@
 //! API keys: the key file and authorization.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -121,6 +122,7 @@ pub(super) enum Permission {
 #[derive(Debug, PartialEq)]
 pub(super) struct Grant {
     pub(super) key_name: String,
+    pub(super) requests_per_second_per_node: Option<NonZeroU32>,
     /// Sorted; none starts with another.
     namespace_prefixes: Vec<String>,
     permissions: Vec<Permission>,
@@ -130,7 +132,12 @@ impl Grant {
     fn new(key_name: String, mut prefixes: Vec<String>, permissions: Vec<Permission>) -> Self {
         prefixes.sort();
         prefixes.dedup_by(|longer, shorter| longer.starts_with(shorter.as_str()));
-        Self { key_name, namespace_prefixes: prefixes, permissions }
+        Self {
+            key_name,
+            requests_per_second_per_node: None,
+            namespace_prefixes: prefixes,
+            permissions,
+        }
     }
 
     /// The result does not depend on whether `namespace` exists.
@@ -180,6 +187,7 @@ struct KeyFile {
 struct KeyEntry {
     name: String,
     sha256: String,
+    requests_per_second_per_node: Option<NonZeroU32>,
     namespace_prefixes: Vec<String>,
     permissions: Vec<Permission>,
 }
@@ -192,17 +200,20 @@ fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
     let file: KeyFile = serde_json::from_slice(&text).map_err(|error| {
         reject(format!(
             "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
-             \"namespace_prefixes\", \"permissions\"}}]}}",
+             \"namespace_prefixes\", \"permissions\", \"requests_per_second_per_node\"?}}]}}",
             error.line(),
             error.column()
         ))
     })?;
     let mut keys = Vec::new();
-    for KeyEntry { name, sha256, namespace_prefixes, permissions } in file.keys {
+    for KeyEntry { name, sha256, requests_per_second_per_node, namespace_prefixes, permissions } in
+        file.keys
+    {
         let mut digest = [0; 32];
         hex::decode_to_slice(sha256, &mut digest)
             .map_err(|_| reject(format!("sha256 of key {name:?} is not 64 hexadecimal digits")))?;
-        let grant = Arc::new(Grant::new(name, namespace_prefixes, permissions));
+        let grant = Grant::new(name, namespace_prefixes, permissions);
+        let grant = Arc::new(Grant { requests_per_second_per_node, ..grant });
         keys.push(StoredKey { digest, grant });
     }
     keys.sort_by_key(|key| key.digest);

@@ -39,6 +39,8 @@ pub(crate) enum ErrorKind {
     WrongShape,
     /// The node or the namespace has too much work. A write was not applied.
     Overloaded,
+    /// The API key exceeds its rate limit. A write was not applied.
+    RateLimited,
     /// Stored data is corrupt, or an invariant is broken.
     Internal,
     /// Storage or the owner is unreachable. A write was not applied.
@@ -66,7 +68,7 @@ impl ErrorKind {
             Self::SnapshotExpired => (StatusCode::GONE, "snapshot_expired"),
             Self::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             Self::WrongShape => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_shape"),
-            Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Self::Overloaded | Self::RateLimited => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             Self::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
             Self::Unavailable | Self::NotOwner => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::UnknownOutcome | Self::AmbiguousRetry => {

@@ -1,5 +1,6 @@
-//! Prometheus metrics. No label identifies a namespace or an API key.
+//! Prometheus metrics. Only the busiest namespaces and API keys have labels.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use coldtier_engine::ReadStatistics;
@@ -8,12 +9,13 @@ use http::StatusCode;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::Api;
+use super::usage::KeyUsage;
 use super::wire::get_cache_temperature;
 
 const DURATION_BUCKETS_SECONDS: [f64; 15] =
@@ -105,6 +107,7 @@ pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     let help = "Sequential storage round trips of a query";
     registry.register("query_round_trips", help, query_round_trips.clone());
 
+    register_usage(&mut registry, api);
     let storage = api.storage.get_metrics();
     register_storage_operations(&mut registry, &storage);
     register_storage_classes(&mut registry, &storage);
@@ -118,6 +121,33 @@ pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)?;
     Ok(text)
+}
+
+fn register_usage(registry: &mut Registry, api: &Api) {
+    let rates = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+    for usage in api.usage.list_busiest_namespaces(api.runtime.now()) {
+        rates
+            .get_or_create(&[("namespace_name", usage.name.to_string())])
+            .set(usage.requests_per_second);
+    }
+    registry.register("namespace_requests_per_second", "Rate of the busiest namespaces", rates);
+
+    let keys = api.usage.list_busiest_keys();
+    let registry = registry.sub_registry_with_prefix("api_key");
+    let mut register = |name, help, get_total: fn(&KeyUsage) -> f64| {
+        let family = Family::<[(&str, String); 1], Counter<f64>>::default();
+        for usage in &keys {
+            family.get_or_create(&[("key_name", usage.name.clone())]).inc_by(get_total(usage));
+        }
+        registry.register::<&str, &str>(name, help, family);
+    };
+    register("reads", "Requests other than writes", |usage| usage.read_count as f64);
+    register("writes", "Write requests", |usage| usage.write_count as f64);
+    register("refusals", "Requests that got a 429", |usage| usage.refused_count as f64);
+    register("request_bytes", "Bytes of request bodies", |usage| usage.request_bytes as f64);
+    register("request_seconds", "Duration of requests", |usage| {
+        usage.duration_microseconds as f64 / 1e6
+    });
 }
 
 fn register_storage_operations(registry: &mut Registry, storage: &StorageMetrics) {

@@ -13,6 +13,7 @@ mod openapi;
 mod request_layer;
 mod retry;
 mod route;
+mod usage;
 mod wire;
 
 use std::sync::Arc;
@@ -95,6 +96,7 @@ impl ApiState {
         Self(Arc::new(Api {
             bodies: body::BodyReader::new(runtime.clone()),
             metrics: metrics::RequestMetrics::new(),
+            usage: usage::UsageTracker::new(runtime.now()),
             slow_query_log: handlers::SlowQueryLog::default(),
             runtime,
             engine,
@@ -117,5 +119,6 @@ struct Api {
     node: Arc<dyn NodeMonitor>,
     bodies: body::BodyReader,
     metrics: metrics::RequestMetrics,
+    usage: usage::UsageTracker,
     slow_query_log: handlers::SlowQueryLog,
 }

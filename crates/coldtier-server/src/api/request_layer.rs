@@ -14,7 +14,8 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 
 use super::auth::Grant;
 use super::body::{BodyStage, BufferedBody};
-use super::error::{ApiError, Result, forbid_retry};
+use super::error::{ApiError, ErrorKind, Result, forbid_retry};
+use super::usage::RequestSample;
 use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
@@ -46,6 +47,11 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let (mut parts, mut body) = request.into_parts();
     let result = async { admit_request(api, route?, &mut parts, &mut body).await }.await;
     api.bodies.discard_body(body);
+    let client_grant = parts.extensions.get::<Arc<Grant>>().filter(|_| !is_forwarded).cloned();
+    let body_bytes = result.as_ref().map_or(0, |body| body.bytes.len());
+    // A key above its limit uses neither the node's retry budget nor its error budget.
+    let is_rate_limited =
+        result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::RateLimited);
     let mut response = match result {
         Ok(BufferedBody { bytes, _reservation }) => next(parts, bytes).await,
         Err(error) => error.into_response(),
@@ -54,11 +60,19 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     if status == StatusCode::TOO_MANY_REQUESTS
         && is_read
         && !is_forwarded
+        && !is_rate_limited
         && !api.admission.allow_retry()
     {
         forbid_retry(response.headers_mut());
     }
-    api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
+    let duration = api.runtime.now() - started_at;
+    if !is_rate_limited {
+        api.metrics.record_request(label, is_forwarded, status, duration);
+    }
+    if let Some(grant) = client_grant {
+        api.usage
+            .record_key_request(&grant, &RequestSample { is_read, status, body_bytes, duration });
+    }
     if let Some(error) = response.extensions().get::<ApiError>() {
         let (route, status) = (label, status.as_u16());
         let probes = [Route::GetReadiness, Route::GetReadReadiness];
@@ -102,7 +116,14 @@ async fn admit_request(
         Some(permission) => {
             let grant: Arc<Grant> = api.api_keys.authenticate_request(&parts.headers)?;
             grant.check_permission(permission, route.get_namespace())?;
-            parts.extensions.insert(grant);
+            parts.extensions.insert(grant.clone());
+            if parts.extensions.get::<Forwarded>().is_none() {
+                let now = api.runtime.now();
+                if let Some(name) = route.get_namespace() {
+                    api.usage.record_namespace_request(name, now);
+                }
+                api.usage.check_rate_limit(&grant, now)?;
+            }
             body
         }
     };

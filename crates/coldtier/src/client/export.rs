@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use reqwest::StatusCode;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::api::{ApiClient, ApiError, ConnectionArgs, parse_response};
+use super::compression::Compression;
 use super::format::{FileFormat, STANDARD_STREAM};
 use super::parquet_writer::ParquetWriter;
 use super::{create_progress_bar, parse_json};
@@ -28,7 +29,7 @@ const RESULT_SIZE_MESSAGE: &str = "the returned attributes exceed";
 pub(crate) struct ExportArgs {
     /// Namespace to read.
     namespace: String,
-    /// File to write, or - for standard output.
+    /// File to write, or - for standard output. *.gz and *.zst are compressed.
     #[arg(default_value = STANDARD_STREAM)]
     file: PathBuf,
     /// File format [default: parquet for *.parquet, otherwise jsonl].
@@ -51,13 +52,18 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
     let ExportArgs { namespace, file, format, schema_output, connection } = args;
     let client = ApiClient::new(connection)?;
     let format = format.unwrap_or(FileFormat::infer_from_path(&file));
+    let compression = Compression::infer_from_path(&file);
+    ensure!(
+        format == FileFormat::Jsonl || compression == Compression::None,
+        "Parquet is compressed internally; name the file *.parquet"
+    );
     let write_snapshot = async |path: &Path| {
         let metadata = client.pin_snapshot(&namespace).await?;
         if let Some(path) = &schema_output {
             fs::write(path, format!("{:#}\n", metadata["schema"]))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        write_rows(&client, &namespace, &metadata, format, open_output(path)?).await
+        write_rows(&client, &namespace, &metadata, format, compression, open_output(path)?).await
     };
     if file == *STANDARD_STREAM || file.symlink_metadata().is_ok_and(|entry| !entry.is_file()) {
         return write_snapshot(&file).await;
@@ -89,16 +95,18 @@ async fn write_rows(
     namespace: &str,
     metadata: &Value,
     format: FileFormat,
+    compression: Compression,
     output: Box<dyn Write + Send>,
 ) -> Result<()> {
-    let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
+    let output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
     match format {
         FileFormat::Jsonl => {
+            let mut encoder = compression.create_encoder(output)?;
             let write_page = |rows: &[&RawValue]| {
-                Ok(rows.iter().try_for_each(|row| writeln!(output, "{row}"))?)
+                Ok(rows.iter().try_for_each(|row| writeln!(encoder.get_writer(), "{row}"))?)
             };
             scan_pages(client, namespace, metadata, "float", write_page).await?;
-            Ok(output.flush()?)
+            Ok(encoder.finish_file()?)
         }
         FileFormat::Parquet => {
             let mut writer = ParquetWriter::new(output, &metadata["schema"])?;

@@ -3,24 +3,12 @@
 use std::path::Path;
 
 use anyhow::Result;
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
 
 /// The path that stands for standard input or output.
 pub(super) const STANDARD_STREAM: &str = "-";
 /// The Parquet metadata key under which `export` stores the namespace's schema.
 pub(super) const SCHEMA_METADATA_KEY: &str = "coldtier.schema";
-/// The attribute that is a vector in every schema.
-pub(super) const VECTOR_ATTRIBUTE: &str = "vector";
-
-/// Returns the base64 form of a vector, which is a quarter as long as its decimal form, or `None`
-/// unless every element is a finite number.
-pub(super) fn encode_vector(elements: impl Iterator<Item = Option<f32>>) -> Option<String> {
-    let elements = elements.map(|element| element.filter(|element| element.is_finite()));
-    let bytes: Option<Vec<_>> = elements.map(|element| Some(element?.to_le_bytes())).collect();
-    Some(BASE64_STANDARD.encode(bytes?.as_flattened()))
-}
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum FileFormat {
@@ -52,12 +40,20 @@ pub(super) struct RowSource {
     pub(super) schema: Option<Value>,
 }
 
+#[derive(Debug)]
 pub(super) struct SourceRow {
     /// The line or row number, from 1.
     pub(super) number: u64,
     /// Bytes or rows read so far.
     pub(super) progress: u64,
-    pub(super) id: Value,
-    /// A JSON object.
-    pub(super) json: String,
+    pub(super) cells: Vec<(String, Cell)>,
+}
+
+/// The value of one column in a row.
+#[derive(Debug, PartialEq)]
+pub(super) enum Cell {
+    /// Any value, as JSON text.
+    Json(String),
+    /// A list of finite floats, which is not formatted as text if it is a vector.
+    Floats(Vec<f64>),
 }

@@ -1,6 +1,6 @@
 //! `coldtier import`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -10,14 +10,18 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::api::{ApiClient, ApiError, ConnectionArgs};
+use super::columns::{ColumnMapping, MappedRow};
 use super::format::{FileFormat, SourceRow};
 use super::{create_progress_bar, json_lines, parquet_reader, parse_json};
+
+/// The number of rows from which vector columns are detected.
+const SAMPLE_ROW_COUNT: usize = 100;
 
 #[derive(clap::Args)]
 pub(crate) struct ImportArgs {
     /// Namespace to write; it is created if absent.
     namespace: String,
-    /// File of rows, each with an `id`, or - for standard input.
+    /// File of rows, each with an `id`, or - for standard input. *.gz and *.zst are decompressed.
     file: PathBuf,
     /// File format [default: parquet for *.parquet, otherwise jsonl].
     #[arg(long, value_enum)]
@@ -35,6 +39,8 @@ pub(crate) struct ImportArgs {
     #[arg(long, default_value = "32MiB")]
     batch_size: ByteSize,
     #[command(flatten)]
+    columns: ColumnMapping,
+    #[command(flatten)]
     connection: ConnectionArgs,
 }
 
@@ -42,7 +48,7 @@ pub(crate) struct ImportArgs {
 #[derive(Default)]
 struct Batch {
     /// The last row of each id, since a request may not name an id twice.
-    rows: Vec<SourceRow>,
+    rows: Vec<MappedRow>,
     indexes_by_id: HashMap<Value, usize>,
     /// Includes the replaced rows, as does `byte_count`.
     row_count: usize,
@@ -51,25 +57,37 @@ struct Batch {
 }
 
 pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
-    let ImportArgs { namespace, file, batch_size, .. } = args;
+    let ImportArgs { namespace, file, batch_size, mut columns, .. } = args;
     let format = args.format.unwrap_or(FileFormat::infer_from_path(&file));
     let source = match format {
         FileFormat::Jsonl => json_lines::open_source(&file),
-        FileFormat::Parquet => parquet_reader::open_source(&file),
+        FileFormat::Parquet => parquet_reader::open_source(&file, &columns.skipped_columns),
     };
-    let source = source.with_context(|| format!("cannot read {}", file.display()))?;
+    let mut source = source.with_context(|| format!("cannot read {}", file.display()))?;
     let schema =
         args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema).or(source.schema);
     let client = ApiClient::new(args.connection)?;
     let has_id_type = schema.as_ref().is_some_and(|schema| !schema["id"].is_null());
-    let options = build_write_options(&client, &namespace, schema, args.distance_metric).await?;
+    let mut sample = Vec::new();
+    while sample.len() < SAMPLE_ROW_COUNT
+        && sample.last().is_none_or(Result::is_ok)
+        && let Some(row) = source.rows.next()
+    {
+        sample.push(row);
+    }
+    let current_schema = fetch_schema(&client, &namespace).await?;
+    let options =
+        build_write_options(schema, &current_schema, args.distance_metric, &mut columns, &sample)?;
+    let rows = sample.into_iter().chain(source.rows).map(move |row| {
+        let row = row?;
+        let number = row.number;
+        columns.map_row(row).with_context(|| format!("{} {number}", format.get_row_noun()))
+    });
 
     // The next batch is parsed while the previous one is written.
     let (sender, mut batches) = mpsc::channel(1);
     std::thread::spawn(move || {
-        group_rows(source.rows, batch_size.as_u64())
-            .try_for_each(|batch| sender.blocking_send(batch))
-            .ok()
+        group_rows(rows, batch_size.as_u64()).try_for_each(|batch| sender.blocking_send(batch)).ok()
     });
     let progress_bar = create_progress_bar(source.progress_length)?;
     let mut row_count = 0;
@@ -100,30 +118,49 @@ fn read_schema(path: &Path) -> Result<Value> {
     read_json().with_context(|| format!("cannot read a schema from {}", path.display()))
 }
 
-/// Returns the fields that precede the rows in each request, each followed by a comma.
-async fn build_write_options(
-    client: &ApiClient,
-    namespace: &str,
-    schema: Option<Value>,
-    distance_metric: Option<String>,
-) -> Result<String> {
-    let current_schema = match client.get_metadata(namespace).await {
-        Ok(metadata) => Some(metadata["schema"].clone()),
+/// Returns null if the namespace does not exist.
+async fn fetch_schema(client: &ApiClient, namespace: &str) -> Result<Value> {
+    match client.get_metadata(namespace).await {
+        Ok(mut metadata) => Ok(metadata["schema"].take()),
         Err(error)
             if get_api_error(&error).is_some_and(|error| error.status == StatusCode::NOT_FOUND) =>
         {
-            None
+            Ok(Value::Null)
         }
-        Err(error) => return Err(error),
-    };
-    let has_metric = [&schema, &current_schema]
-        .into_iter()
-        .filter_map(|schema| schema.as_ref()?.as_object())
-        .flat_map(|attributes| attributes.values())
-        .any(|attribute| attribute["ann"]["distance_metric"].is_string());
-    let distance_metric = distance_metric.or((!has_metric).then(|| "cosine_distance".to_owned()));
-    let fields =
-        [("schema", schema), ("distance_metric", distance_metric.map(|metric| json!(metric)))];
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the fields that precede the rows in each request, each followed by a comma. They declare
+/// the vector columns of `sample`, which are also added to `columns`.
+fn build_write_options(
+    mut schema: Option<Value>,
+    current_schema: &Value,
+    distance_metric: Option<String>,
+    columns: &mut ColumnMapping,
+    sample: &[Result<SourceRow>],
+) -> Result<String> {
+    let attributes = Vec::from_iter(
+        schema.iter().chain([current_schema]).filter_map(Value::as_object).flatten(),
+    );
+    let declared_types = BTreeMap::from_iter(attributes.iter().filter_map(|(name, attribute)| {
+        Some((name.as_str(), attribute.as_str().or(attribute["type"].as_str())?))
+    }));
+    let mut metrics =
+        attributes.iter().filter_map(|(_, attribute)| attribute["ann"]["distance_metric"].as_str());
+    let metric = json!(distance_metric.as_deref().or(metrics.next()).unwrap_or("cosine_distance"));
+    for (name, dimension_count) in
+        columns.detect_vector_columns(sample.iter().flatten(), &declared_types)?
+    {
+        let vector_type = format!("[{dimension_count}]f32");
+        eprintln!(
+            "Column {name:?} is imported as {vector_type}; --schema can declare another type."
+        );
+        let attributes = schema.get_or_insert(json!({})).as_object_mut();
+        let attributes = attributes.context("the schema is not a JSON object")?;
+        attributes.insert(name, json!({"type": vector_type, "ann": true}));
+    }
+    let fields = [("schema", schema), ("distance_metric", Some(metric))];
     Ok(fields
         .iter()
         .filter_map(|(name, value)| Some(format!("{name:?}:{},", value.as_ref()?)))
@@ -136,7 +173,7 @@ fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
 
 /// The rows before an invalid one are returned before its error.
 fn group_rows(
-    rows: impl Iterator<Item = Result<SourceRow>>,
+    rows: impl Iterator<Item = Result<MappedRow>>,
     batch_bytes: u64,
 ) -> impl Iterator<Item = Result<Batch>> {
     let mut rows = rows.peekable();
@@ -155,11 +192,11 @@ fn group_rows(
 }
 
 impl Batch {
-    fn can_add_row(&self, row: &SourceRow, batch_bytes: u64) -> bool {
+    fn can_add_row(&self, row: &MappedRow, batch_bytes: u64) -> bool {
         ((self.byte_count + row.json.len()) as u64) < batch_bytes
     }
 
-    fn add_row(&mut self, row: SourceRow) {
+    fn add_row(&mut self, row: MappedRow) {
         self.row_count += 1;
         self.byte_count += row.json.len() + 1;
         self.progress = row.progress;

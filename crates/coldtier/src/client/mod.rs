@@ -1,6 +1,8 @@
 //! The commands that are clients of a running cluster.
 
 mod api;
+mod columns;
+mod compression;
 mod export;
 mod format;
 mod import;

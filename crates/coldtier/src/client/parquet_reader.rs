@@ -1,26 +1,21 @@
 //! Reading Parquet rows as JSON.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use chrono::{NaiveTime, TimeDelta};
 use parquet::basic::{LogicalType, TimeUnit};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::{Field, Row};
-use serde_json::{Map, Value};
+use parquet::schema::types::Type;
+use serde_json::Value;
 
-use super::format::{
-    RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow, VECTOR_ATTRIBUTE, encode_vector,
-};
+use super::format::{Cell, RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow};
 
-/// The logical type of each column's values. A [`Field`] does not carry it, and presents nanosecond
-/// timestamps as integers and UUIDs as bytes.
-type LogicalTypes = HashMap<String, LogicalType>;
-
-pub(super) fn open_source(path: &Path) -> Result<RowSource> {
+pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<RowSource> {
     ensure!(path != STANDARD_STREAM, "Parquet cannot be read from standard input");
     ensure!(!path.is_dir(), "it is a directory; import each of its files");
     let reader = SerializedFileReader::new(File::open(path)?)?;
@@ -31,43 +26,59 @@ pub(super) fn open_source(path: &Path) -> Result<RowSource> {
         .and_then(|entry| entry.value.as_deref().map(serde_json::from_str))
         .transpose()
         .with_context(|| format!("metadata {SCHEMA_METADATA_KEY} is not JSON"))?;
-    let logical_types: LogicalTypes = (metadata.schema_descr().columns().iter())
-        .filter_map(|column| {
-            Some((column.path().parts().first()?.clone(), column.logical_type_ref()?.clone()))
-        })
-        .collect();
+    let mut fields = metadata.schema().get_fields().to_vec();
+    fields.retain(|field| skipped_columns.iter().all(|name| name != field.name()));
+    let row_type =
+        Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
+    let reader = reader.into_iter().project(Some(row_type.clone()))?;
     let rows = (1..).zip(reader).map(move |(number, row)| {
         let row = row.map_err(anyhow::Error::from);
-        row.and_then(|row| convert_row(number, &row, &logical_types))
+        row.and_then(|row| convert_row(number, &row, &row_type))
             .with_context(|| format!("row {number}"))
     });
     Ok(RowSource { rows: Box::new(rows), progress_length, schema })
 }
 
-fn convert_row(number: u64, row: &Row, logical_types: &LogicalTypes) -> Result<SourceRow> {
-    let mut object = Map::new();
-    for (name, field) in row.get_column_iter().filter(|(_, field)| **field != Field::Null) {
-        let vector = (name == VECTOR_ATTRIBUTE).then(|| convert_vector(field)).flatten();
-        let value = vector.map_or_else(|| convert_field(field, logical_types.get(name)), Ok);
-        object.insert(name.clone(), value.with_context(|| format!("column {name:?}"))?);
+fn convert_row(number: u64, row: &Row, row_type: &Type) -> Result<SourceRow> {
+    let mut cells = Vec::new();
+    for ((name, field), field_type) in row.get_column_iter().zip(row_type.get_fields()) {
+        let cell = match convert_floats(field) {
+            Some(elements) => Cell::Floats(elements),
+            None => {
+                let value =
+                    convert_field(field, field_type).with_context(|| format!("column {name:?}"))?;
+                Cell::Json(value.to_string())
+            }
+        };
+        cells.push((name.clone(), cell));
     }
-    let id = object.get("id").context("column \"id\" is absent or null")?.clone();
-    Ok(SourceRow { number, progress: number, id, json: Value::Object(object).to_string() })
+    Ok(SourceRow { number, progress: number, cells })
 }
 
 /// Returns `None` unless `field` is a list of finite floats.
-fn convert_vector(field: &Field) -> Option<Value> {
+fn convert_floats(field: &Field) -> Option<Vec<f64>> {
     let Field::ListInternal(list) = field else { return None };
     let elements = list.elements().iter().map(|element| match *element {
-        Field::Float16(value) => Some(value.to_f32()),
-        Field::Float(value) => Some(value),
-        Field::Double(value) => Some(value as f32),
+        Field::Float16(value) => Some(value.to_f64()),
+        Field::Float(value) => Some(value.into()),
+        Field::Double(value) => Some(value),
         _ => None,
     });
-    encode_vector(elements).map(Value::String)
+    elements.map(|element| element.filter(|element| element.is_finite())).collect()
 }
 
-fn convert_field(field: &Field, logical_type: Option<&LogicalType>) -> Result<Value> {
+/// Descends through the groups of one field, such as those around the elements of a list.
+fn unwrap_type(field_type: &Type) -> &Type {
+    match field_type {
+        Type::GroupType { fields, .. } if fields.len() == 1 => unwrap_type(&fields[0]),
+        _ => field_type,
+    }
+}
+
+/// A [`Field`] lacks its logical type, and presents nanoseconds as integers and UUIDs as bytes.
+fn convert_field(field: &Field, field_type: &Type) -> Result<Value> {
+    let field_type = unwrap_type(field_type);
+    let logical_type = field_type.get_basic_info().logical_type_ref();
     Ok(match field {
         Field::Null => Value::Null,
         Field::Bool(value) => (*value).into(),
@@ -78,7 +89,7 @@ fn convert_field(field: &Field, logical_type: Option<&LogicalType>) -> Result<Va
             Some(LogicalType::Timestamp(timestamp)) if timestamp.unit == TimeUnit::NANOS => {
                 convert_timestamp(value.div_euclid(1_000_000))?
             }
-            Some(LogicalType::Time(_)) => bail!("value {value} is a time of day, without a date"),
+            Some(LogicalType::Time(_)) => convert_time_of_day(TimeDelta::nanoseconds(*value)),
             _ => (*value).into(),
         },
         Field::UByte(value) => (*value).into(),
@@ -99,11 +110,34 @@ fn convert_field(field: &Field, logical_type: Option<&LogicalType>) -> Result<Va
         Field::ListInternal(list) => list
             .elements()
             .iter()
-            .map(|element| convert_field(element, logical_type))
+            .map(|element| convert_field(element, field_type))
             .collect::<Result<_>>()?,
-        Field::Decimal(_) => bail!("value {field} is a decimal; cast it to a float or a string"),
-        _ => bail!("value {field} is not a number, string, timestamp or list of those"),
+        Field::TimeMillis(value) => convert_time_of_day(TimeDelta::milliseconds((*value).into())),
+        Field::TimeMicros(value) => convert_time_of_day(TimeDelta::microseconds(*value)),
+        Field::Decimal(_) => serde_json::from_str(field.to_string().trim_end_matches('.'))?,
+        Field::Group(row) => {
+            let members = row.get_column_iter().enumerate().map(|(index, (name, member))| {
+                let member_type =
+                    if row.len() == 1 { field_type } else { &field_type.get_fields()[index] };
+                Ok((name, convert_field(member, member_type)?))
+            });
+            members.collect::<Result<_>>()?
+        }
+        // The keys of a map are unbounded, so they do not become attributes.
+        Field::MapInternal(map) => {
+            let types = field_type.get_fields();
+            let entries = map.entries().iter().map(|(key, value)| {
+                let key = convert_field(key, &types[0])?;
+                let key = key.as_str().map_or_else(|| key.to_string(), str::to_owned);
+                Ok((key, convert_field(value, &types[1])?))
+            });
+            entries.collect::<Result<Value>>()?.to_string().into()
+        }
     })
+}
+
+fn convert_time_of_day(since_midnight: TimeDelta) -> Value {
+    (NaiveTime::MIN + since_midnight).to_string().into()
 }
 
 /// JSON has no NaN or infinity, and writing null instead would drop the value silently.

@@ -111,7 +111,7 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
 
     for (line, expected) in [
         (r#"{"id":"c","size":"large"}"#, "after 0 rows: line 3: "),
-        (r#"{"id":"c","size":{"nested":1}}"#, "after 0 rows: line 3: "),
+        (r#"{"id":"c","size":[[1]]}"#, "after 0 rows: line 3: "),
         (r#"{"id":"c","vector":["N/A"]}"#, "after 0 rows: line 3: "),
         (r#"{"id":1.5}"#, "after 0 rows: line 3: "),
         (r#"{"id":"c","size":"#, "after 1 rows: line 3, column "),
@@ -123,6 +123,53 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
     assert_contains(&shell.get_error("import sizes absent.jsonl"), "cannot read absent.jsonl");
     assert_contains(&shell.get_error("import sizes invalid.jsonl --format parquet"), "cannot read");
     assert_contains(&shell.get_error("export absent"), "status 404");
+}
+
+#[tokio::test]
+async fn import_maps_columns_and_compressed_files_round_trip() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let line = r#"{"key":7,"embedding":[1,0.5],"raw":[[1]],"meta":{"title":"a\ud83d","raw":1},"links":[{"to":1}]}"#;
+    shell.write_file("rows.jsonl", line);
+    assert_contains(
+        &shell.get_error("import first rows.jsonl"),
+        r#"line 1: column "id" is absent"#,
+    );
+    shell.get_output(
+        "import first rows.jsonl --id-column key --skip-column raw --skip-column meta.raw",
+    );
+    let expected = [
+        json!({"id": 7, "embedding": [1.0, 0.5], "meta.title": "a\u{fffd}", "links": r#"[{"to":1}]"#}),
+    ];
+    for (name, magic) in [("rows.jsonl.gz", [0x1f, 0x8b]), ("rows.jsonl.zst", [0x28, 0xb5])] {
+        shell.get_output(&format!("export first {name}"));
+        let path = shell.0.get_data_directory().join(name);
+        let bytes = std::fs::read(&path).unwrap();
+        assert_eq!(bytes[..2], magic);
+        shell.get_output(&format!("import {name} {name}"));
+        assert_eq!(shell.export_rows(name), expected);
+        assert_contains(&shell.get_output(&format!("inspect {name}")), "[2]f32");
+        std::fs::write(&path, &bytes[..bytes.len() - 2]).unwrap();
+        assert_contains(&shell.get_error(&format!("import truncated {name}")), "stopped after");
+    }
+}
+
+#[tokio::test]
+async fn imports_nested_and_decimal_parquet_columns() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    // PyArrow wrote this file, with Brotli compression. Its column `score` is NaN.
+    let path = shell.0.get_data_directory().join("rows.parquet");
+    std::fs::write(path, include_bytes!("nested.parquet")).unwrap();
+    assert_contains(&shell.get_error("import rows rows.parquet"), r#"column "score""#);
+    shell.get_output("import rows rows.parquet --skip-column score --vector-column point");
+    let expected = json!({
+        "id": 12, "point": [1.0, 0.5], "price": -0.05, "opens": "09:30:00", "labels": r#"{"a":1}"#,
+        "meta.path": "a.rs", "meta.edit.time": "2023-11-14T22:13:20.000Z",
+        "spans": r#"[{"end":2,"start":1}]"#,
+    });
+    assert_eq!(shell.export_rows("rows"), [expected]);
+    assert_contains(&shell.get_output("inspect rows"), "[2]f32");
 }
 
 #[tokio::test]

@@ -55,7 +55,12 @@ async fn peers_and_commands_use_tls_and_verify_the_certificate() {
         forward_count +=
             metrics.matches(r#"_count{route="query",source="peer",status="200"}"#).count();
         assert_eq!(parse_field(&metrics, "coldtier_members "), NODE_COUNT as u64);
-        assert!(!metrics.contains("-code") && !metrics.contains("tenant"), "{metrics}");
+        for line in metrics.lines().filter(|line| line.contains("-code") || line.contains("tenant"))
+        {
+            let prefixes = ["coldtier_namespace_requests_per_second", "coldtier_api_key_"];
+            assert!(prefixes.iter().any(|prefix| line.starts_with(prefix)), "{line}");
+        }
+        assert!(!metrics.contains(TENANT_KEY), "{metrics}");
     }
     assert_eq!(forward_count, 1);
 
@@ -174,7 +179,13 @@ async fn logs_report_slow_queries_and_hold_no_secret() {
 
     let logs: String = (0..NODE_COUNT).map(|node_index| cluster.read_log(node_index)).collect();
     let entry = logs.lines().find(|line| line.contains("slow_query")).unwrap();
-    for field in ["slow-1", "namespace=acme-code", "key_name=\"tenant\"", "storage_round_trips=1"] {
+    for field in [
+        "slow-1",
+        "namespace=acme-code",
+        "key_name=\"tenant\"",
+        "kind=\"order\" is_filtered=true",
+        "storage_round_trips=1",
+    ] {
         assert!(entry.contains(field), "{field} is not in {entry}");
     }
     assert!(logs.contains("DEBUG"));

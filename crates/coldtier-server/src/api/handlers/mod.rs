@@ -3,6 +3,7 @@
 mod namespace;
 mod node;
 mod query;
+mod slow_query;
 mod write;
 
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use super::body::{
 use super::error::{ApiError, ErrorKind, Result};
 use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};
 
-pub(super) use query::SlowQueryLog;
+pub(super) use slow_query::SlowQueryLog;
 
 /// Compressing a byte takes about this many times as long as parsing one.
 const COMPRESSION_COST: usize = 4;

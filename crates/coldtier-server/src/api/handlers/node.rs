@@ -32,6 +32,8 @@ pub(super) fn get_status(api: &Api) -> Result<Vec<u8>> {
     encode_json(&json!({
         "node": api.node.get_status(),
         "engine": api.engine.get_metrics(),
+        "api_keys": api.usage.list_busiest_keys(),
+        "busiest_namespaces": api.usage.list_busiest_namespaces(api.runtime.now()),
         "cache": api.block_cache.get_metrics(),
         "storage": api.storage.get_metrics(),
     }))

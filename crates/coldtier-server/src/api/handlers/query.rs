@@ -1,35 +1,27 @@
-//! The routes that run queries, and the slow-query log.
+//! The routes that run queries.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use coldtier_engine::{Consistency, NamespaceName, ReadStatistics, RecallSample};
+use coldtier_engine::{Consistency, NamespaceName, RecallSample};
 use coldtier_index::model::limits::RESULT_BYTES_MAX;
 use coldtier_index::model::{DistanceMetric, Projection, Query, QueryRequest, Schema};
-use coldtier_runtime::Instant;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::slow_query::QueryShape;
 use super::{RequestScope, encode_json, report_internal_error};
+use crate::api::ConfirmedSequence;
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
-    ParsedQuery, VectorEncoding, WireRow, encode_query_response, get_cache_temperature,
-    get_result_size, parse_query, parse_recall,
+    ParsedQuery, VectorEncoding, WireRow, encode_query_response, get_result_size, parse_query,
+    parse_recall,
 };
-use crate::api::{ConfirmedSequence, REQUEST_ID_HEADER};
 
 /// The assumed memory of a row with attributes: 768 dimensions, decoded and as JSON.
 const RESULT_ROW_BYTES: u64 = 12 << 10;
 /// A smaller result is encoded within a poll or two, so the threads bound its memory.
 const LARGE_RESULT_ROW_COUNT: usize = 1000;
-
-/// A query is slow when it misses the latency objective of its cache temperature.
-const SLOW_CACHED_QUERY_DURATION: Duration = Duration::from_millis(50);
-const SLOW_COLD_QUERY_DURATION: Duration = Duration::from_millis(600);
-/// Keeps an overloaded node from also flooding its log.
-const SLOW_QUERY_LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,14 +50,14 @@ pub(super) async fn execute_query(
     if let Some(byte_count) = estimate_large_result(&request) {
         scope.ticket.reserve_result_memory(byte_count).await?;
     }
-    let parsed_at = api.runtime.now();
+    let (shape, parsed_at) = (QueryShape::new(&request), api.runtime.now());
     let outcome = api.engine.execute_query(name, request, consistency).await?;
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
 
     let finished_at = api.runtime.now();
     let (execution_time, total_time) = (finished_at - parsed_at, finished_at - scope.started_at);
     api.metrics.record_query(&outcome.statistics, total_time);
-    api.slow_query_log.record_query(scope, name, &outcome.statistics, finished_at);
+    api.slow_query_log.record_query(scope, name, shape, &outcome.statistics, finished_at);
     let result_size = get_result_size(&outcome);
     let encode = move || {
         encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
@@ -97,52 +89,6 @@ fn check_distance_metrics(schema: &Schema, expected: &[(String, DistanceMetric)]
         }
     }
     Ok(())
-}
-
-/// Logs slow queries, without their text, at a bounded rate.
-#[derive(Default)]
-pub(in crate::api) struct SlowQueryLog {
-    next_entry_at: Mutex<Instant>,
-}
-
-impl SlowQueryLog {
-    fn record_query(
-        &self,
-        scope: &RequestScope<'_>,
-        name: &NamespaceName,
-        statistics: &ReadStatistics,
-        now: Instant,
-    ) {
-        let duration = now - scope.started_at;
-        let threshold = match statistics.storage_round_trips {
-            0 => SLOW_CACHED_QUERY_DURATION,
-            _ => SLOW_COLD_QUERY_DURATION,
-        };
-        if duration <= threshold || !self.reserve_entry(now) {
-            return;
-        }
-        tracing::warn!(
-            target: "slow_query",
-            request_id = scope.parts.headers.get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok()),
-            namespace = %name,
-            key_name = scope.get_grant().ok().map(|grant| grant.key_name.as_str()),
-            duration_ms = duration.as_millis() as u64,
-            cache_temperature = get_cache_temperature(statistics),
-            storage_round_trips = statistics.storage_round_trips,
-            storage_requests = statistics.storage_requests,
-            storage_bytes = statistics.storage_bytes,
-            "slow query",
-        );
-    }
-
-    fn reserve_entry(&self, now: Instant) -> bool {
-        let mut next_entry_at = self.next_entry_at.lock();
-        let is_due = now >= *next_entry_at;
-        if is_due {
-            *next_entry_at = now + SLOW_QUERY_LOG_INTERVAL;
-        }
-        is_due
-    }
 }
 
 pub(super) async fn explain_query(

@@ -149,3 +149,38 @@ async fn requires_a_valid_key_file_off_loopback() {
     let message = args.load_keys(Ipv4Addr::LOCALHOST.into(), &runtime).err().unwrap().to_string();
     assert!(message.contains("line 1") && !message.contains("plain-secret"), "{message}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn limits_and_reports_the_requests_of_each_key() {
+    let (node, file) = start_node().await;
+    let mut keys: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    keys["keys"][2]["requests_per_second_per_node"] = json!(5);
+    keys["keys"][2]["name"] = json!("a \"reader\"");
+    std::fs::write(&file, keys.to_string()).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let route = "GET /v1/namespaces/acme-2/schema";
+    for _ in 0..2 {
+        for _ in 0..5 {
+            send_with_key(&node, "acme-reader", route, json!({})).await.expect_json();
+        }
+        let refusal = send_with_key(&node, "acme-reader", route, json!({})).await;
+        refusal.assert_error(429, "limit of 5 requests");
+        assert_eq!(refusal.headers["retry-after"], "1");
+        send_with_key(&node, "acme", route, json!({})).await.expect_json();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+
+    let status = send_with_key(&node, "root", "GET /admin/status", json!({})).await.expect_json();
+    assert_eq!(status["busiest_namespaces"][0]["name"], "acme-2");
+    assert_eq!(status["api_keys"][0]["read_count"], 12);
+    assert_eq!(status["api_keys"][1]["write_count"], 4);
+    let metrics = send_with_key(&node, "root", "GET /metrics", json!({})).await.body;
+    let metrics = String::from_utf8_lossy(&metrics);
+    for expected in [
+        r#"coldtier_api_key_refusals_total{key_name="a \"reader\""} 2"#,
+        r#"coldtier_namespace_requests_per_second{namespace_name="acme-2"}"#,
+    ] {
+        assert!(metrics.contains(expected), "{expected} is not in {metrics}");
+    }
+}

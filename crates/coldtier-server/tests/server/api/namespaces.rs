@@ -161,7 +161,7 @@ async fn reports_a_cold_query_after_the_caches_are_dropped() {
     ] {
         assert!(metrics.contains(line), "{line:?} is not in {metrics}");
     }
-    assert!(!metrics.contains("documents"));
+    assert_eq!(metrics.matches("documents").count(), 1, "only its request rate names a namespace");
     assert_eq!(node.get("/admin/status").await.expect_json()["engine"]["cached_head_count"], 1);
 }
 

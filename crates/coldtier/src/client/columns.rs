@@ -1,0 +1,187 @@
+//! Maps the columns of a file to the id, the vectors and the other attributes of a row.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde_json::Value;
+
+use super::format::{Cell, SourceRow};
+use super::json_lines::parse_cells;
+use super::parse_json;
+
+const ID_ATTRIBUTE: &str = "id";
+/// The attribute that is a vector in every schema.
+const VECTOR_ATTRIBUTE: &str = "vector";
+/// A list of floats of this length is taken as a vector, whatever its name.
+const DETECTED_DIMENSION_COUNT_MIN: usize = 64;
+
+#[derive(clap::Args)]
+pub(super) struct ColumnMapping {
+    /// Column that holds the id.
+    #[arg(long, value_name = "NAME", default_value = ID_ATTRIBUTE)]
+    id_column: String,
+    /// Column to leave out, or a field of one such as metadata.raw. May be repeated.
+    #[arg(long = "skip-column", value_name = "NAME")]
+    pub(super) skipped_columns: Vec<String>,
+    /// Column of vectors, if it is neither declared nor detected. May be repeated.
+    #[arg(long = "vector-column", value_name = "NAME")]
+    vector_columns: Vec<String>,
+}
+
+/// A row as the API takes it.
+pub(super) struct MappedRow {
+    pub(super) number: u64,
+    pub(super) progress: u64,
+    pub(super) id: Value,
+    /// A JSON object.
+    pub(super) json: String,
+}
+
+impl ColumnMapping {
+    /// Adds the vector columns among `declared_types` and those that `sample` suggests. Returns the
+    /// dimension count of each one that needs a declaration.
+    pub(super) fn detect_vector_columns<'a>(
+        &mut self,
+        sample: impl Iterator<Item = &'a SourceRow>,
+        declared_types: &BTreeMap<&str, &str>,
+    ) -> Result<BTreeMap<String, usize>> {
+        let mut lists_by_name = BTreeMap::<&String, Vec<_>>::new();
+        for (name, cell) in sample.flat_map(|row| &row.cells) {
+            if !declared_types.contains_key(name.as_str()) && !self.skipped_columns.contains(name) {
+                lists_by_name.entry(name).or_default().extend(cell.parse_vector());
+            }
+        }
+        let mut detected = BTreeMap::new();
+        for (name, lists) in lists_by_name {
+            let Some(length) = lists.first().map(Vec::len) else { continue };
+            let has_vector_name =
+                ["embedding", "vector"].iter().any(|word| name.to_lowercase().contains(word));
+            let has_vector_values = length >= DETECTED_DIMENSION_COUNT_MIN
+                && lists.iter().flatten().any(|element| element.fract() != 0.0);
+            let is_detected = (has_vector_name || has_vector_values)
+                && lists.iter().all(|list| list.len() == length);
+            if name != VECTOR_ATTRIBUTE && (is_detected || self.vector_columns.contains(name)) {
+                detected.insert(name.clone(), length);
+            }
+        }
+        let declared = declared_types
+            .iter()
+            .filter(|(_, name)| name.starts_with('[') && !name.starts_with("[]"));
+        let declared = declared.map(|(name, _)| *name).chain([VECTOR_ATTRIBUTE]).map(str::to_owned);
+        let names = Vec::from_iter(declared.chain(detected.keys().cloned()));
+        for name in &self.vector_columns {
+            ensure!(
+                names.contains(name),
+                "--vector-column {name:?} has another declared type, or no list of numbers in the first rows"
+            );
+        }
+        self.vector_columns = names;
+        Ok(detected)
+    }
+
+    pub(super) fn map_row(&self, row: SourceRow) -> Result<MappedRow> {
+        let SourceRow { number, progress, cells } = row;
+        let mut row = MappedRow { number, progress, id: Value::Null, json: String::new() };
+        for (name, cell) in cells {
+            self.append_cell(&mut row, &name, cell).with_context(|| format!("column {name:?}"))?;
+        }
+        ensure!(
+            !row.id.is_null(),
+            "column {:?} is absent or null; --id-column names the column of ids",
+            self.id_column
+        );
+        row.json.push('}');
+        Ok(row)
+    }
+
+    /// The fields of an object become attributes, and a list of objects becomes its JSON text.
+    fn append_cell(&self, row: &mut MappedRow, name: &str, cell: Cell) -> Result<()> {
+        let is_listed = |names: &[String]| names.iter().any(|listed| listed == name);
+        if is_listed(&self.skipped_columns) {
+            return Ok(());
+        }
+        // An invalid vector is left to the node, which names the cause.
+        let vector = is_listed(&self.vector_columns).then(|| cell.parse_vector()).flatten();
+        let json = match (vector, cell) {
+            (Some(vector), _) => encode_vector(&vector),
+            (None, Cell::Floats(elements)) => serde_json::to_string(&elements)?,
+            (None, Cell::Json(json)) if json.starts_with('{') => {
+                // Unlike `parse_cells`, this bounds the depth, and so the recursion.
+                parse_json(&json)?;
+                let append_field =
+                    |(field, cell)| self.append_cell(row, &format!("{name}.{field}"), cell);
+                return parse_cells(json.as_bytes())?.into_iter().try_for_each(append_field);
+            }
+            (None, Cell::Json(json)) if is_object_list(&json) => serde_json::to_string(&json)?,
+            (None, Cell::Json(json)) => json,
+        };
+        let is_id = name == self.id_column;
+        ensure!(
+            is_id || name != ID_ATTRIBUTE,
+            "it conflicts with --id-column; add --skip-column id"
+        );
+        if is_id {
+            row.id = parse_json(&json)?;
+        }
+        let name = serde_json::to_string(if is_id { ID_ATTRIBUTE } else { name })?;
+        row.json.extend([if row.json.is_empty() { "{" } else { "," }, &name, ":", &json]);
+        Ok(())
+    }
+}
+
+impl Cell {
+    /// Returns `None` unless this is a list of one or more finite numbers.
+    fn parse_vector(&self) -> Option<Vec<f32>> {
+        let vector: Vec<f32> = match self {
+            Self::Floats(elements) => elements.iter().map(|&element| element as f32).collect(),
+            Self::Json(json) => {
+                let elements = json.strip_prefix('[')?.strip_suffix(']')?.split(',');
+                elements.map(|element| element.trim_ascii().parse().ok()).collect::<Option<_>>()?
+            }
+        };
+        (!vector.is_empty() && vector.iter().all(|element| element.is_finite())).then_some(vector)
+    }
+}
+
+fn is_object_list(json: &str) -> bool {
+    json.strip_prefix('[').is_some_and(|elements| elements.trim_start().starts_with('{'))
+}
+
+/// Returns a JSON string in base64, which is a quarter as long as the decimal form.
+fn encode_vector(vector: &[f32]) -> String {
+    let bytes = Vec::from_iter(vector.iter().map(|element| element.to_le_bytes()));
+    format!("\"{}\"", BASE64_STANDARD.encode(bytes.as_flattened()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn map_line(line: &str) -> Result<String> {
+        let mapping = ColumnMapping {
+            id_column: ID_ATTRIBUTE.into(),
+            skipped_columns: Vec::new(),
+            vector_columns: vec![VECTOR_ATTRIBUTE.into()],
+        };
+        let row = SourceRow { number: 1, progress: 0, cells: parse_cells(line.as_bytes())? };
+        Ok(mapping.map_row(row)?.json)
+    }
+
+    #[test]
+    fn only_a_valid_vector_is_encoded() {
+        let json = map_line(r#"{"a":[1, -2e0],"vector": [1, -2e0] ,"id":1}"#).unwrap();
+        assert_eq!(json, r#"{"a":[1, -2e0],"vector":"AACAPwAAAMA=","id":1}"#);
+        for vector in ["[]", "[[1,2]]", r#"["1"]"#, "[1,null]", "[1e39]", "null", r#""[1]""#] {
+            let json = format!(r#"{{"id":1,"vector":{vector}}}"#);
+            assert_eq!(map_line(&json).unwrap(), json);
+        }
+    }
+
+    #[test]
+    fn a_row_needs_an_id() {
+        let error = map_line(r#"{"text":1}"#).unwrap_err();
+        assert!(error.to_string().starts_with(r#"column "id" is absent"#), "{error}");
+    }
+}
