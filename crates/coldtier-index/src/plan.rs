@@ -524,6 +524,15 @@ mod tests {
     }
 
     #[test]
+    fn cancelled_plan_stops_at_its_next_read() {
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            reader.open(&LOCATION).read_range(0..1).await
+        });
+        drop(plan.create_cancellation_guard());
+        assert_eq!(plan.run(read_offsets).0, Err(IndexError::Cancelled));
+    }
+
+    #[test]
     fn requested_range_saves_a_round() {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let location = LOCATION;

@@ -193,9 +193,12 @@ impl Runtime {
         class: BlockingClass,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match Ticket::get_current().filter(|_| class == BlockingClass::Foreground) {
-            Some(ticket) => ticket.run_function(function).await,
-            None => self.run_on_pool(class, function).await,
+        match (Ticket::get_current(), class) {
+            (Some(ticket), BlockingClass::Foreground) => ticket.run_function(function).await,
+            (Some(ticket), BlockingClass::Bulk) => {
+                self.run_on_pool(class, move || ticket.measure_function(function)).await
+            }
+            _ => self.run_on_pool(class, function).await,
         }
     }
 

@@ -140,8 +140,7 @@ impl Admission {
 
     /// Returns the load of the reads of all tenants.
     pub fn sum_read_loads(&self) -> f64 {
-        let (table, now) = (self.loads.lock(), self.runtime.now());
-        table.loads.range(..(RequestKind::Write, 0)).map(|(_, load)| load.get_rate(now)).sum()
+        self.sum_loads(RequestKind::Read).0
     }
 
     /// Returns for how long the reads of `tenant` are waiting for a thread.
@@ -153,6 +152,25 @@ impl Admission {
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.query_memory.get_held_amount()
+    }
+
+    /// While reads are refused, the tenants that send most of them share the heavy load for their
+    /// writes. Compaction adds about twice as much, which nothing can refuse afterwards.
+    fn exceeds_write_share(&self, tenant: u64) -> bool {
+        if !self.read_polls.is_refusing(self.runtime.now()) {
+            return false;
+        }
+        let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
+        let free_load = self.config.get_heavy_load() - self.sum_loads(RequestKind::Write).0;
+        2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
+            && self.get_load(RequestKind::Write, tenant) > free_load
+    }
+
+    /// Returns the total load of `kind`, and the number of its tenants.
+    fn sum_loads(&self, kind: RequestKind) -> (f64, usize) {
+        let (table, now) = (self.loads.lock(), self.runtime.now());
+        let loads = table.loads.range((kind, 0)..=(kind, u64::MAX));
+        loads.fold((0.0, 0), |(sum, count), (_, load)| (sum + load.get_rate(now), count + 1))
     }
 
     fn get_load(&self, kind: RequestKind, tenant: u64) -> f64 {

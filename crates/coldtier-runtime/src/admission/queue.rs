@@ -117,6 +117,11 @@ impl FairQueue {
         state.capacity - state.free_amount
     }
 
+    /// Returns whether a request was refused within the time that another may wait.
+    pub(super) fn is_refusing(&self, now: Instant) -> bool {
+        self.state.lock().refused_at.is_some_and(|time| now < time + QUEUE_TIMEOUT)
+    }
+
     /// Returns for how long the first waiter of `tenant` has waited.
     pub(super) fn get_delay(&self, tenant: u64, now: Instant) -> Duration {
         let state = self.state.lock();

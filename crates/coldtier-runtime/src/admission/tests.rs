@@ -62,6 +62,9 @@ async fn overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant() {
         assert!(granted[granted.len() / 2] <= 10 * MILLISECOND, "the newest is not served first");
         assert!(refused.iter().all(|&wait| wait < Duration::from_secs(1)));
         assert!(refused.iter().filter(|wait| wait.is_zero()).count() > refused.len() / 3);
+        // These arrived while the queue was standing.
+        let standing = &refused[refused.len() / 2..refused.len() * 3 / 4];
+        assert!(standing.iter().all(|&wait| wait <= 101 * MILLISECOND));
         assert!(light.1.is_empty() && light.0.iter().all(|&wait| wait <= 20 * MILLISECOND));
 
         // The queue is no longer standing, so a burst is served in order.
@@ -76,6 +79,26 @@ async fn retries_are_allowed_up_to_a_rate() {
     assert_eq!((0..2000).filter(|_| admission.allow_retry()).count(), 500);
     sleep(10 * MILLISECOND).await;
     assert!(admission.allow_retry());
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_are_limited_only_while_their_tenant_overloads_the_node() {
+    let admission = start_virtual_node();
+    admission.charge_time(RequestKind::Read, 0, Duration::from_secs(1));
+    let list_admitted = || {
+        [0, 1].map(|tenant| {
+            admission.charge_time(RequestKind::Write, tenant, Duration::from_secs(1));
+            admission
+                .issue_ticket(tenant, RequestKind::Write, Duration::ZERO)
+                .check_write_share()
+                .is_ok()
+        })
+    };
+    assert_eq!(list_admitted(), [true, true]);
+    send_requests(&admission, &admission.read_polls, 0, (100, Duration::ZERO)).await;
+    assert_eq!(list_admitted(), [false, true]);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(list_admitted(), [true, true]);
 }
 
 /// Returns the tickets of `tenant` that get `byte_count` without waiting.

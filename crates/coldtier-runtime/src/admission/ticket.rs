@@ -84,6 +84,14 @@ impl Ticket {
         self.deadline
     }
 
+    /// Refuses a write that would take the cores of an overloaded node from its reads.
+    pub fn check_write_share(&self) -> Result<(), Overloaded> {
+        if self.kind == RequestKind::Write && self.admission.exceeds_write_share(self.tenant) {
+            return Err(Overloaded { resource_name: self.admission.read_polls.resource_name });
+        }
+        Ok(())
+    }
+
     /// Acquires `amount` from `queue` as a new request.
     pub async fn acquire_permit(
         &self,
@@ -118,7 +126,7 @@ impl Ticket {
         Ok(())
     }
 
-    /// Runs `handler` in its tenant's turn, and charges its polls and foreground functions.
+    /// Runs `handler` in its tenant's turn, and charges its polls and computations.
     ///
     /// A poll waits for the ready tasks while it holds its permit. That moves the backlog from the
     /// executor, which is neither fair nor bounded, to the queue.
@@ -231,7 +239,7 @@ impl Ticket {
         self.admission.get_load(self.kind, self.tenant) > self.admission.config.get_heavy_load()
     }
 
-    fn measure_function<T>(&self, function: impl FnOnce() -> T) -> T {
+    pub(crate) fn measure_function<T>(&self, function: impl FnOnce() -> T) -> T {
         let platform = &self.admission.runtime.0;
         let start_time = platform.get_thread_cpu_time();
         let output = function();

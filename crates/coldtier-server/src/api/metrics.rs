@@ -221,6 +221,11 @@ fn list_cache_metrics(api: &Api) -> Vec<Metric> {
         ("active_prefetches", "Objects that are being prefetched", cache.active_prefetch_count),
         ("cached_heads", "Namespace heads in memory", engine.cached_head_count),
         ("cached_head_bytes", "Bytes of namespace heads in memory", engine.cached_head_bytes),
+        (
+            "query_memory_bytes",
+            "Memory that queries have reserved",
+            api.admission.get_reserved_bytes(),
+        ),
         ("compaction_backlog", "Compactions that run or wait", engine.compaction_backlog),
     ];
     create_samples(&counters, &gauges)

@@ -134,6 +134,7 @@ async fn admit_request(
         if route.is_write() { RequestKind::Write } else { RequestKind::Read },
         forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
     );
+    ticket.check_write_share()?;
     let buffered = api.bodies.receive_body(body, stage, &route, &ticket).await?;
     parts.extensions.insert(ticket);
     parts.extensions.insert(route);

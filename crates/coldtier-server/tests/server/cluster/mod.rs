@@ -8,6 +8,7 @@ mod harness;
 mod lifecycle;
 mod membership;
 mod outage;
+mod overload;
 mod peer_bugs;
 mod replay;
 mod replicas;

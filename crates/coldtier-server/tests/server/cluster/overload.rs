@@ -1,0 +1,54 @@
+//! Bursts and overloads of cold queries. All durations are virtual.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::environment::StorageFault;
+use crate::cluster::harness::TestCluster;
+
+/// Sends a query every `interval` to `count` absent namespaces, each of which needs a head read.
+/// Returns the error code and the latency of each.
+async fn send_cold_queries(
+    cluster: &TestCluster,
+    count: u32,
+    interval: Duration,
+) -> Vec<(String, Duration)> {
+    let queries = (0..count).map(async |index| {
+        sleep(index * interval).await;
+        let (client, sent_at) =
+            (cluster.create_client(0, &format!("{count}-{index}")), Instant::now());
+        (client.read_value().await.unwrap_err(), sent_at.elapsed())
+    });
+    join_all(queries).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_cold_queries_beyond_the_memory_is_served() {
+    let cluster = TestCluster::start(1).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::DelayData(Duration::from_millis(400))));
+    let results = send_cold_queries(&cluster, 1000, Duration::ZERO).await;
+    assert!(results.iter().all(|(code, _)| code == "not_found"));
+    assert!(results.iter().any(|&(_, latency)| latency > Duration::from_millis(1500)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lasting_overload_is_refused_before_it_reads_storage_and_ends_with_its_cause() {
+    let cluster = TestCluster::start(1).await;
+    // The memory admits 256 head reads at once, so the capacity is about 530 queries a second.
+    cluster.set_storage_fault(0..1, Some(StorageFault::DelayData(Duration::from_millis(400))));
+    cluster.take_requested_keys();
+    let results = send_cold_queries(&cluster, 16_000, Duration::from_micros(500)).await;
+    let answer_count = results.iter().filter(|(code, _)| code == "not_found").count();
+    assert!((4000..8000).contains(&answer_count), "{answer_count}");
+    let keys = BTreeSet::from_iter(cluster.take_requested_keys());
+    assert_eq!(keys.iter().filter(|key| key.ends_with("/head")).count(), answer_count);
+    let mut refusals = results[10_000..].iter().filter(|(code, _)| code != "not_found");
+    assert!(refusals.all(|(code, latency)| code == "overloaded" && latency.as_secs() == 0));
+
+    sleep(Duration::from_secs(2)).await;
+    let results = send_cold_queries(&cluster, 200, Duration::from_millis(5)).await;
+    assert!(results.iter().all(|(code, latency)| code == "not_found" && latency.as_millis() < 600));
+}
