@@ -56,19 +56,15 @@ def test_parquet_logical_types_are_kept(
     }
 
 
-@pytest.mark.parametrize("unit", ["us", "ns"])
-def test_parquet_time_of_day_is_refused(
-    cluster: Cluster,
-    namespace_name: str,
-    tmp_path: Path,
-    unit: str,
-    capfd: pytest.CaptureFixture[str],
+@pytest.mark.parametrize(("unit", "fraction"), [("us", "000005"), ("ns", "000000005")])
+def test_parquet_time_of_day_becomes_a_string(
+    cluster: Cluster, namespace_name: str, tmp_path: Path, unit: str, fraction: str
 ) -> None:
     table = pyarrow.table({"id": [1], "start": pyarrow.array([5], pyarrow.time64(unit))})
     pyarrow.parquet.write_table(table, tmp_path / "input.parquet")
-    with pytest.raises(subprocess.CalledProcessError):
-        cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
-    assert 'row 1: column "start"' in capfd.readouterr().err
+    cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
+    cluster.run_command("export", namespace_name, tmp_path / "output.jsonl")
+    assert json.loads((tmp_path / "output.jsonl").read_text())["start"] == f"00:00:00.{fraction}"
 
 
 def test_readme_requests_work_as_written(cluster: Cluster) -> None:
