@@ -1,5 +1,7 @@
 //! Data model, segment format and query plans, without I/O.
 
+#[cfg(test)]
+mod fixture_file;
 pub mod model;
 pub mod plan;
 pub mod query;

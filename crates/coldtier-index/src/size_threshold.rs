@@ -3,21 +3,22 @@
 
 #[cfg(test)]
 thread_local! {
-    static HAS_ZERO_THRESHOLDS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+    static DIVISOR: std::cell::Cell<usize> = const { std::cell::Cell::new(1) };
 }
 
-/// Returns `threshold`, or 0 inside `run_with_zero_thresholds`.
+/// Returns `threshold`, or a fraction of it inside `run_with_divided_thresholds`.
 pub(crate) fn resolve_threshold(threshold: usize) -> usize {
     #[cfg(test)]
-    if HAS_ZERO_THRESHOLDS.get() {
-        return 0;
-    }
+    let threshold = threshold / DIVISOR.get();
     threshold
 }
 
-/// Runs `build` on a pool of one thread, on which every threshold is 0.
+/// Runs `build` on a pool of one thread, on which every threshold is divided by `divisor`.
 #[cfg(test)]
-pub(crate) fn run_with_zero_thresholds<T: Send>(build: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn run_with_divided_thresholds<T: Send>(
+    divisor: usize,
+    build: impl FnOnce() -> T + Send,
+) -> T {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
-    pool.start_handler(|_| HAS_ZERO_THRESHOLDS.set(true)).build().unwrap().install(build)
+    pool.start_handler(move |_| DIVISOR.set(divisor)).build().unwrap().install(build)
 }

@@ -5,6 +5,7 @@ mod fields;
 mod postings;
 mod read_rounds;
 mod round_trip;
+mod stored_format;
 mod vectors;
 mod versions;
 

@@ -1,27 +1,16 @@
-//! The structures of large segments stay readable. A fixture is the root and the data of one
-//! segment, as a gzip-compressed postcard tuple.
+//! The structures of large segments stay readable.
 
-use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::path::{Path, PathBuf};
-
-use flate2::Compression;
-use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
-use crate::size_threshold::run_with_zero_thresholds;
+use crate::fixture_file::{read_fixtures, store_fixture};
+use crate::size_threshold::run_with_divided_thresholds;
 
 /// Enough for a neighbor model, and a multiple of 64, as the sample of a projection must be.
 const ROW_COUNT: usize = 3072;
 const DISTINCT_ELEMENT_COUNT: usize = 24;
 const VECTOR_TYPE: VectorType =
     VectorType { dimension_count: 144, element_type: ElementType::I8, metric: CosineDistance };
-
-fn get_fixtures_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
-}
 
 /// Uses a hash because `rand` may change its output. The repeated elements compress well.
 fn generate_vector(row: usize) -> Vec<f32> {
@@ -34,13 +23,9 @@ fn generate_vector(row: usize) -> Vec<f32> {
     elements.cycle().take(VECTOR_TYPE.dimension_count as usize).collect()
 }
 
-/// Opens the fixture at `path`, and checks every row through the row index.
-fn load_fixture(path: &Path) -> Fixture {
-    let mut bytes = Vec::new();
-    GzDecoder::new(File::open(path).unwrap()).read_to_end(&mut bytes).unwrap();
-    let (root, data): (Bytes, Bytes) = postcard::from_bytes(&bytes).unwrap();
-    let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
-    let segment = &Arc::new(Segment::open(root, location).unwrap());
+/// Checks every row of a fixture through its row index.
+fn load_fixture((segment, data): (Segment, Bytes)) -> Fixture {
+    let segment = &Arc::new(segment);
     let schema = &Arc::new(create_schema(VECTOR_TYPE, 1));
     assert_eq!(segment.get_row_count() as usize, ROW_COUNT);
 
@@ -79,12 +64,7 @@ fn check_header(segment: &Segment) {
 
 #[test]
 fn every_fixture_can_be_read_and_searched() {
-    let entries = Vec::from_iter(fs::read_dir(get_fixtures_directory()).unwrap());
-    assert!(!entries.is_empty());
-    for entry in entries {
-        let path = entry.unwrap().path();
-        println!("checking {}", path.display());
-        let fixture = load_fixture(&path);
+    for fixture in read_fixtures("segment").map(load_fixture) {
         check_header(&fixture.snapshot.segments[0].segment);
         let (query_count, top_k, mut found_count) = (100, 10, 0);
         for query in (ROW_COUNT..).take(query_count).map(generate_vector) {
@@ -103,12 +83,8 @@ fn every_fixture_can_be_read_and_searched() {
 fn write_fixture() {
     let VectorType { metric, element_type, .. } = VECTOR_TYPE;
     let vectors = (0..ROW_COUNT).map(generate_vector).collect();
-    let fixture = run_with_zero_thresholds(|| {
+    let fixture = run_with_divided_thresholds(usize::MAX, || {
         Fixture::build_with(metric, element_type, FIRST_COLUMN, vectors, &[ROW_COUNT])
     });
-    let contents = (fixture.snapshot.segments[0].segment.encode_root(), &fixture.data[0]);
-    let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".segment.gz"));
-    let mut encoder = GzEncoder::new(File::create(path).unwrap(), Compression::best());
-    encoder.write_all(&postcard::to_stdvec(&contents).unwrap()).unwrap();
-    encoder.finish().unwrap();
+    store_fixture("segment", &fixture.snapshot.segments[0].segment, &fixture.data[0]);
 }
