@@ -26,21 +26,21 @@ const BUDGETS: [Budget; 3] = [
         round_trip_count: 1,
         request_count: 1,
         hybrid_request_count: 1,
-        megabytes: 0.5,
+        megabytes: 0.3,
     },
     Budget {
         row_count: 1000,
         round_trip_count: 2,
         request_count: 4,
         hybrid_request_count: 4,
-        megabytes: 4.0,
+        megabytes: 2.1,
     },
     Budget {
         row_count: 20_000,
         round_trip_count: 3,
-        request_count: 22,
-        hybrid_request_count: 28,
-        megabytes: 5.0,
+        request_count: 16,
+        hybrid_request_count: 24,
+        megabytes: 2.0,
     },
 ];
 
