@@ -1,5 +1,6 @@
 //! Every released format stays readable. A fixture is a store, with one file for each key.
 
+mod branch;
 mod log;
 mod tokens;
 mod values;
@@ -52,10 +53,15 @@ async fn every_fixture_can_be_queried_and_written() {
         load_objects(&directory, "", &objects);
         let node = start_node(objects).await;
         let listing = node.get("/v1/namespaces").await.expect_json();
-        let expected = json!(["documents", "read-only", "tokens", "vectors"]);
-        assert_eq!(collect_ids(&listing["namespaces"]), expected);
+        let mut expected = vec!["documents", "read-only", "tokens", "vectors"];
+        let is_version_1 = directory.ends_with("0.1.0");
+        if !is_version_1 {
+            expected.insert(0, "branch");
+            branch::check_contents(&node).await;
+        }
+        assert_eq!(collect_ids(&listing["namespaces"]), json!(expected));
         log::check_contents(&node).await;
-        let code_tokenizer = if directory.ends_with("0.1.0") { "code_v1" } else { "code_v2" };
+        let code_tokenizer = if is_version_1 { "code_v1" } else { "code_v2" };
         tokens::check_contents(&node, code_tokenizer).await;
         values::check_contents(&node).await;
         vectors::check_contents(&node).await;
@@ -71,6 +77,7 @@ async fn write_fixture() {
     tokens::write_contents(&node).await;
     values::write_contents(&node).await;
     vectors::write_contents(&node).await;
+    branch::write_contents(&node).await;
 
     let directory = get_fixtures_directory().join(env!("CARGO_PKG_VERSION"));
     fs::remove_dir_all(&directory).ok();
