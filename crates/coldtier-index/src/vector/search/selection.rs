@@ -12,9 +12,9 @@ use crate::model::Result;
 use crate::vector::depth::ProbeProgress;
 use crate::vector::directory::{ClusterRanking, Directory};
 use crate::vector::index::Header;
-use crate::vector::neighbor_model::{NeighborModel, compute_decay};
+use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel, compute_decay};
 
-/// All neighbors together are worth reading this many times the bytes of the segment's codes.
+/// Ten neighbors together are worth reading this many times the bytes of the segment's codes.
 /// Outside about 50,000 to 1M rows, their worth changes only with the square root of those.
 const NEIGHBORS_WORTH_RATIO: f32 = 4.0;
 const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
@@ -286,11 +286,12 @@ impl ClusterSelector<'_> {
             true => (CAPPED_MISSED_SHARE_MAX, CAPPED_COST_MIN.max(CAPPED_COST_SHARE * length)),
             false => (MISSED_SHARE_MAX, f32::INFINITY),
         };
+        let scale = (neighbor_count / FITTED_NEIGHBOR_COUNT as f32).sqrt();
         let prices = Prices {
             request_cost: self.column.get_request_cost(),
-            bytes_per_weight: worth / total_weight.max(1.0),
+            bytes_per_weight: scale * worth / total_weight.max(1.0),
             dropped_weight_max: missed_share_max * share_factor * total_weight,
-            cost_max,
+            cost_max: scale * cost_max,
         };
         drop_costly_clusters(&mut clusters, prices);
         Ok(Selection { clusters, are_rows_cheaper: false, opposition })
