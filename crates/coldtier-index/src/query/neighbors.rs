@@ -15,7 +15,7 @@ use super::row_set::RowSet;
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, Result, VectorQuery};
 use crate::plan::try_join_all;
-use crate::vector::{VectorIndex, VectorSearch, search_filtered_vectors, search_vectors};
+use crate::vector::{VectorSearch, search_filtered_vectors, search_vectors};
 
 /// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
 const DECODED_TIE_COUNT_MAX: usize = 1024;
@@ -77,23 +77,14 @@ pub(super) async fn find_neighbors(
         None => search_vectors(snapshot, reader, &search).await?,
         Some(filter) => {
             let filter = CompiledFilter::compile(&snapshot.schema, filter)?;
-            let indexes =
-                context.iter_segments().filter_map(|s| s.get_vector_index(search.attribute_id));
-            let attribute_ids: Vec<_> =
-                indexes.flat_map(VectorIndex::iterate_ordered_attributes).collect();
-            let key_filter = filter.create_key_filter(&attribute_ids);
+            let summary = filter.create_summary(context, search.attribute_id);
             let matches = async {
                 let matches =
                     Candidates::read_compiled(context, filter).await?.into_matches().await?;
                 Ok(matches.into_iter().map(RowSet::into_bits).collect())
             };
-            search_filtered_vectors(
-                snapshot,
-                reader,
-                &search,
-                Some((&key_filter, Box::pin(matches))),
-            )
-            .await?
+            search_filtered_vectors(snapshot, reader, &search, Some((&summary, Box::pin(matches))))
+                .await?
         }
     };
     let hits = neighbors.into_iter().map(|neighbor| Hit {

@@ -3,6 +3,13 @@
 use crate::model::AttributeId;
 use crate::segment::KeyRange;
 
+/// What a search knows about a filter in its first round.
+pub(crate) struct FilterSummary {
+    pub(crate) keys: KeyFilter,
+    /// An estimate for the largest segment, if the filter lists its values.
+    pub(crate) match_count: Option<f32>,
+}
+
 /// The parts of a filter that depend only on the order of an attribute's keys.
 #[derive(Debug)]
 pub(crate) enum KeyFilter {

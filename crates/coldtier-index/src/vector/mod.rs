@@ -26,7 +26,7 @@ pub(crate) use build::{
 };
 pub(crate) use distance::ExactScorer;
 pub(crate) use index::VectorIndex;
-pub(crate) use key_filter::{KeyCondition, KeyFilter, find_bucket};
+pub(crate) use key_filter::{FilterSummary, KeyCondition, KeyFilter, find_bucket};
 pub(crate) use search::search_filtered_vectors;
 pub use search::{Neighbor, VectorSearch, search_vectors};
 pub(crate) use simd::{Simd, compute_mask, iterate_set_bits, prefetch_bytes};

@@ -37,7 +37,7 @@ pub(super) struct CopyLayout {
     pub(super) copies: Vec<Vec<u32>>,
     /// The number of cells of each group.
     pub(super) group_sizes: Vec<u32>,
-    /// Empty if the directory is not in the root, since the filter is then read before the clusters.
+    /// Empty in a large column, where a broad filter is read before the clusters.
     pub(super) counts: Bytes,
 }
 

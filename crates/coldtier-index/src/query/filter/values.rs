@@ -67,6 +67,14 @@ impl ValueCondition {
         KeyCondition { ranges, is_exact, matches_missing: self.matches_missing }
     }
 
+    /// Returns the rows that a list of keys of the mean frequency matches in `field`.
+    pub(super) fn estimate_match_count(&self, field: Field<'_>) -> Option<f32> {
+        let KeySet::List(keys) = &self.keys else { return None };
+        let frequency =
+            field.get_totals().document_count as f32 / field.get_term_count().max(1) as f32;
+        (!self.matches_missing).then_some(keys.len() as f32 * frequency)
+    }
+
     pub(super) fn matches_value(&self, value: &Value) -> bool {
         match value {
             Value::Null => self.matches_missing,

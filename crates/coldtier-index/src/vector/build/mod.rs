@@ -44,6 +44,9 @@ const ENCODING_BATCH_LENGTH: usize = 128;
 /// Shorter codes cost less than three requests, so they get no ordered copy.
 const COPIED_CODES_LENGTH_MIN: usize = 256 << 10;
 
+/// The counts of more clusters would exceed 128 KiB of the root.
+const COUNTED_CLUSTER_COUNT_MAX: usize = 4096;
+
 /// Shorter codes are read in about one request, so they get no replicas.
 const REPLICATED_CODES_LENGTH_MIN: usize = 1 << 20;
 
@@ -162,7 +165,7 @@ impl VectorLayout {
         }
         let clustered = &self.order[..header.clustered_count as usize];
         if let Some(mut order) = CopyOrder::compute(attributes, clustered) {
-            if header.is_directory_in_root {
+            if header.is_directory_in_root && clusters.len() <= COUNTED_CLUSTER_COUNT_MAX {
                 order.count_rows(&clusters);
             }
             order.write_codes(&clusters, header.bit_count as usize, output)?;

@@ -14,14 +14,20 @@ use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
-use crate::vector::key_filter::KeyFilter;
+use crate::vector::key_filter::FilterSummary;
 use crate::vector::simd::prefetch_bytes;
 
 /// Clusters up to this length are requested whole when that saves a round: one connection transfers
 /// them in the time of a round.
 const SPECULATIVE_CODES_LENGTH_MAX: u64 = 7_000_000;
 
-/// In a larger segment, up to this many matches may be scored without their codes.
+/// A filter that is expected to have at most this many matches is read before any codes.
+const SELECTIVE_MATCH_COUNT_MAX: f32 = 32.0;
+
+/// A copy that costs at most this many requests is read even then, in case the matches are more.
+const SELECTIVE_COPY_REQUEST_COUNT_MAX: f32 = 8.0;
+
+/// Behind such a filter, or in a larger segment, up to this many matches may be scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 256;
 
 /// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
@@ -37,6 +43,7 @@ pub(super) struct Column<'a> {
     /// Whether all clusters are requested beside the filter. That saves a round only if every
     /// segment then has its codes.
     pub(super) is_speculative: bool,
+    is_selective: bool,
     /// Whether the rows are in the head or read whole.
     pub(super) are_rows_free: bool,
     /// With a filter, in a segment that has an ordered copy.
@@ -51,9 +58,12 @@ impl<'a> Column<'a> {
         snapshot: &'a Snapshot,
         reader: &'a Reader,
         search: &VectorSearch<'_>,
-        filter: Option<&KeyFilter>,
+        filter: Option<&FilterSummary>,
     ) -> Result<Vec<Self>> {
         let is_read_whole = snapshot.is_read_whole();
+        let is_selective = filter
+            .and_then(|f| f.match_count)
+            .is_some_and(|count| count <= SELECTIVE_MATCH_COUNT_MAX);
         let mut columns = Vec::with_capacity(snapshot.segments.len());
         for (segment_index, live) in snapshot.segments.iter().enumerate() {
             let Some(index) = live.segment.get_vector_index(search.attribute_id) else { continue };
@@ -79,20 +89,28 @@ impl<'a> Column<'a> {
                 index,
                 zero_count,
                 is_speculative: false,
+                is_selective,
                 are_rows_free: is_read_whole || is_inline,
                 copy: None,
                 live,
                 reader,
             };
-            column.copy = filter.and_then(|f| CopyPlan::new(index, f, column.get_request_cost()));
+            let request_cost = column.get_request_cost();
+            column.copy = filter
+                .and_then(|f| {
+                    CopyPlan::new(index, &f.keys, request_cost, !column.awaits_ordinals())
+                })
+                .filter(|copy| {
+                    !is_selective || copy.cost <= SELECTIVE_COPY_REQUEST_COUNT_MAX * request_cost
+                });
             columns.push(column);
         }
-        if columns.iter().all(|column| column.has_few_codes() || column.is_planned_from_root()) {
+        if !is_selective
+            && columns.iter().all(|column| column.has_few_codes() || column.is_planned_from_root())
+        {
             for column in &mut columns {
-                let awaits_ordinals =
-                    column.index.header.has_ordinals && !column.live.deleted.is_empty();
-                column.is_speculative =
-                    (filter.is_some() || awaits_ordinals) && !column.is_planned_from_root();
+                column.is_speculative = (filter.is_some() || column.awaits_ordinals())
+                    && !column.is_planned_from_root();
             }
         }
         Ok(columns)
@@ -100,6 +118,11 @@ impl<'a> Column<'a> {
 
     pub(super) fn open_data(&self) -> SegmentReader<'a> {
         self.live.segment.open_data(self.reader)
+    }
+
+    /// Reports whether the positions of the deleted rows need a read.
+    fn awaits_ordinals(&self) -> bool {
+        self.index.header.has_ordinals && !self.live.deleted.is_empty()
     }
 
     fn has_few_codes(&self) -> bool {
@@ -126,12 +149,9 @@ impl<'a> Column<'a> {
         start..start + size
     }
 
-    /// Returns the live positions, unless that is all of them or they need a read.
+    /// Returns the live positions of a column that awaits no ordinals, unless that is all of them.
     pub(super) fn get_live_mask(&self) -> Option<BitMask> {
-        self.live
-            .get_live_rows()
-            .filter(|_| !self.index.header.has_ordinals)
-            .map(BitMask::from_bit_set)
+        self.live.get_live_rows().map(BitMask::from_bit_set)
     }
 
     /// Returns the share of the segment's rows that are live.
@@ -218,7 +238,8 @@ impl MatchingRows<'_> {
 
     /// Reports whether the matches are so few that their codes may not be worth a round.
     pub(super) fn may_score_directly(&self) -> bool {
-        !self.column.has_few_codes() && self.count_clustered_matches() <= DIRECT_MATCH_COUNT_MAX
+        (self.column.is_selective || !self.column.has_few_codes())
+            && self.count_clustered_matches() <= DIRECT_MATCH_COUNT_MAX
     }
 
     /// Converts `positions` to ordinals, in ascending order.

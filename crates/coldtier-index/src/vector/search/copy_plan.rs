@@ -37,6 +37,7 @@ impl<'a> CopyPlan<'a> {
         index: &'a VectorIndex,
         filter: &KeyFilter,
         request_cost: f32,
+        are_deletions_known: bool,
     ) -> Option<Self> {
         let layout = index.header.extensions.copy_layout.as_ref()?;
         let bounds = layout.bound_matches(filter);
@@ -48,6 +49,7 @@ impl<'a> CopyPlan<'a> {
             alternatives.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f32::INFINITY, Vec::new()));
         let length = index.get_codes_length() as f32;
         let is_counted = bounds.has_counts()
+            && are_deletions_known
             && bounds.certain_count as f32 >= CERTAIN_SHARE_MIN * bounds.possible_count as f32;
         let uncounted_cost_max = (UNCOUNTED_COPY_SHARE_MAX * length).min(UNCOUNTED_COPY_COST_MAX);
         let is_preferred =

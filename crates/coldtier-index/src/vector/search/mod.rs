@@ -29,7 +29,7 @@ use futures::future::BoxFuture;
 use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
 use super::distance::ZERO_VECTOR_DISTANCE;
-use super::key_filter::KeyFilter;
+use super::key_filter::FilterSummary;
 use super::space::{VectorClass, normalize_vector};
 use crate::model::{AttributeId, DistanceMetric, Result};
 use crate::plan::{Reader, try_join_all};
@@ -61,8 +61,8 @@ pub struct Neighbor {
     pub distance: f64,
 }
 
-/// A filter's key ranges, and the future of its live matches in each segment.
-type PendingFilter<'a> = (&'a KeyFilter, BoxFuture<'a, Result<Vec<FixedBitSet>>>);
+/// A filter's summary, and the future of its live matches in each segment.
+type PendingFilter<'a> = (&'a FilterSummary, BoxFuture<'a, Result<Vec<FixedBitSet>>>);
 
 /// Returns the `top_k` nearest live rows, nearest first, and every further row that ties with the
 /// last.
@@ -81,8 +81,8 @@ pub(crate) async fn search_filtered_vectors(
     search: &VectorSearch<'_>,
     filter: Option<PendingFilter<'_>>,
 ) -> Result<Vec<Neighbor>> {
-    let (key_filter, matches) = filter.unzip();
-    let columns = Column::open_all(snapshot, reader, search, key_filter)?;
+    let (summary, matches) = filter.unzip();
+    let columns = Column::open_all(snapshot, reader, search, summary)?;
     let mut query = search.vector.to_vec();
     let query_class = normalize_vector(search.metric, &mut query);
     let is_approximate = !search.is_exact
@@ -97,7 +97,7 @@ pub(crate) async fn search_filtered_vectors(
         columns.iter().for_each(|column| column.request_index(is_approximate));
         matches.await.map(Some)
     };
-    let probed_columns = if is_approximate && key_filter.is_some() { &columns[..] } else { &[] };
+    let probed_columns = if is_approximate && summary.is_some() { &columns[..] } else { &[] };
     let probes = probed_columns.iter().map(|column| probe_by_bounds(column, search, &query));
     let (matches, probes) = futures::try_join!(read_matches, try_join_all(probes))?;
     let rows = try_join_all(columns.iter().map(|column| {
@@ -108,7 +108,7 @@ pub(crate) async fn search_filtered_vectors(
 
     let is_zero = query_class == VectorClass::Zero;
     let mut neighbors = if is_approximate {
-        let is_filtered = key_filter.is_some();
+        let is_filtered = summary.is_some();
         ApproximateSearch { rows: &rows, search, query: &query, is_filtered }
             .find_neighbors(probes)
             .await?

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use roaring::RoaringBitmap;
 
-use super::{KeyFilter, Neighbor, VectorSearch, search_filtered_vectors};
+use super::{FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_vectors};
 use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
@@ -116,8 +116,8 @@ impl Fixture {
                 let convert = |rows: &RoaringBitmap| rows.iter().map(|row| row as usize).collect();
                 Ok(matches.iter().map(convert).collect())
             };
-            let filter =
-                matches.map(|matches| (&KeyFilter::Unknown, read_matches(matches).boxed()));
+            let summary = FilterSummary { keys: KeyFilter::Unknown, match_count: None };
+            let filter = matches.map(|matches| (&summary, read_matches(matches).boxed()));
             search_filtered_vectors(&self.snapshot, &reader, search, filter).await
         });
         plan.run(|name, range| {

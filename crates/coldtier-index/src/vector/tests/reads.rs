@@ -111,3 +111,13 @@ fn noise_shaping_lowers_the_error_only_for_queries_like_the_rows() {
     assert!(compute_mean_factor(generate_anisotropic(2, 20)) < 0.7);
     assert!((1.0..1.5).contains(&compute_mean_factor(generate_uniform(2, 20, 256))));
 }
+
+#[test]
+fn a_few_hundred_equal_vectors_take_no_further_round() {
+    let mut vectors = generate_topical(1, 20_000, 1.0);
+    let query = vectors[0].clone();
+    vectors.iter_mut().step_by(60).for_each(|vector| vector.clone_from(&query));
+    let fixture = Fixture::build(CosineDistance, vectors);
+    let (neighbors, rounds) = fixture.try_search(&fixture.create_search(&query, 10), None);
+    assert_eq!((neighbors.unwrap().len(), rounds.len()), (334, 2));
+}

@@ -71,6 +71,14 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
         (compare("size", Eq, Value::Int(0)), 0.4),
         (Filter::Or(vec![create_glob("1/**"), compare("size", Gt, Value::Int(2))]), 0.5),
         (Filter::And(vec![create_glob("1/**"), compare("weight", Lt, Value::Float(3e3))]), 0.2),
+        (
+            create_filter(
+                "id",
+                Predicate::In((0..30).map(|index| Value::Uint(index * 997)).collect()),
+            ),
+            0.06,
+        ),
+        // No copy serves this filter, so it reads all clusters, 40% of whose rows have replicas.
         (compare("weight", Lt, Value::Float(3e3)), 1.5),
     ];
     for (filter, share_max) in cases {
@@ -82,6 +90,7 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
             let query = RowQuery { ranking: Ranking::ApproximateNearest(vector), ..exact.clone() };
             let expected = namespace.query_rows(exact).unwrap();
             let rows = namespace.query_rows(query.clone()).unwrap();
+            assert!(rows.is_sorted_by(|a, b| a.score < b.score), "{filter:?}");
             found_count += expected.iter().filter(|row| rows.contains(row)).count();
             let rounds = namespace.run_request(&create_request(vec![query])).1;
             assert_eq!(rounds.len(), 2, "{filter:?}");
