@@ -141,3 +141,33 @@ async fn failed_load_resumes_at_the_next_miss() {
     assert_eq!(cache.get_metrics().prefetch_bytes, 32 * MIB);
     assert_eq!(fixture.count_requests(&object, &[0..32 * MIB]).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn prefetch_reloads_an_object_that_was_evicted_without_a_miss() {
+    let fixture = Fixture::new(8 * MIB).await;
+    let cache = fixture.client.create_cache(64 * MIB, None);
+    let object = fixture.open_object(&cache);
+    for _ in 0..2 {
+        object.prefetch(&[0..8 * MIB]);
+        sleep(Duration::from_secs(10)).await;
+        assert!(object.get_range(0..8 * MIB).is_some());
+        [0, 64 * MIB].into_iter().for_each(|limit| cache.set_memory_limit(limit));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_in_use_survives_passes_of_the_ring() {
+    let (fixture, directory) = (Fixture::new(MIB).await, tempfile::tempdir().unwrap());
+    let cache = fixture.client.create_cache(0, Some((directory.path(), 12 * MIB)));
+    let count_requests = async |index| {
+        sleep(2 * LATENCY).await;
+        let object = fixture.open_copy(&cache, index);
+        object.record_use(&[0..MIB], LoadPolicy::OnReuse);
+        fixture.count_requests(&object, &[0..MIB]).await
+    };
+    for index in 1..40 {
+        assert_eq!(count_requests(0).await, u64::from(index == 1), "index {index}");
+        count_requests(index).await;
+    }
+    assert_eq!(count_requests(1).await, 1);
+}

@@ -18,14 +18,16 @@ const BURST_USE_COUNT: u32 = 8;
 const BYTES_PER_REUSE: f64 = 24e6;
 /// The queries of a larger object cost more, so this many reuses justify any load.
 const REUSE_COUNT_MAX: f64 = 16.0;
+/// Lets a caller that polls see its load end, even if the cache has not kept all of it.
+const RELOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// The recent uses of one object.
 #[derive(Default)]
 pub(in crate::cache) struct Demand {
     /// The page-aligned ranges to load, in order.
     pub(super) ranges: Vec<Range<u64>>,
-    /// The value of `ranges` in the last complete load, until a miss shows that some were evicted.
-    pub(super) loaded_ranges: Vec<Range<u64>>,
+    /// The ranges and the end of the last load, until a miss shows that some were evicted.
+    pub(super) last_load: Option<(Vec<Range<u64>>, Instant)>,
     /// When the last foreground round that missed the cache ended.
     pub(super) missed_at: Instant,
     use_rate: MovingRate<DECAY_SECONDS>,
@@ -46,8 +48,14 @@ impl Demand {
         is_counted
     }
 
-    pub(super) fn list_unloaded_ranges(&self) -> Vec<Range<u64>> {
-        if self.ranges == self.loaded_ranges { Vec::new() } else { self.ranges.clone() }
+    /// Returns `ranges`, or none if they have just been loaded.
+    pub(super) fn list_unloaded_ranges(&self, now: Instant) -> Vec<Range<u64>> {
+        match &self.last_load {
+            Some((ranges, end)) if *ranges == self.ranges && now - *end < RELOAD_DELAY => {
+                Vec::new()
+            }
+            _ => self.ranges.clone(),
+        }
     }
 
     /// Returns the time of the last counted use or miss.

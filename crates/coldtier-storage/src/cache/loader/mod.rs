@@ -30,7 +30,7 @@ use super::{CacheMetrics, CachedObject, Tiers};
 use crate::scheduler::Permit;
 use crate::{RequestClass, RequestContext, StorageError};
 
-/// Bounds the work of one pass over the queue. A further object is queued at its next use.
+/// Bounds the work of one pass over the queue. A load of lower priority is dropped.
 const QUEUE_LENGTH_MAX: usize = 1024;
 /// The time between passes, a twentieth of a read's. A speculative load also waits for a whole
 /// interval without a foreground read of its object, and so follows the query's last round.
@@ -116,7 +116,7 @@ impl CachedObject {
     pub(super) fn record_miss(&self) {
         let mut demand = self.object.demand.lock();
         demand.missed_at = self.tiers.storage.get_runtime().now();
-        demand.loaded_ranges.clear();
+        demand.last_load = None;
         drop(demand);
         if self.is_resident() {
             self.queue_load(LoadPolicy::Speculative);
@@ -157,7 +157,7 @@ impl CachedObject {
             load.policy = load.policy.max(policy);
             return;
         }
-        let ranges = self.object.demand.lock().list_unloaded_ranges();
+        let ranges = self.object.demand.lock().list_unloaded_ranges(runtime.now());
         let mut load = Load {
             target: self.clone(),
             token: FillToken::new(&self.object),
@@ -170,7 +170,7 @@ impl CachedObject {
         };
         if load.find_next_chunk().is_none() {
             loader.residents.try_insert_object(&self.object, runtime.now());
-        } else if queue.loads.len() < QUEUE_LENGTH_MAX {
+        } else {
             queue.loads.insert(self.object.id, load);
             if !std::mem::replace(&mut queue.has_task, true) {
                 runtime.spawn(run_loader(self.tiers.clone()));
@@ -210,6 +210,7 @@ impl Loader {
         let rank = |load: Load| (load.compute_priority(now), load);
         let mut loads = Vec::from_iter(std::mem::take(&mut queue.loads).into_values().map(rank));
         loads.sort_by(|left, right| right.0.total_cmp(&left.0));
+        loads.truncate(QUEUE_LENGTH_MAX);
         loads.iter_mut().for_each(|(_, load)| load.remove_finished_chunks());
         loads.iter_mut().for_each(|(_, load)| load.start_chunks(now));
         for (_, mut load) in loads.into_iter().rev() {
@@ -217,7 +218,7 @@ impl Loader {
             if !load.remaining.is_empty() || !load.chunks.is_empty() {
                 queue.loads.insert(load.target.object.id, load);
             } else if load.token.is_valid() {
-                load.target.object.demand.lock().loaded_ranges = load.ranges;
+                load.target.object.demand.lock().last_load = Some((load.ranges, now));
             }
         }
         queue.has_task = !queue.loads.is_empty();
@@ -329,7 +330,9 @@ impl Load {
             let blocks = read.clone().await?;
             tiers.loader.loaded_bytes.fetch_add(length, Ordering::Relaxed);
             if let Some(disk) = &tiers.disk {
-                disk.clone().write_blocks(token, blocks, BlockingClass::Disk).await;
+                let write = disk.clone().write_blocks(token, blocks, BlockingClass::Disk);
+                // A stalled disk must not keep the bulk window from compaction.
+                tiers.storage.get_runtime().run_until(deadline, write).await.ok();
             }
             drop(read);
             Ok(())
