@@ -28,6 +28,9 @@ const QUERY_MEMORY_BYTES_MIN: u64 = 256 << 20;
 /// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
 const RETRY_RATE_MAX: f64 = 500.0;
 
+/// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
+const POLLS_PER_CORE: u64 = 4;
+
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -85,6 +88,8 @@ pub struct Admission {
 #[derive(Default)]
 struct LoadTable {
     loads: BTreeMap<(RequestKind, u64), MovingRate<1>>,
+    /// The reads of all tenants that are not heavy.
+    light_read_load: MovingRate<1>,
     next_pruning_at: Instant,
 }
 
@@ -93,11 +98,12 @@ impl Admission {
     pub fn new(runtime: Runtime, config: LoadConfig, cache_bytes: u64) -> Arc<Self> {
         let core_count = config.core_count as u64;
         let create_queue = |name, factor| FairQueue::new(name, core_count, factor * core_count);
+        let poll_count = POLLS_PER_CORE * core_count;
         let memory_bytes = (cache_bytes / 4).max(QUERY_MEMORY_BYTES_MIN);
         Arc::new(Self {
             runtime,
             config,
-            read_polls: create_queue("a request thread", 2),
+            read_polls: FairQueue::new("a request thread", poll_count, 2 * poll_count),
             read_functions: create_queue("a query thread", THROTTLED_THREADS_PER_CORE as u64),
             write_functions: create_queue("a write thread", 2),
             query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
@@ -173,6 +179,11 @@ impl Admission {
         loads.fold((0.0, 0), |(sum, count), (_, load)| (sum + load.get_rate(now), count + 1))
     }
 
+    /// Returns whether the light tenants together could overload the node.
+    fn is_light_load_high(&self) -> bool {
+        self.loads.lock().light_read_load.get_rate(self.runtime.now()) > self.config.target_load
+    }
+
     fn get_load(&self, kind: RequestKind, tenant: u64) -> f64 {
         let table = self.loads.lock();
         table.loads.get(&(kind, tenant)).map_or(0.0, |load| load.get_rate(self.runtime.now()))
@@ -184,6 +195,10 @@ impl Admission {
             table.next_pruning_at = now + PRUNING_INTERVAL;
             table.loads.retain(|_, load| load.get_rate(now) > self.config.get_heavy_load() / 10.0);
         }
-        table.loads.entry((kind, tenant)).or_default().add_amount(duration.as_secs_f64(), now);
+        let load = table.loads.entry((kind, tenant)).or_default();
+        load.add_amount(duration.as_secs_f64(), now);
+        if kind == RequestKind::Read && load.get_rate(now) <= self.config.get_heavy_load() {
+            table.light_read_load.add_amount(duration.as_secs_f64(), now);
+        }
     }
 }

@@ -95,7 +95,7 @@ async fn writes_are_limited_only_while_their_tenant_overloads_the_node() {
         })
     };
     assert_eq!(list_admitted(), [true, true]);
-    send_requests(&admission, &admission.read_polls, 0, (100, Duration::ZERO)).await;
+    send_requests(&admission, &admission.read_polls, 0, (400, Duration::ZERO)).await;
     assert_eq!(list_admitted(), [false, true]);
     sleep(Duration::from_secs(1)).await;
     assert_eq!(list_admitted(), [true, true]);
@@ -176,7 +176,10 @@ async fn light_handler_precedes_the_backlog_of_a_heavy_tenant() {
     let backlog = [0; 20].map(spawn_handler);
     let light_rank = spawn_handler(1).await.unwrap();
     assert!(light_rank <= 1, "{light_rank} heavy handlers completed first");
-    assert!(join_all(backlog).await.into_iter().map(Result::unwrap).is_sorted());
+    // The handlers that hold permits at the same time run in any order.
+    for (index, rank) in join_all(backlog).await.into_iter().enumerate() {
+        assert!(rank.unwrap().abs_diff(index + 1) < POLLS_PER_CORE as usize);
+    }
 }
 
 #[tokio::test]

@@ -128,8 +128,8 @@ impl Ticket {
 
     /// Runs `handler` in its tenant's turn, and charges its polls and computations.
     ///
-    /// A poll waits for the ready tasks while it holds its permit. That moves the backlog from the
-    /// executor, which is neither fair nor bounded, to the queue.
+    /// Under load, a poll waits for the ready tasks while it holds its permit. That moves the backlog
+    /// from the executor, which is neither fair nor bounded, to the queue.
     pub async fn run_handler<F: Future>(
         self: &Arc<Self>,
         handler: F,
@@ -142,8 +142,9 @@ impl Ticket {
         let signal = Arc::<WakeSignal>::default();
         let waker = Waker::from(signal.clone());
         self.admission.charge_time(self.kind, self.tenant, REQUEST_OVERHEAD);
+        let mut should_yield = is_read && (self.is_heavy() || self.admission.is_light_load_high());
         loop {
-            if permit.is_some() {
+            if should_yield {
                 runtime.0.yield_to_ready_tasks().await;
             }
             let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
@@ -152,7 +153,8 @@ impl Ticket {
             }
             drop(permit.take());
             signal.0.notified().await;
-            if is_read && self.is_heavy() {
+            should_yield = is_read && self.is_heavy();
+            if should_yield {
                 permit = Some(self.acquire_in_order(queue, 1).await);
             }
         }
