@@ -86,5 +86,5 @@ pub fn create_schema(element_type: ElementType) -> Schema {
             Attribute { id, value_type, filterable, full_text, glob: false, regex: false };
         (name.to_owned(), attribute)
     });
-    Schema { id_type: None, attributes: attributes.collect(), next_attribute_id: 5 }
+    Schema { attributes: attributes.collect(), next_attribute_id: 5, ..Schema::default() }
 }

@@ -48,7 +48,8 @@ fn build_segment(
     std::fs::write("/proc/self/clear_refs", "5")?;
     let baseline_kib = read_peak_memory_kib()?;
     let start = Instant::now();
-    let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, Some(std::env::temp_dir()));
+    let mut builder =
+        SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, Some(std::env::temp_dir()));
     for (id, index) in corpus.select_chunks(row_count).enumerate() {
         builder.add(&corpus.create_document(id, index, element_type))?;
     }
