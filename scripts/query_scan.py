@@ -17,20 +17,14 @@ from typing import Any
 Json = dict[str, Any]
 
 COMPARISONS = {"Lt": operator.lt, "Lte": operator.le, "Gt": operator.gt, "Gte": operator.ge}
+PART = re.compile(r"\w+")
 PART_BOUNDARY = re.compile(r"_|(?<![A-Z])(?=[A-Z])|(?=[A-Z][a-z])")
 
 
 @functools.cache
-def split_identifier(identifier: str) -> list[str]:
-    parts = [part.lower() for part in PART_BOUNDARY.split(identifier) if part]
-    return parts if parts in ([], [identifier.lower()]) else [identifier.lower(), *parts]
-
-
-@functools.cache
 def tokenize_code(text: str) -> str:
-    """Returns the tokens of the `code` tokenizer, each between spaces."""
-    tokens = itertools.chain.from_iterable(map(split_identifier, re.findall(r"\w+", text)))
-    return f" {' '.join(tokens)} "
+    """Returns the parts into which the `code` tokenizer splits identifiers, each between spaces."""
+    return f" {' '.join(PART.findall(PART_BOUNDARY.sub(' ', text))).lower()} "
 
 
 def compile_predicate(name: str, operand: Any, options: Json) -> Callable[[Any], Any]:
