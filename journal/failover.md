@@ -64,6 +64,24 @@ An entry node used to execute a read itself after 10 s or a 503, which [collapse
 In a test of 12 nodes, one node executes the failed owner's queries, and it becomes the owner. None of this has run on 300 nodes. A node that is cut off
 from all peers still reads every namespace cold, after 1.25 s of probes; it reports that it is not ready once it is evicted.
 
+## Leaving a paused owner in 350 ms
+
+A cold query takes 280 ms of the 750 that a failure may cost. A read used to probe after 250 ms and wait 500 for one reply, so it
+was both too slow and too eager: one lost SYN moved it to a cold node.
+
+| Change | Reason |
+|---|---|
+| Probe after 100 ms, and wait 250 | 350 ms, and 100 for the reads that follow |
+| A probe is three requests, 60 ms apart | The kernel repeats a packet after 200 ms, and a SYN after 1 s |
+| Connects to peers are hedged | A lost SYN cost a forwarded read 1 s |
+| The stalled owner's answer still counts | A wrong suspicion costs a cold query, but no latency |
+
+Hedging every read after a fixed delay was not built: cold queries would start on two nodes whenever storage is slow.
+
+Four nodes of two cores on a quiet machine, both namespaces on one owner, 1,000 queries a second, three runs (`node-loss --single-owner --record-rate 300`).
+No query through a live node failed. The slowest took 683, 644 and 762 ms after a kill, and 525, 524 and 534 ms after a pause; writes resumed within 4.0 s.
+Release 0.1 had 689 and 924 ms in the one run that passed the history check.
+
 ## Connections
 
 An accepted connection used two descriptors, one of them only to see whether the client had left. It now uses one, and [all kinds are bounded](../docs/cluster.md#connections).

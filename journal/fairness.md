@@ -1,5 +1,7 @@
 # Fairness between namespaces
 
+[One admission point](admission.md) has replaced the queues of this entry. The yield and the priorities remain.
+
 ## Problem
 
 Short queries run on the request threads. With `baseline`, one namespace that kept 24 queries in

@@ -103,6 +103,8 @@ instead of a fixed three quarters.
 
 ## Reservations for queries
 
+[One admission point](admission.md) has replaced these pools.
+
 A query holds the bytes of one round while it waits for the next, so waiting for memory in each round could deadlock. Designs that were considered and not built:
 
 | Design | Defect |

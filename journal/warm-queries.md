@@ -197,6 +197,25 @@ It deserves a trial for memory: with 32 request threads and 43 MB of data, the p
 
 One write in 100 replaces 2,000 rows, which alone is a row per query. **Wrong guess:** that rotating the query for each segment mattered; it takes 5 microseconds in all.
 
+## Three nodes with writes
+
+Two clusters shared three cores of a busy machine (`steady --saturate --connections 16 --nodes 3 --cores-per-node 1 --namespaces 4`, Django). Release 0.1 and
+commit `570153f` both answered 700 queries per CPU second; such a machine about halves that figure. Of 1,430 microseconds a query:
+
+| Part | Microseconds |
+|---|--:|
+| Builds, merges and uploads, off the request threads | 250 |
+| Vector kernels | 170 |
+| Term lookups, postings and scoring | 180 |
+| Kernel, on the request threads | 140 |
+| Allocator and collections | 110 |
+| Tokio, hyper, axum and `http` | 90 |
+| The control thread, which confirms each forwarded write | 30 |
+| Admission | 9 |
+
+No function other than the code scan reaches 3%. Huge pages (`thp:always`) gave 741 against 722: the scan fell from 163 to 135 microseconds and the kernel rose from 136
+to 161. They stay off, since they also inflate resident memory.
+
 ## Open
 
 - Reaching 2,000 with writes needs merges that reuse postings and codes, and fewer scanned bytes. One probe depth for all segments, or an early end for easy queries, would scan less at some loss of recall; neither was built.
