@@ -26,6 +26,7 @@ use crate::transport::HttpTransport;
 use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
+const DEFAULT_STRIPE_SIZE: u64 = 1 << 20;
 
 /// The options of `coldtier serve`.
 #[derive(Clone, Debug, clap::Args)]
@@ -70,7 +71,8 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DURATION")]
     pub garbage_grace_period: Option<humantime::Duration>,
     /// Time in which the cluster visits every namespace to delete what failed nodes left behind
-    /// [default: 23h]. A pass costs 16,384 LIST requests and two GETs for each namespace.
+    /// [default: 23h]. A pass costs 16,384 LIST requests, or up to 9 times as many with stripes,
+    /// and two GETs for each namespace.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<1>)]
     pub sweep_interval: Option<Duration>,
     /// Newest stored format that the cluster may write while this node is a member. 1 keeps a
@@ -83,7 +85,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<60>)]
     pub erasure_deadline: Option<Duration>,
     /// Spread new large segments over 8 throttle partitions and buckets, in stripes of this size: a
-    /// power of two from 4KiB to 1GiB [default: off].
+    /// power of two from 4KiB to 1GiB, or 0 for none [default: 1MiB with several buckets, else 0].
     #[arg(long, value_name = "SIZE", value_parser = parse_stripe_size)]
     pub stripe_size: Option<u64>,
     /// Size from which `--stripe-size` applies to a segment.
@@ -202,7 +204,10 @@ impl ServeArgs {
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.engine.erasure_deadline =
             self.erasure_deadline.unwrap_or(config.engine.erasure_deadline);
-        config.engine.stripe_bytes = self.stripe_size;
+        // In one bucket, stripes add requests and no bandwidth. See `journal/striping.md`.
+        let default_stripe_size = (self.store.stores.len() > 1).then_some(DEFAULT_STRIPE_SIZE);
+        config.engine.stripe_bytes =
+            self.stripe_size.or(default_stripe_size).filter(|&size| size > 0);
         config.engine.striped_segment_bytes_min = self.stripe_threshold.as_u64();
         config.cluster.format_version_max = self.max_format_version;
         config.load = LoadConfig::new(self.get_thread_count());
@@ -222,9 +227,9 @@ impl ServeArgs {
 
 fn parse_stripe_size(text: &str) -> Result<u64, String> {
     let size = text.parse::<ByteSize>()?.as_u64();
-    match SegmentName::is_stripe_length(size) {
+    match size == 0 || SegmentName::is_stripe_length(size) {
         true => Ok(size),
-        false => Err(format!("{size} bytes is not a power of two from 4KiB to 1GiB")),
+        false => Err(format!("{size} bytes is neither 0 nor a power of two from 4KiB to 1GiB")),
     }
 }
 

@@ -13,7 +13,7 @@ use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
 use super::pages::{Block, align_range};
-use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_foreground_reads};
+use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
 use super::stripes::Extent;
@@ -70,6 +70,11 @@ impl CachedObject {
         Ok(ranges.iter().map(get_bytes).collect())
     }
 
+    /// Returns whether a partition of this object throttled a read recently.
+    pub(super) fn is_throttled(&self) -> bool {
+        self.tiers.storage.get_scheduler().is_throttled(&self.object.stored_keys)
+    }
+
     /// Returns the parts of `ranges` that no tier holds.
     pub(super) fn find_missing(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         let missing = self.object.extents.read().subtract_from(ranges, |_, _| {});
@@ -120,7 +125,7 @@ impl CachedObject {
     ) -> Result<Vec<Block>, StorageError> {
         let scheduler = self.tiers.storage.get_scheduler();
         let _permits = scheduler.reserve_bulk_read(&stored_key, get_length(&range), context).await;
-        self.read_from_store(range, context).await
+        self.read_from_store(vec![range], context).await
     }
 
     /// Adds `ranges` to `blocks`.
@@ -149,7 +154,7 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
         let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
-        let mut is_throttled = scheduler.is_throttled(key);
+        let mut is_throttled = self.is_throttled();
         loop {
             let round = self.start_round(ranges, is_throttled, token, context, blocks);
             tokio::select! {
@@ -160,7 +165,7 @@ impl CachedObject {
                     return Err(StorageError::from_backend(key, error));
                 }
                 // The unfinished GETs are cancelled, and replaced by fewer and longer ones.
-                () = scheduler.wait_for_throttling(key), if !is_throttled => is_throttled = true,
+                () = scheduler.wait_for_throttling(&self.object.stored_keys), if !is_throttled => is_throttled = true,
             }
         }
     }
@@ -199,7 +204,7 @@ impl CachedObject {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
         let is_resident = self.is_resident();
         let mut pending = self.object.pending_reads.lock();
-        let grid = UnitGrid::select(length, &mut pending, is_throttled, is_resident);
+        let grid = UnitGrid::select(&self.object, &mut pending, is_throttled, is_resident);
         // Only a round that reads units waits for a load. A throttled round joins no short read,
         // which would keep that from being cancelled.
         let (kind, joined_kinds) = match (is_throttled, grid.is_some()) {
@@ -213,7 +218,7 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
-            None => plan_foreground_reads(&missing, is_throttled),
+            None => plan_round(&self.object, &missing, is_throttled),
             Some(grid) => {
                 let units =
                     self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);
@@ -224,9 +229,9 @@ impl CachedObject {
         let is_for_disk =
             length <= READ_LENGTH_MAX || grid.is_some() || is_resident || !scheduler.is_busy();
         let fill = if is_for_disk { Fill::MemoryAndDisk } else { Fill::Memory };
-        let spawn_read = |range: Range<u64>| {
-            let read = self.spawn_read(range.clone(), fill, token, context);
-            pending.register_read(range, kind, &read);
+        let spawn_read = |ranges: Vec<Range<u64>>| {
+            let read = self.spawn_read(ranges.clone(), fill, token, context);
+            pending.register_read(ranges, kind, &read);
             read
         };
         RoundReads { own: reads.into_iter().map(spawn_read).collect(), joined }

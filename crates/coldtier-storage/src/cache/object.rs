@@ -14,12 +14,16 @@ use super::loader::Demand;
 use super::memory::MemoryEntry;
 use super::shared_read::PendingReads;
 use super::stripes::{Extent, locate_range};
+use crate::keys::{list_stored_keys, parse_stripe_length};
 
-/// Two minutes of a node's queries if each is cold, in about 4 MB.
+/// Two minutes of a node's queries if each is cold, in 5 to 12 MB.
 const RECENT_OBJECT_COUNT: usize = 8192;
 
 pub(super) struct Object {
     pub(super) key: String,
+    /// `key`, or the keys of all members.
+    pub(super) stored_keys: Vec<String>,
+    pub(super) stripe_length: Option<u64>,
     pub(super) id: u128,
     /// Zero until the upload ends, if this node uploads the object.
     length: AtomicU64,
@@ -105,6 +109,8 @@ impl ObjectRegistry {
         }
         let object = Arc::new(Object {
             key: key.to_owned(),
+            stored_keys: list_stored_keys(key, u64::MAX),
+            stripe_length: parse_stripe_length(key),
             id,
             length: length.into(),
             extents: RwLock::default(),

@@ -113,12 +113,13 @@ pub(super) struct PageDecoder {
 }
 
 impl PageDecoder {
-    /// Ignores everything after the last page or an invalid one.
-    pub(super) fn decode_part(&mut self, mut part: &[u8]) {
+    /// Returns the bytes after the last page or an invalid one.
+    pub(super) fn decode_part<'a>(&mut self, mut part: &'a [u8]) -> &'a [u8] {
         while !self.has_failed && !self.remaining.is_empty() {
             let page_length = PAGE_SIZE.min(get_length(&self.remaining)) + CHECKSUM_SIZE;
             let Some(rest) = part.split_off(..page_length as usize - self.split_page.len()) else {
-                return self.split_page.extend_from_slice(part);
+                self.split_page.extend_from_slice(part);
+                return &[];
             };
             if self.split_page.is_empty() {
                 self.decode_page(rest);
@@ -127,6 +128,7 @@ impl PageDecoder {
                 self.decode_page(&page);
             }
         }
+        part
     }
 
     /// Returns all blocks, or the offset of the first page that is invalid or missing.

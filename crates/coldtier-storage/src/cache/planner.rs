@@ -3,11 +3,14 @@
 //! A round lasts as long as its longest GET, so that length is bounded. Within the bound, the plan
 //! minimizes `bytes + request_cost * requests`. See `journal/read-planner.md`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::extent_map::{get_length, normalize_ranges, sum_lengths};
+use super::object::Object;
 use super::pages::{PAGE_SIZE, split_at_multiples};
 use super::shared_read::{PendingReads, ReadKind};
+use crate::keys::MEMBER_COUNT;
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
@@ -17,6 +20,8 @@ const COST_FACTORS: [u64; 3] = [2, 4, 8];
 const ROUND_REQUEST_COUNT: u64 = 24;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
+/// Under throttling, a round reads the ranges within this length of a member with one GET.
+const THROTTLED_MEMBER_READ_LENGTH: u64 = 4 << 20;
 /// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
 const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
 /// Transfer takes about as long as the first byte.
@@ -32,8 +37,23 @@ pub(super) fn select_chunk_length(is_throttled: bool) -> u64 {
     if is_throttled { 2 * READ_LENGTH_MAX } else { READ_LENGTH_MAX }
 }
 
+/// The ranges of one GET: a single one, or parts of consecutive stripes of one member.
+pub(super) type ReadRanges = Vec<Range<u64>>;
+
+/// Returns the GETs of a round that reads no units.
+pub(super) fn plan_round(
+    object: &Object,
+    ranges: &[Range<u64>],
+    is_throttled: bool,
+) -> Vec<ReadRanges> {
+    if is_throttled && object.stripe_length.is_some() {
+        return UnitGrid::new(object, THROTTLED_MEMBER_READ_LENGTH).plan_reads(ranges);
+    }
+    plan_foreground_reads(ranges, is_throttled).into_iter().map(|range| vec![range]).collect()
+}
+
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
-pub(super) fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
+fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
     let even_length = sum_lengths(ranges) / ROUND_REQUEST_COUNT;
     let plan_with_cost = |request_cost: u64| {
         let length =
@@ -109,22 +129,33 @@ impl CostModel {
 
 /// Divides an object into units of one GET. Rounds that read whole units share all their GETs, so
 /// the object costs one request a unit at any query rate.
+/// A unit of a striped object consists of every [`MEMBER_COUNT`]th stripe.
 #[derive(Clone, Copy)]
 pub(super) struct UnitGrid {
-    unit_length: u64,
+    /// At most the length of a unit.
+    stripe_length: u64,
+    stripes_per_unit: u64,
     object_length: u64,
 }
 
 impl UnitGrid {
+    fn new(object: &Object, unit_length: u64) -> Self {
+        let stripe_length =
+            object.stripe_length.map_or(unit_length, |length| length.min(unit_length));
+        let (stripes_per_unit, object_length) = (unit_length / stripe_length, object.get_length());
+        Self { stripe_length, stripes_per_unit, object_length }
+    }
+
     /// Returns a grid if all its units take fewer requests than ranges would.
     pub(super) fn select(
-        object_length: u64,
+        object: &Object,
         pending: &mut PendingReads,
         is_throttled: bool,
         is_resident: bool,
     ) -> Option<Self> {
         let unit_length =
             if is_throttled { select_chunk_length(true) } else { FOREGROUND_READ_LENGTH };
+        let object_length = object.get_length();
         let unit_count = object_length.div_ceil(unit_length);
         let pending_count = pending.count_reads(..ReadKind::Load) as u64;
         let has_unit_reads = pending.count_reads(ReadKind::Unit..=ReadKind::Unit) > 0;
@@ -133,25 +164,42 @@ impl UnitGrid {
             false => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
         };
         (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))
-            .then_some(Self { unit_length, object_length })
+            .then(|| Self::new(object, unit_length))
     }
 
     /// Returns the union of the units that overlap `ranges`.
     pub(super) fn align_ranges(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
-        let align = |range: &Range<u64>| {
-            let end = range.end.next_multiple_of(self.unit_length).min(self.object_length);
-            range.start / self.unit_length * self.unit_length..end
-        };
-        normalize_ranges(ranges.iter().map(align).collect())
+        let unit_span = self.stripes_per_unit * self.get_stride();
+        let list_unit =
+            |start: u64| self.list_stripes(start..self.object_length.min(start + unit_span));
+        normalize_ranges(self.find_spans(ranges).into_keys().flat_map(list_unit).collect())
     }
 
     /// Returns one GET for each unit that overlaps `ranges`, which are sorted and disjoint.
-    pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
-        let split = |range: &Range<u64>| split_at_multiples(range.clone(), self.unit_length);
-        let parts = Vec::from_iter(ranges.iter().flat_map(split));
-        let get_unit = |part: &Range<u64>| part.start / self.unit_length;
-        let units = parts.chunk_by(|left, right| get_unit(left) == get_unit(right));
-        units.map(|parts| parts[0].start..parts[parts.len() - 1].end).collect()
+    pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<ReadRanges> {
+        self.find_spans(ranges).into_values().map(|span| self.list_stripes(span)).collect()
+    }
+
+    /// Returns the distance between two stripes of a unit.
+    fn get_stride(self) -> u64 {
+        self.stripe_length * MEMBER_COUNT as u64
+    }
+
+    /// Maps the start of each unit that the sorted `ranges` overlap to their span in it.
+    fn find_spans(self, ranges: &[Range<u64>]) -> BTreeMap<u64, Range<u64>> {
+        let split = |range: &Range<u64>| split_at_multiples(range.clone(), self.stripe_length);
+        let (stride, mut spans) = (self.get_stride(), BTreeMap::new());
+        for part in ranges.iter().flat_map(split) {
+            let stripe_start = part.start - part.start % self.stripe_length;
+            let unit_start = stripe_start - part.start / stride % self.stripes_per_unit * stride;
+            spans.entry(unit_start).or_insert(part.clone()).end = part.end;
+        }
+        spans
+    }
+
+    /// Returns the parts of `span` that are in the same member as its start.
+    fn list_stripes(self, span: Range<u64>) -> ReadRanges {
+        split_at_multiples(span, self.stripe_length).step_by(MEMBER_COUNT).collect()
     }
 }
 

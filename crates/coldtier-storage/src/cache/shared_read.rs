@@ -1,5 +1,6 @@
 //! GETs of an object that several callers may wait for.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use super::CachedObject;
 use super::extent_map::{ExtentMap, get_length, overlaps_any};
 use super::object::FillToken;
 use super::pages::{Block, PageCodec, PageDecoder, compute_encoded_length};
+use super::planner::ReadRanges;
 use super::stripes::Extent;
 use crate::backend::BodySink;
 use crate::{BackendError, RequestContext, StorageError};
@@ -43,7 +45,7 @@ pub(super) enum ReadKind {
 }
 
 struct PendingRead {
-    range: Range<u64>,
+    ranges: ReadRanges,
     kind: ReadKind,
     read: WeakShared<ReadHandle>,
 }
@@ -53,8 +55,8 @@ struct PendingRead {
 pub(super) struct PendingReads(Vec<PendingRead>);
 
 impl PendingReads {
-    pub(super) fn register_read(&mut self, range: Range<u64>, kind: ReadKind, read: &SharedRead) {
-        self.0.extend(read.downgrade().map(|read| PendingRead { range, kind, read }));
+    pub(super) fn register_read(&mut self, ranges: ReadRanges, kind: ReadKind, read: &SharedRead) {
+        self.0.extend(read.downgrade().map(|read| PendingRead { ranges, kind, read }));
     }
 
     /// Returns the parts of the sorted and disjoint `ranges` that no read of one of `kinds`
@@ -65,19 +67,21 @@ impl PendingReads {
         kinds: impl RangeBounds<ReadKind>,
     ) -> (Vec<Range<u64>>, Vec<SharedRead>) {
         let mut reads = ExtentMap::default();
-        for pending in &self.0 {
+        for (index, pending) in self.0.iter().enumerate() {
             if kinds.contains(&pending.kind)
-                && overlaps_any(ranges, &pending.range)
+                && pending.ranges.iter().any(|range| overlaps_any(ranges, range))
                 && let Some(read) = pending.read.upgrade()
                 && read.peek().is_none_or(Result::is_ok)
             {
-                reads.insert(pending.range.clone(), read);
+                for range in &pending.ranges {
+                    reads.insert(range.clone(), (index, read.clone()));
+                }
             }
         }
-        let mut joined = Vec::new();
-        let missing = reads.subtract_from(ranges, |_, extent| joined.push(extent));
-        joined.dedup_by_key(|extent| extent.range.start);
-        (missing, joined.into_iter().map(|extent| extent.value.clone()).collect())
+        let mut joined = BTreeMap::new();
+        let missing =
+            reads.subtract_from(ranges, |_, extent| joined.extend([extent.value.clone()]));
+        (missing, joined.into_values().collect())
     }
 
     pub(super) fn count_reads(&mut self, kinds: impl RangeBounds<ReadKind>) -> usize {
@@ -97,7 +101,8 @@ impl PendingReads {
 struct BlockSink(Mutex<SinkState>);
 
 struct SinkState {
-    decoder: PageDecoder,
+    /// One for each range of the GET.
+    decoders: Vec<PageDecoder>,
     object_length: u64,
 }
 
@@ -107,67 +112,81 @@ impl BodySink for BlockSink {
     }
 
     fn write_part(&self, part: &[u8]) {
-        self.0.lock().decoder.decode_part(part);
+        self.0.lock().decoders.iter_mut().fold(part, |rest, decoder| decoder.decode_part(rest));
     }
 }
 
 impl CachedObject {
-    /// Starts a GET of the page-aligned `range`.
+    /// Starts a GET of the page-aligned `ranges`.
     pub(super) fn spawn_read(
         &self,
-        range: Range<u64>,
+        ranges: ReadRanges,
         fill: Fill,
         token: &FillToken,
         context: &RequestContext,
     ) -> SharedRead {
         let (handle, token, context) = (self.clone(), token.clone(), context.clone());
         let read = async move {
-            let blocks = handle.read_from_store(range, &context).await?;
+            let blocks = handle.read_from_store(ranges, &context).await?;
             if fill != Fill::Nothing {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
-                disk.queue_write(token, blocks.clone(), context.class.select_disk_pool());
+                for consecutive in
+                    blocks.chunk_by(|left, right| left.get_range().end == right.start)
+                {
+                    disk.queue_write(
+                        token.clone(),
+                        consecutive.to_vec(),
+                        context.class.select_disk_pool(),
+                    );
+                }
             }
             Ok(blocks)
         };
         self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared()
     }
 
-    /// Reads and verifies the page-aligned `range` with one GET for each stripe, bypassing the cache.
+    /// Reads and verifies the page-aligned `ranges`, bypassing the cache. It sends one GET for each
+    /// sequence of bytes that are stored consecutively.
     pub(super) async fn read_from_store(
         &self,
-        range: Range<u64>,
+        ranges: ReadRanges,
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
-        let extents = self.object.locate_range(range);
-        let reads = extents.iter().map(|extent| self.read_extent(extent, context));
+        let extents = Vec::from_iter(ranges.into_iter().flat_map(|r| self.object.locate_range(r)));
+        let groups = Vec::from_iter(extents.chunk_by(Extent::is_followed_by));
+        let reads = groups.into_iter().map(|extents| self.read_extents(extents, context));
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
-    async fn read_extent(
+    async fn read_extents(
         &self,
-        extent: &Extent,
+        extents: &[Extent],
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
         for _ in 1..VERIFY_ATTEMPTS_MAX {
-            match self.read_pages(extent, context).await {
+            match self.read_pages(extents, context).await {
                 Err(StorageError::Corrupt { .. }) => {}
                 result => return result,
             }
         }
-        self.read_pages(extent, context).await
+        self.read_pages(extents, context).await
     }
 
     async fn read_pages(
         &self,
-        Extent { range, stored_key: key, stored_offset, stored_length }: &Extent,
+        extents: &[Extent],
         context: &RequestContext,
     ) -> Result<Vec<Block>, StorageError> {
-        let stored_range = compute_encoded_length(*stored_offset)
-            ..compute_encoded_length(stored_offset + get_length(range));
-        let decoder = PageCodec::for_store().create_decoder(range.clone());
-        let sink = Arc::new(BlockSink(SinkState { decoder, object_length: 0 }.into()));
+        let Extent { range: first_range, stored_key: key, stored_offset, stored_length } =
+            &extents[0];
+        let length: u64 = extents.iter().map(|extent| get_length(&extent.range)).sum();
+        let stored_range =
+            compute_encoded_length(*stored_offset)..compute_encoded_length(stored_offset + length);
+        let codec = PageCodec::for_store();
+        let decoders = extents.iter().map(|e| codec.create_decoder(e.range.clone())).collect();
+        let sink = Arc::new(BlockSink(SinkState { decoders, object_length: 0 }.into()));
         match self.tiers.storage.stream_range(key, stored_range, context, sink.clone()).await {
             // The object is truncated, which the decoder reports.
             Err(StorageError::Unavailable {
@@ -177,11 +196,14 @@ impl CachedObject {
         }
         let (mut state, build_error) =
             (sink.0.lock(), |offset| StorageError::Corrupt { key: key.clone(), offset });
-        let blocks = state.decoder.take_blocks().map_err(build_error)?;
+        let mut blocks = Vec::new();
+        for decoder in &mut state.decoders {
+            blocks.extend(decoder.take_blocks().map_err(build_error)?);
+        }
         // Valid pages in an object of another length belong to another object.
         match state.object_length == compute_encoded_length(*stored_length) {
             true => Ok(blocks),
-            false => Err(build_error(range.start)),
+            false => Err(build_error(first_range.start)),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::extent_map::get_length;
 use super::pages::{compute_encoded_length, split_at_multiples};
 use crate::keys::{self, MEMBER_COUNT};
 
@@ -20,6 +21,14 @@ pub(super) struct Extent {
     pub(super) stored_offset: u64,
     /// The logical length of everything under `stored_key`.
     pub(super) stored_length: u64,
+}
+
+impl Extent {
+    /// Reports whether `next` is stored directly after this extent.
+    pub(super) fn is_followed_by(&self, next: &Self) -> bool {
+        self.stored_key == next.stored_key
+            && self.stored_offset + get_length(&self.range) == next.stored_offset
+    }
 }
 
 /// Splits the non-empty `range` of the object `key` of `object_length` bytes at its stripes.

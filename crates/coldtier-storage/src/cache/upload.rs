@@ -137,7 +137,7 @@ impl BlockCache {
                     }
                     // A task of its own receives the body while the upload is behind.
                     let token = FillToken::new(&source.object);
-                    source.spawn_read(range, Fill::Nothing, &token, context).await
+                    source.spawn_read(vec![range], Fill::Nothing, &token, context).await
                 };
                 create_upload(CacheFill::Skip).write_ranges(length, read_part).await
             }

@@ -106,18 +106,18 @@ impl Scheduler {
         self.buckets[self.backend.select_bucket(key)].outage_detector.wait_for_outage(key).await
     }
 
-    /// Returns whether the partition of `key` throttled a read recently.
-    pub(crate) fn is_throttled(&self, key: &str) -> bool {
-        self.buckets[self.backend.select_bucket(key)].reads.is_throttled(key)
+    /// Returns whether the partition of any of `keys` throttled a read recently.
+    pub(crate) fn is_throttled(&self, keys: &[String]) -> bool {
+        keys.iter().any(|key| self.buckets[self.backend.select_bucket(key)].reads.is_throttled(key))
     }
 
     /// Completes when [`Self::is_throttled`] holds, but not before a read sent now has had its answer.
-    pub(crate) async fn wait_for_throttling(&self, key: &str) {
-        let bucket = &self.buckets[self.backend.select_bucket(key)];
+    pub(crate) async fn wait_for_throttling(&self, keys: &[String]) {
+        let bucket = &self.buckets[self.backend.select_bucket(&keys[0])];
         loop {
             let interval = bucket.latency.lock().get_hedge_delay();
             self.runtime.sleep(interval).await;
-            if bucket.reads.is_throttled(key) {
+            if self.is_throttled(keys) {
                 return;
             }
         }

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
 use coldtier_storage::keys::{self, MEMBER_COUNT};
 use coldtier_storage::{
-    Backend, BackendError, BucketRouter, RequestClass, StorageError, UploadSource,
+    Backend, BackendError, BucketRouter, LoadPolicy, RequestClass, StorageError, UploadSource,
     create_upload_pipe,
 };
 
 use crate::model_store::{Behavior, ModelStore};
-use crate::support::{Client, MIB, generate_bytes};
+use crate::support::{Client, MIB, generate_bytes, run_background_tasks};
 
 struct StripedStore {
     buckets: Vec<Arc<ModelStore>>,
@@ -134,4 +135,36 @@ async fn member_with_the_contents_of_another_is_corrupt() {
     let context = store.client.create_context(RequestClass::Bulk);
     let result = object.fetch_ranges(&[0..8192], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: second, offset: 4096 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn popular_object_costs_about_one_get_for_each_member_under_throttling() {
+    let (store, key, length) = (StripedStore::new(1), create_key("source", MIB), 45 * MIB + 5);
+    store.upload_object(&key, length).await.unwrap();
+    let (contents, directory) = (generate_bytes(0, length), tempfile::tempdir().unwrap());
+    let context = store.client.create_context(RequestClass::Foreground);
+    store.buckets[0].set_script(|_| Behavior::Fail(BackendError::Throttled));
+    let (storage, member_key) = (&store.client.storage, keys::get_member_key(&key, 5));
+    let refused_read = storage.contains_object(&member_key, &context);
+    tokio::time::timeout(Duration::from_millis(500), refused_read).await.unwrap_err();
+    store.buckets[0].set_script(|_| Behavior::NORMAL);
+    store.count_operations(|_| true);
+
+    let cache = store.client.create_cache(128 * MIB, Some((directory.path(), 128 * MIB)));
+    let object = cache.open(&key, length);
+    let check_query = async |query_index: u64| {
+        let starts = (0..8).map(|index| (query_index * 8 + index) * 5_611_953 % (length - 9000));
+        let ranges = Vec::from_iter(starts.map(|start| start..start + 9000));
+        object.record_use(&[0..length], LoadPolicy::Speculative);
+        let expected =
+            ranges.iter().map(|range| contents.slice(range.start as usize..range.end as usize));
+        assert!(expected.eq(object.fetch_ranges(&ranges, &context).await.unwrap()));
+    };
+    futures::future::join_all((0..40).map(check_query)).await;
+    run_background_tasks().await;
+    cache.evict_from_memory(&key);
+    assert!(object.fetch_ranges(&[0..length], &context).await.unwrap() == [contents]);
+    // The first query reads its own ranges.
+    let get_count = store.count_operations(|o| matches!(o, Operation::Get { .. }));
+    assert!(get_count <= 3 * MEMBER_COUNT, "{get_count} GETs for 46 stripes");
 }

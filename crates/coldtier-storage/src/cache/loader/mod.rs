@@ -141,7 +141,7 @@ impl CachedObject {
 
     fn is_load_allowed(&self, policy: LoadPolicy, now: Instant) -> bool {
         let scheduler = self.tiers.storage.get_scheduler();
-        let is_throttled = scheduler.is_throttled(&self.object.key);
+        let is_throttled = self.is_throttled();
         policy == LoadPolicy::Unconditional
             || (policy == LoadPolicy::Speculative && !is_throttled && !scheduler.is_busy())
             || self.object.demand.lock().is_load_amortized(is_throttled, now)
@@ -260,7 +260,10 @@ impl Load {
             };
             let is_resident = (self.has_started || target.is_load_allowed(self.policy, now))
                 && tiers.loader.residents.try_insert_object(object, now);
-            if !is_resident && self.policy != LoadPolicy::Unconditional {
+            // Under throttling, the units of queries take fewer GETs than one for each stripe.
+            let is_useful =
+                is_resident && !(object.stripe_length.is_some() && target.is_throttled());
+            if !is_useful && self.policy != LoadPolicy::Unconditional {
                 (self.ranges, self.remaining) = Default::default();
                 return;
             }
@@ -289,8 +292,7 @@ impl Load {
 
     /// Skips cached bytes, and returns the longest read that may follow.
     fn find_next_chunk(&mut self) -> Option<Range<u64>> {
-        let scheduler = self.target.tiers.storage.get_scheduler();
-        let max_length = select_chunk_length(scheduler.is_throttled(&self.target.object.key));
+        let max_length = select_chunk_length(self.target.is_throttled());
         loop {
             let chunk = truncate_chunk(self.remaining.front()?.clone(), max_length);
             let CachedObject { tiers, object } = &self.target;
@@ -321,8 +323,8 @@ impl Load {
         let fill = if is_for_memory { Fill::Memory } else { Fill::Nothing };
         let deadline = runtime.now() + CHUNK_TIMEOUT;
         let context = RequestContext::new(RequestClass::Bulk, object.id as u64, deadline);
-        let read = self.target.spawn_read(range.clone(), fill, &token, &context);
-        object.pending_reads.lock().register_read(range.clone(), ReadKind::Load, &read);
+        let read = self.target.spawn_read(vec![range.clone()], fill, &token, &context);
+        object.pending_reads.lock().register_read(vec![range.clone()], ReadKind::Load, &read);
         self.advance_to(range.end);
         let length = get_length(&range);
         let store_chunk = async move {
