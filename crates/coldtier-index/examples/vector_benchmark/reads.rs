@@ -12,8 +12,14 @@ pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
     let length: u64 = round.values().flatten().map(|range| range.end - range.start).sum();
     let length_max = (length / ROUND_REQUEST_COUNT * 3 / 2).clamp(REQUEST_LENGTH_MAX, 8 << 20);
     let plan_reads = |factor| merge_ranges(round, factor * REQUEST_COST, length_max);
-    let is_enough = |&factor: &u64| plan_reads(factor).0 <= factor * ROUND_REQUEST_COUNT;
-    plan_reads([1, 2, 4].into_iter().find(is_enough).unwrap_or(8))
+    let mut reads = plan_reads(1);
+    let byte_count_max = reads.1 * 3 / 2;
+    for factor in [2, 4, 8] {
+        if reads.0 > factor / 2 * ROUND_REQUEST_COUNT && plan_reads(factor).1 <= byte_count_max {
+            reads = plan_reads(factor);
+        }
+    }
+    reads
 }
 
 fn merge_ranges(round: &Round, request_cost: u64, length_max: u64) -> (u64, u64) {
