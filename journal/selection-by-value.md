@@ -67,7 +67,7 @@ Percentiles are over both kinds of query, on 250,000 synthetic rows:
 | 100 KB; 0.3 | 0.961 | 28.2 | 3.72 | 5.1 | 6.2 | 0.944 |
 | **100 KB; 0.3, while at most 8% of the neighbors are dropped** | 0.965 | 28.6 | 4.02 | 5.5 | 9.0 | 0.957 |
 
-Real queries vary more than synthetic ones, so a hard cap loses more of their recall. The product allows 10%. This choice exceeds the budget of 24 GETs for prose in favor of bytes.
+Real queries vary more than synthetic ones, so a hard cap loses more of their recall. Allowing 10% left all 320,000 rows of the large corpus only 0.952. This choice exceeds the budget of 24 GETs for prose in favor of bytes.
 
 ## Tests
 

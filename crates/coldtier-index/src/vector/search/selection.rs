@@ -32,7 +32,7 @@ const MISSED_SHARE_MAX: f32 = 0.04;
 const CAPPED_RANK_MAX: f32 = 40.0;
 const CAPPED_COST_SHARE: f32 = 0.27;
 const CAPPED_COST_MIN: f32 = 4e6;
-const CAPPED_MISSED_SHARE_MAX: f32 = 0.1;
+const CAPPED_MISSED_SHARE_MAX: f32 = 0.08;
 
 /// The missed share for matches that are scored without their codes, which is always reached.
 const DIRECT_MISSED_SHARE: f32 = 0.02;
