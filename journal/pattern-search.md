@@ -86,3 +86,41 @@ A vector ranking verifies all candidates first, since pages of an approximate se
 | Milliseconds | 273 | 254 | 342 | 451 | 600 |
 
 14 of them take more than three rounds. They are words such as `iteration` and `locked`, whose trigrams are all common.
+
+Requesting the copy at once has a cost: a pattern without a literal that most rows match reads 16 MB, where a first attempt would have read about 2 MB. None of the three such patterns
+that were measured matched often enough. The read bound of its test rose from 3% to 20% of the segment for this reason.
+
+## Results
+
+`scripts/time_code_search.py` on the tuning corpus, version 0.1.0 → 734a3b5, release builds in turn, the range of three runs on a busy machine. A scan checked every answer.
+
+| Query | CPU ms | Rounds | MB | Cold ms |
+|---|--:|--:|--:|--:|
+| count, `spawn_blocking` | 8.1 to 12.0 → 0.7 to 1.0 | 2 → 3 | 31.5 → 8.2 | 228 to 326 → 269 to 289 |
+| count, `(?i)deadlock` | 11.7 to 20.4 → 0.5 to 1.0 | 2 → 3 | 31.5 → 2.6 | 225 to 251 → 255 to 266 |
+| count, `\w+\s*=\s*\w+\(` | 387.4 to 544.0 → 23.8 to 25.1 | 2 → 2 | 31.5 → 21.0 | 727 to 774 → 222 to 278 |
+| count, `\d{4}-\d{2}-\d{2}` | 13.7 to 19.3 → 21.0 to 23.7 | 2 → 2 | 31.5 → 21.0 | 224 to 239 → 215 to 243 |
+| count, glob `*spawn_blocking*` | 36.2 to 49.0 → 0.8 to 1.0 | 2 → 3 | 31.5 → 8.2 | 248 to 266 → 261 to 265 |
+| count, regex in one file | 341.4 to 423.0 → 1.2 to 1.8 | 2 → 3 | 31.5 → 2.1 | 538 to 747 → 258 to 262 |
+| top 10, `spawn_blocking` | 9.2 to 11.1 → 0.7 to 1.0 | 3 → 3 | 32.0 → 0.7 | 297 to 308 → 253 to 256 |
+| top 10, `(?i)deadlock` | 11.5 to 20.4 → 0.7 to 0.8 | 3 → 3 | 32.0 → 0.8 | 304 to 317 → 253 to 254 |
+| top 10, `\w+\s*=\s*\w+\(` | 316.1 to 334.3 → 1.8 to 2.5 | 3 → 3 | 32.0 → 21.2 | 621 to 873 → 281 to 297 |
+| top 10, `\d{4}-\d{2}-\d{2}` | 13.8 to 22.3 → 10.9 to 17.5 | 3 → 3 | 32.0 → 21.2 | 292 to 320 → 288 to 319 |
+| top 10, glob `*spawn_blocking*` | 35.8 to 45.8 → 0.7 to 1.0 | 3 → 3 | 32.0 → 0.7 | 322 to 348 → 250 to 254 |
+| top 10, regex in one file | 312.1 to 562.1 → 1.1 to 1.7 | 3 → 3 | 32.0 → 1.6 | 667 to 870 → 263 to 280 |
+| top 1,000, `\w+\s*=\s*\w+\(` | 318.3 to 543.6 → 28.7 to 46.8 | 3 → 3 | 127.6 → 52.5 | 755 to 1,070 → 447 to 596 |
+| list files | 9.0 to 12.8 → 6.8 to 10.0 | 3 → 3 | 104.8 → 1.5 | 359 to 396 → 268 to 274 |
+
+On an idle machine, one thread of ripgrep takes 3.4 to 3.7 ms for `spawn_blocking`, 6.1 to 6.8 for `(?i)deadlock`, 41 for the assignment and 6.5 to 7.5 for the date. So at 50,000 rows a selective
+query is about 4 to 10 times faster, short of the aim of 10; over half of its time is HTTP and the thread handoff. The new build was not timed on an idle machine.
+
+At 1M rows (20 distinct copies of the second corpus, 32 dimensions, c150462, one run) it is 16 to 37 times. A count without a literal misses both latency promises there:
+
+| Query | CPU ms | round trips | GETs | MB | cold ms | ripgrep ms |
+| --- | --: | --: | --: | --: | --: | --: |
+| count, `spawn_blocking` | 3.0 | 3 | 84 | 7.4 | 295 | 47.6 |
+| count, `(?i)deadlock` | 2.2 | 3 | 48 | 3.8 | 274 | 81.4 |
+| count, `\d{4}-\d{2}-\d{2}` | 346.3 | 11 | 157 | 318.4 | 1,939 | 103.8 |
+| top 10, `spawn_blocking` | 2.6 | 3 | 24 | 4.0 | 274 |  |
+| top 10, `(?i)deadlock` | 2.1 | 3 | 25 | 4.2 | 273 |  |
+| top 10, `\d{4}-\d{2}-\d{2}` | 3.8 | 4 | 517 | 17.4 | 467 |  |
