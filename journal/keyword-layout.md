@@ -124,7 +124,28 @@ which is 2.6 MB/s on a node that has lost its cache. Rewriting the small object 
 With a write per 20 queries at saturation, background merges took 23% of a node's CPU time. Their largest parts were the vector index's
 kernels, inversion and string compression. Merging less often would add objects to every query, so nothing was changed.
 
+## All of version 2
+
+With the new vector index and the optional indexes, from single runs of
+`coldtier bench run cold --nodes 1 --cold-only --classes vector,keyword,filtered,hybrid` on a busy machine. The node reported at most three rounds at 50,000 rows.
+
+| Corpus | Mix | Keyword prose | Keyword code | Hybrid prose | Hybrid code |
+|---|---|---|---|---|---|
+| Second codebase | 14.5 / 1.29 | 15.5 / 0.59 | 16.2 / 1.69 | 22.9 / 1.70 | 20.4 / 2.21 |
+| Synthetic, 50,000 rows | 15.5 / 1.30 | 17.2 / 0.61 | 20.6 / 1.71 | 23.0 / 1.84 | 23.5 / 2.45 |
+| The same with `--edits 200` | 19.9 / 2.71 | 20.7 / 1.81 | 22.0 / 3.12 | 30.9 / 3.61 | 26.9 / 4.13 |
+| Synthetic, 250,000 rows | 27.2 / 3.40 | 19.2 / 1.36 | 37.0 / 2.95 | 38.5 / 4.72 | 46.6 / 5.93 |
+
+| Cost, at a load average of about 90 | Release 0.1.0 | Version 2 |
+|---|---|---|
+| Ingest of 3 x 50,000 rows, rows/s per core; the two builds ran side by side | 8,952; 7,709; 6,862 | 6,358; 5,444; 5,094 |
+| Ingest of 500,000 rows with 12 threads, rows/s until settled; one run | 15,611 | 11,349 |
+| Stored bytes after churn at 50,000 rows, synthetic; Django | 1.00; 1.04 | 1.10; 1.12 to 1.16 |
+
 ## What would close the gap
+
+Ingest lost over a quarter of its rate. The vector kernels lead its profile, and writing postings has under 1% of it. A bulk load builds every index for
+segments that it merges again seconds later. Omitting them there needs a mark that makes the last merge rebuild such a segment, and was not built.
 
 Pasted code misses 16 GETs at 50,000 rows and 24 at 250,000. At 50,000 rows it needs about 0.3 MB, and the rest is gaps that the planner reads to save requests.
 Only the price moves that: at 50 KB, Django's code queries take 24.5 / 1.09. Skipping the longest lists needs their live document frequencies, which only
