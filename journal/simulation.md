@@ -83,6 +83,13 @@ backlog and that one error.
 
 With this check and the same product code, **all 100,000 seeds pass**, in 306 s on 20 threads.
 
+## A lost request to complete an upload
+
+Striped segments brought multipart uploads into the simulation, whose segments had been too small for them. Seeds 292, 1,705, 6,578 and
+19,488 then failed to recover: every write got "too many writes awaiting compaction". The merge policy was the first suspect, but a merge
+was running. Its request to complete an upload had been lost in a partition, and had a timeout of 120 s, which was meant for the largest objects.
+Release 0.1.0 has the same fault. The timeout is now 3 s plus 100 ms for each part, and doubles with each repeat.
+
 ## Weakened rules
 
 `experiments/weakened-rules` has 56 patches and the table of results. The simulation catches 49, and

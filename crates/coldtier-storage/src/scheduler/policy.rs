@@ -12,8 +12,11 @@ const BYTES_PER_SECOND_MIN: f64 = 4.5e6;
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// Leaves a commit time to resolve an unknown outcome before its own deadline.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The duration of these requests grows with the size of an object that they do not carry.
-const SERVER_SIDE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The duration of a copy grows with the size of an object that the request does not carry.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Gives the store two minutes to complete an upload of 20 GB. A lost request to complete a smaller
+/// one is repeated before writes, which may wait for its merge, reach their deadline.
+const COMPLETION_TIME_PER_PART: Duration = Duration::from_millis(100);
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
@@ -54,7 +57,10 @@ pub(super) fn is_answer(error: &BackendError) -> bool {
 pub(super) fn compute_timeout(operation: &Operation, unanswered_count: u32) -> Duration {
     let base = match operation {
         Operation::Get { .. } => READ_TIMEOUT,
-        Operation::Copy { .. } | Operation::CompleteUpload { .. } => SERVER_SIDE_TIMEOUT,
+        Operation::Copy { .. } => COPY_TIMEOUT,
+        Operation::CompleteUpload { parts, .. } => {
+            WRITE_TIMEOUT + COMPLETION_TIME_PER_PART * parts.len() as u32
+        }
         _ => WRITE_TIMEOUT,
     };
     let transfer = Duration::from_secs_f64(estimate_bytes(operation) as f64 / BYTES_PER_SECOND_MIN);

@@ -30,6 +30,20 @@ async fn piped_upload_fills_both_tiers_despite_a_lost_completion() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unanswered_completion_is_repeated_before_the_deadline() {
+    let (store, mut fault) = (ModelStore::new(), Some(Behavior::HANG));
+    store.set_script(move |request| {
+        let is_completion = matches!(request.operation, Operation::CompleteUpload { .. });
+        fault.take_if(|_| is_completion).unwrap_or(Behavior::NORMAL)
+    });
+    let client = Client::new(store.clone());
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap();
+    assert_eq!(store.memory.list_keys(), [KEY]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn failed_upload_is_aborted_and_uncached() {
     let store = ModelStore::new();
     store.set_script(|request| match request.operation {
