@@ -31,6 +31,10 @@ const RETRY_RATE_MAX: f64 = 500.0;
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
 
+/// While reads are refused, the tenants that send most of them get this share of the cores for their
+/// writes. Commits and compaction add several times as much, which cannot be refused afterwards.
+const OVERLOAD_WRITE_SHARE: f64 = 0.05;
+
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -160,14 +164,14 @@ impl Admission {
         self.query_memory.get_held_amount()
     }
 
-    /// While reads are refused, the tenants that send most of them share the heavy load for their
-    /// writes. Compaction adds about twice as much, which nothing can refuse afterwards.
+    /// Returns whether `tenant` is among those that overload the node, and has used their share.
     fn exceeds_write_share(&self, tenant: u64) -> bool {
         if !self.read_polls.is_refusing(self.runtime.now()) {
             return false;
         }
         let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
-        let free_load = self.config.get_heavy_load() - self.sum_loads(RequestKind::Write).0;
+        let free_load = OVERLOAD_WRITE_SHARE * self.config.core_count as f64
+            - self.sum_loads(RequestKind::Write).0;
         2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
             && self.get_load(RequestKind::Write, tenant) > free_load
     }
