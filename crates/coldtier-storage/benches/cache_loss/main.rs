@@ -135,8 +135,9 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 21] = [
+const SCENARIOS: [(&str, Scenario); 22] = [
     ("fleet", FLEET),
+    ("fleet-throttled", Scenario { is_throttled: true, ..FLEET }),
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     (
