@@ -2,7 +2,7 @@
 //!
 //! A store throttles by partitions whose boundaries it does not reveal. So a request passes a window
 //! for the first character of its key and one for the whole bucket, which is a single partition
-//! while it is new.
+//! while it is new. A 503 narrows a window by one request, and a success widens it.
 
 use std::array;
 use std::time::Duration;
@@ -14,19 +14,18 @@ use super::StorageConfig;
 use super::fair_queue::Caller;
 use super::gate::{Gate, Permit};
 use crate::RequestClass;
+use crate::keys::MAP_KEY;
 
 /// One for each hexadecimal digit, and one for all other keys.
 const PARTITION_COUNT: usize = 17;
-/// Fits one round at the throttled request cost, and doubles in a round trip without a 503.
-const PARTITION_POLICY: WindowPolicy =
-    WindowPolicy { min_size: 4.0, initial_min_size: 4.0, increment: 1.0 };
-/// 300 nodes at the minimum stay below a partition's 5,500 reads a second. Above it, a third of the
-/// attempts are throttled, so a lease request soon succeeds.
-const BUCKET_POLICY: WindowPolicy =
-    WindowPolicy { min_size: 1.0, initial_min_size: 32.0, increment: 0.5 };
-/// Separate partitions that one burst exhausted recover within this time, and until then cannot be
-/// told from a single one.
+/// One round at the throttled request cost.
+const PARTITION_WINDOW_MIN: f64 = 4.0;
+/// For this long the bucket's window keeps [`UNUSED_WINDOW_MAX`] requests, unless the lease is
+/// throttled. Separate partitions that one burst exhausted recover meanwhile.
 const INITIAL_DURATION: Duration = Duration::from_secs(2);
+/// After one 503, the lease counts as throttled until the bucket has sent none for this long. So a
+/// node whose own lease reads happen to succeed still yields to those of the others.
+const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
 /// A 503 also removes the unused part of a window, down to two ordinary rounds.
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
@@ -46,19 +45,12 @@ pub(super) struct RequestLimiter {
     bucket: RequestWindow,
     foreground_bytes: Gate,
     bulk_requests: Gate,
-}
-
-/// A 503 narrows a window by one request, down to `min_size`. A success widens it by `increment`.
-struct WindowPolicy {
-    min_size: f64,
-    /// Applies for [`INITIAL_DURATION`] after the first 503.
-    initial_min_size: f64,
-    increment: f64,
+    lease_throttled_until: Mutex<Instant>,
 }
 
 struct RequestWindow {
     gate: Gate,
-    policy: WindowPolicy,
+    min_size: f64,
     max_size: f64,
     throttling: Mutex<Option<Throttling>>,
     success_rate: Mutex<MovingRate<1>>,
@@ -93,11 +85,12 @@ impl RequestLimiter {
             requests_per_caller,
             runtime,
             partitions: array::from_fn(|_| {
-                RequestWindow::new(PARTITION_POLICY, config.max_in_flight_requests)
+                RequestWindow::new(PARTITION_WINDOW_MIN, config.max_in_flight_requests)
             }),
-            bucket: RequestWindow::new(BUCKET_POLICY, config.max_in_flight_requests),
+            bucket: RequestWindow::new(1.0, config.max_in_flight_requests),
             foreground_bytes: Gate::new(config.max_in_flight_bytes),
             bulk_requests: Gate::new(BULK_REQUEST_COUNT_MAX),
+            lease_throttled_until: Mutex::default(),
         }
     }
 
@@ -160,22 +153,41 @@ impl RequestLimiter {
         self.select_partition(key).is_throttled(now) || self.bucket.is_throttled(now)
     }
 
-    /// Records a success.
+    /// Records a success. A window settles where half of the attempts are throttled, which keeps
+    /// uneven partitions full, or a quarter if the lease competes with them.
     pub(super) fn widen_windows(&self, key: &str) {
-        self.select_partition(key).record_success(self.runtime.now());
-        self.bucket.record_success(self.runtime.now());
+        let now = self.runtime.now();
+        self.select_partition(key).record_success(1.0, now);
+        if !self.is_lease_throttled(now) {
+            return self.bucket.record_success(1.0, now);
+        }
+        // Lifting the window would send its whole queue at once.
+        if self.bucket.gate.count_queued() > 0
+            && let Some(throttling) = &mut *self.bucket.throttling.lock()
+        {
+            throttling.expiry = now + THROTTLING_DURATION;
+        }
+        self.bucket.record_success(1.0 / 3.0, now);
+    }
+
+    fn is_lease_throttled(&self, now: Instant) -> bool {
+        now < *self.lease_throttled_until.lock()
     }
 
     /// Records a 503. It counts for the whole bucket if most partitions are throttled, or if several
     /// are and their own windows do not suffice.
     pub(super) fn narrow_windows(&self, key: &str) {
         let now = self.runtime.now();
-        let is_at_minimum = self.select_partition(key).record_throttling(now);
+        if key == MAP_KEY || self.is_lease_throttled(now) {
+            *self.lease_throttled_until.lock() = now + LEASE_THROTTLING_DURATION;
+        }
+        let is_at_minimum = self.select_partition(key).record_throttling(PARTITION_WINDOW_MIN, now);
         let count = self.partitions.iter().filter(|partition| partition.is_throttled(now)).count();
         if count >= PARTITION_COUNT / 2
             || (count > 1 && (is_at_minimum || self.bucket.is_throttled(now)))
         {
-            self.bucket.record_throttling(now);
+            let initial_min_size = if self.is_lease_throttled(now) { 1 } else { UNUSED_WINDOW_MAX };
+            self.bucket.record_throttling(initial_min_size as f64, now);
         }
     }
 
@@ -191,11 +203,11 @@ impl RequestLimiter {
 }
 
 impl RequestWindow {
-    fn new(policy: WindowPolicy, max_size: u64) -> Self {
+    fn new(min_size: f64, max_size: u64) -> Self {
         let (throttling, success_rate) = Default::default();
         Self {
             gate: Gate::new(max_size),
-            policy,
+            min_size,
             max_size: max_size as f64,
             throttling,
             success_rate,
@@ -224,28 +236,28 @@ impl RequestWindow {
         match self.get_throttling(now) {
             None => get_rate(self.max_size),
             Some(Throttling { size, start, .. }) if now - start < BURST_DURATION => {
-                get_rate(size).max(get_rate(self.policy.min_size) * BURST_DURATION.as_secs())
+                get_rate(size).max(get_rate(self.min_size) * BURST_DURATION.as_secs())
             }
-            Some(_) => get_rate(self.policy.min_size),
+            Some(_) => get_rate(self.min_size),
         }
     }
 
-    fn record_success(&self, now: Instant) {
+    fn record_success(&self, increment: f64, now: Instant) {
         self.success_rate.lock().add_amount(1.0, now);
         if let Some(Throttling { size, .. }) = &mut *self.throttling.lock() {
-            *size = self.max_size.min(*size + self.policy.increment);
+            *size = self.max_size.min(*size + increment);
             self.gate.update_limit(|_| *size as u64);
         }
     }
 
     /// Returns whether the window has its minimum size.
-    fn record_throttling(&self, now: Instant) -> bool {
+    fn record_throttling(&self, initial_min_size: f64, now: Instant) -> bool {
         let mut throttling = self.throttling.lock();
         let (size, start) =
             throttling.as_ref().map_or((self.max_size, now), |old| (old.size, old.start));
         let used_size = self.gate.get_usage().used.max(UNUSED_WINDOW_MAX) as f64;
-        let WindowPolicy { min_size, initial_min_size, .. } = self.policy;
-        let min_size = if now - start < INITIAL_DURATION { initial_min_size } else { min_size };
+        let min_size =
+            if now - start < INITIAL_DURATION { initial_min_size } else { self.min_size };
         let size = (size.min(used_size) - 1.0).max(min_size).min(self.max_size);
         *throttling = Some(Throttling { size, start, expiry: now + THROTTLING_DURATION });
         self.gate.update_limit(|_| size as u64);
