@@ -36,7 +36,7 @@ The copy by path adds 5.6% to the data, and the copy by language 2.1% on synthet
 |---|---|---|
 | Which codes does a copy hold? | New ones, relative to the centroids in the head, double the time of encoding. The clusters' own need the distance to a centroid that is not read | The clusters' own, with that distance estimated from the directory. The added error costs about 2 row GETs, which selecting rows by worth wins back |
 | One copy or two? | One, by language and then path, took 17.5 / 15.6 GETs for a synthetic directory, one for each language | A copy by path takes 14.7 / 12.9. A second copy holds only languages with up to 30% of the rows, since clusters serve the others better |
-| All codes, or a fourth round? | With replicas, all codes at 50,000 rows are 9 MB. After a round, a 10% filter on another attribute reads 2.3 / 1.4 MB, and a 1% filter 4.3 / 3.2 | The round, above 7 MB: about 40,000 rows in version 2, and 58,000 in version 1. An idle node answers those filters about 60 ms later than before |
+| All codes, or a fourth round? | With replicas, all codes at 50,000 rows are 9 MB. After a round, a 10% filter on another attribute reads 2.3 / 1.4 MB, and a 1% filter 4.3 / 3.2 | The round, above 7 MB: about 40,000 rows in version 2, and 58,000 in version 1. An idle node answers those filters a round later than before |
 
 **Wrong guess:** that the copy may always be compared with the clusters. After all clusters had been requested, a list of 500 files chose the copy as well, and read 12.7 MB in a further round.
 

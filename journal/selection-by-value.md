@@ -67,7 +67,33 @@ Percentiles are over both kinds of query, on 250,000 synthetic rows:
 | 100 KB; 0.3 | 0.961 | 28.2 | 3.72 | 5.1 | 6.2 | 0.944 |
 | **100 KB; 0.3, while at most 8% of the neighbors are dropped** | 0.965 | 28.6 | 4.02 | 5.5 | 9.0 | 0.957 |
 
-Real queries vary more than synthetic ones, so a hard cap loses more of their recall. Allowing 10% left all 320,000 rows of the large corpus only 0.952. This choice exceeds the budget of 24 GETs for prose in favor of bytes.
+Real queries vary more than synthetic ones, so a hard cap loses more of their recall. Allowing 10% left all 320,000 rows of the large corpus 0.952, and 8% gives it 0.954. This choice exceeds the budget of 24 GETs for prose in favor of bytes.
+
+## All steps together
+
+`coldtier bench run cold --namespaces 1 --nodes 1 --cold-only --profile instant`, with the head, 100 queries a cell (60 at 250,000 rows), and the cap at 10%:
+
+| Corpus | Mix: GETs, MB | Vector: MB | Recall | Filtered: MB | 50% of the rows: MB | Excluding: MB |
+|---|---|---|---|---|---|---|
+| Django | 15.8, 1.38 | 1.42 / 1.07 | 0.956 / 0.985 | 1.42 / 1.08 | 1.81 / 1.65 | 1.70 / 1.25 |
+| Second corpus | 15.1, 1.44 | 1.79 / 1.04 | 0.985 / 0.993 | 1.11 / 1.05 | 2.32 / 2.01 | 2.96 / 2.27 |
+| Synthetic, 50,000 rows | 16.1, 1.37 | 1.67 / 1.05 | 0.981 / 0.981 | 0.94 / 0.84 | 2.29 / 1.58 | 1.67 / 1.18 |
+| 250,000 rows | 29.3, 3.73 | 4.99 / 3.76 | 0.948 / 0.985 | 2.29 / 2.02 | 6.01 / 4.59 | 5.05 / 3.95 |
+| After 200 edits and 3 directory deletes | 31.7, 4.96 | 5.58 / 4.93 | 0.957 / 0.985 | 3.54 / 3.56 | 7.42 / 5.85 | 6.30 / 4.73 |
+
+Only `suffix-glob` and `line-range` took more than three rounds. One more cell of 60 queries had a recall below 0.95: 0.940 for prose with a 99% filter after the edits. Over 500 queries in process, prose at 250,000 rows has 0.965.
+
+Times are from three runs of the development profile on a busy machine, so they show only large changes:
+
+| Microseconds | Before | After |
+|---|--:|--:|
+| Warm search, Django | 92 to 140 | 122 to 132 |
+| Warm search, 250,000 rows | 635 to 865 | 352 to 499 |
+| Warm query with 10% by another attribute, Django | 187 to 243 | 324 to 519 |
+| Building a row, Django | 63 to 82 | 93 to 117 |
+| Building a row, 250,000 rows | 57 to 82 | 103 to 113 |
+
+The third is probably slower because replica blocks are scanned whatever the filter; it was not profiled.
 
 ## Tests
 
