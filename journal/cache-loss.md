@@ -173,4 +173,4 @@ Longer reads alone do not reach 600 ms at 50 namespaces, and they must be chosen
 Reacting to a 503 anywhere in the bucket cut the GETs at 20 namespaces from 1,097 to 742, and left the p99 at 1.7 to 1.8 s.
 
 The last row closes the gap. It needs a segment to be several objects, which changes upload, copy, garbage collection and the sweep, and a node that treats many
-cold segments at once as throttling. Neither is built. The patches are in `experiments/throttled-partitions/`.
+cold segments at once as throttling. [striping.md](striping.md) builds the first, which alone does not close the gap. The model's patches are in `experiments/throttled-partitions/`.

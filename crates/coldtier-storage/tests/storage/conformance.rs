@@ -57,8 +57,10 @@ async fn run_suite(connect: Connect<'_>) {
     check_conditional_requests(&client, connect).await;
     check_racing_swaps(&client, connect).await;
     check_listing(&client).await;
-    for length in [0, 10_000, 17 * MIB + 5] {
-        check_immutable_object(&client, length).await;
+    for (length, suffix) in
+        [(0, ""), (10_000, ""), (17 * MIB + 5, ""), (10_000, ".s4096"), (41 * MIB, ".s1048576")]
+    {
+        check_immutable_object(&client, length, &format!("{length}{suffix}")).await;
     }
 }
 
@@ -133,12 +135,12 @@ async fn check_listing(client: &Client) {
     assert!(list("x2/", None, 9).await.is_empty());
 }
 
-async fn check_immutable_object(client: &Client, length: u64) {
+async fn check_immutable_object(client: &Client, length: u64, object_name: &str) {
     let (cache, context) =
         (client.create_cache(0, None), &client.create_context(RequestClass::Foreground));
     let contents = generate_bytes(length, length);
     let [source, copy, absent] =
-        ["a", "b", "c"].map(|name| keys::get_object_key(name, &length.to_string()));
+        ["a", "b", "c"].map(|name| keys::get_object_key(name, object_name));
     cache.upload(&source, UploadSource::Bytes(contents.clone()), context).await.unwrap();
     cache.copy(&source, &copy, length, context).await.unwrap();
     for key in [&source, &copy] {
@@ -146,7 +148,7 @@ async fn check_immutable_object(client: &Client, length: u64) {
         let results = cache.open(key, length).fetch_ranges(&halves, context).await.unwrap();
         assert!(results.concat() == contents);
     }
-    let expected = StorageError::NotFound { key: absent.clone() };
+    let expected = StorageError::NotFound { key: keys::list_stored_keys(&absent, 10).remove(0) };
     assert_eq!(cache.open(&absent, 10).fetch_ranges(&[0..1], context).await, Err(expected.clone()));
     assert_eq!(cache.copy(&absent, &copy, 10, context).await, Err(expected));
 }
