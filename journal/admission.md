@@ -38,6 +38,12 @@ factor 8 is out of reach unless clients send less. A longer `Retry-After` only m
 
 **Wrong guess: that separate queues for reads and writes divide the cores well.** With the mix, admitted branch switches and their
 compactions took most of a core, and their backlog made file saves wait 10 s. Hence the share for the writes of overloading namespaces.
+Queries a second of one core, in single concurrent runs of a `dev` build on a busy machine (`--rate 800`):
+
+| Share of the cores | Unlimited | 17% | **5%** | 1.7% |
+|---|--:|--:|--:|--:|
+| 1,500 offered | 493 | 656 | 1,034 | 913 |
+| 5,900 offered | 211 | 391 | 528 | 302 |
 
 **Wrong guess: one runnable poll a core,** which the earlier design had too. It was only ever measured on one core. On five machines of four
 cores, queries queued and got 429s while the nodes were half idle: a permit is idle while its next holder is woken. Light tenants made
@@ -48,3 +54,31 @@ it worse, because they now yielded too and shared the two permits that were left
 | Queries a second | 3,093 | 5,008 | 5,130 | 5,078 |
 
 It is now 4, and light tenants yield only if together they use a third of the cores.
+Beside a saturating tenant, the others' p99 went from 8.0 to 22.3 ms, and with release 0.1 from 10.6 to 20.2 ms (one run each, busy machine).
+
+## Results
+
+Three alternating runs on a quiet machine, of release 0.1 and of commit `4423109`, which precedes the write share and the 4 polls a core.
+`overload --cores-per-node 1 --warmup 6s --duration 10s --recovery 14s --factors 2,8`. The single-node runs of release 0.1 timed out once.
+
+| Workload | Factor | Release 0.1 | `4423109` |
+|---|--:|---|---|
+| Cold fleet, one node: queries a second | 2 | 203, 250 | 268, 265, 268 |
+| | 8 | 19, 12 | 255, 334, 312 |
+| Its refusal p99; recovery; peak memory | 8 | 10.5 s; none; 1,180 MiB | 0.83 s; 2 to 3 s; 832 MiB |
+| Warm mix with writes, one node: goodput | 2 | 16%, 16% | 56%, 58%, 54% |
+| | 8 | 4%, 10% | 11%, 11%, 10% |
+| The same, three nodes | 2 | 69%, 89%, 71% | 111%, 71%, 62% |
+| Its refusal p99 | 2 | 14 to 25 s | 0.8 s |
+
+Three nodes at factor 8 kept 40 to 54%, against 51 to 62%, but the load generator fell seconds behind. No run of the mix was normal within 9 s.
+With the final version, the test under "Problem" has no 429 from 10 s after the overload on, and its usual latency after 20 s. Then 98% of the queries and all saves succeed in time.
+
+With one tenant sending half of 700 queries a second (six namespaces, three nodes of two cores), the others' p99 rose from 6.0 to 6.9 ms to 8.3 to 11.1 ms.
+Release 0.1 did about the same, so this did not reproduce the tail of 32 ms that was once seen with 300 namespaces.
+
+## Open
+
+- **The mix with writes misses 80% and the recovery in 5 s.** Compaction is a backlog that no queue here sees. Its threads and the builds took two thirds of a core, and writes
+  behind it wait 10 s for their 429. Refusing large writes by the node's compaction debt would address that. The capacity of a 6 s run also omits that debt, and so is too high.
+- A body above 512 KiB still waits up to 45 s, since the SDKs would give up on a bulk load after four prompt refusals.

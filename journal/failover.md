@@ -82,6 +82,17 @@ Four nodes of two cores on a quiet machine, both namespaces on one owner, 1,000 
 No query through a live node failed. The slowest took 683, 644 and 762 ms after a kill, and 525, 524 and 534 ms after a pause; writes resumed within 4.0 s.
 Release 0.1 had 689 and 924 ms in the one run that passed the history check.
 
+**On five machines the target is missed.** They had 4 cores and 512 MiB of cache each, one store machine, and 2,200 queries and 3,000 recorded events a second.
+
+| Commit | Failed of 81,000 queries: kill | Pause | Writes resumed after |
+|---|---|---|---|
+| `e72c06d` | 0, the slowest 1,866 ms | 2,528 | 4.0 s |
+| `66157e4` | 10,679; 6,836; 1,674 | 2,803; 635; 1,090 | 3.8 to 4.5 s, once 10.6 s |
+
+The first run's 429s came from [too few runnable polls](admission.md#steps-and-wrong-guesses). The second commit fixes that, but also has other changes to the cache and the format, and the
+effects were not separated. In its first run most 429s were for query memory, some before any fault. The owner read 0.9 GB from its disk, each namespace got only one or two replicas at a time, and a
+returning owner preloaded for 1 s and then read storage, where queries of 16 to 200 KB took 1 to 4 s. The guess is that merges and the replicas' loads saturate the one store's link. No answer was wrong.
+
 ## Connections
 
 An accepted connection used two descriptors, one of them only to see whether the client had left. It now uses one, and [all kinds are bounded](../docs/cluster.md#connections).
