@@ -90,6 +90,9 @@ Striped segments brought multipart uploads into the simulation, whose segments h
 was running. Its request to complete an upload had been lost in a partition, and had a timeout of 120 s, which was meant for the largest objects.
 Release 0.1.0 has the same fault. The timeout is now 3 s plus 100 ms for each part, and doubles with each repeat.
 
+Seeds 22,230 and 23,021 gave a write a 500 for a missing object. The response to its completion was lost, and a sweep deleted the
+still unreferenced object before the repeat. Nothing was lost, so that is now a 503.
+
 ## Weakened rules
 
 `experiments/weakened-rules` has 56 patches and the table of results. The simulation catches 49, and

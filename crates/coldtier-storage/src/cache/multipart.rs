@@ -8,7 +8,7 @@ use coldtier_runtime::TaskClass;
 use parking_lot::Mutex;
 
 use crate::backend::{Operation, Response};
-use crate::{ETag, RequestContext, Storage, StorageError};
+use crate::{BackendError, ETag, RequestContext, Storage, StorageError};
 
 /// The least time for aborting an upload, which may have failed because its deadline passed.
 const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
@@ -75,9 +75,12 @@ impl<'a> MultipartUpload<'a> {
         }
         let operation = Operation::CompleteUpload { upload_id: upload_id.clone(), parts };
         match storage.execute(key, operation, context).await {
-            // An earlier attempt whose response was lost may have completed the upload.
-            Err(error @ StorageError::NotFound { .. }) => {
-                storage.contains_object(key, context).await?.then_some(()).ok_or(error)
+            // An earlier attempt whose response was lost may have completed the upload. If a sweep
+            // has deleted that object since, no data is missing, and the caller can start again.
+            Err(StorageError::NotFound { .. }) => {
+                let error = BackendError::Unknown("the upload no longer exists".into());
+                let exists = storage.contains_object(key, context).await?;
+                exists.then_some(()).ok_or(StorageError::from_backend(key, error))
             }
             result => result.map(drop),
         }

@@ -44,6 +44,20 @@ async fn unanswered_completion_is_repeated_before_the_deadline() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upload_that_was_deleted_is_a_transient_failure() {
+    let store = ModelStore::new();
+    store.set_script(|request| match request.operation {
+        Operation::CompleteUpload { .. } => Behavior::Fail(BackendError::NotFound),
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store);
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+    let result = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
+    assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn failed_upload_is_aborted_and_uncached() {
     let store = ModelStore::new();
     store.set_script(|request| match request.operation {
