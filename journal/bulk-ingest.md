@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are 20,000 rows/s into one namespace and 5,000 rows/s per core over many, both including compaction. After [a first attempt](#the-first-attempt)
-the figures were 9,000 and 3,800. Faster kernels and a lazier merge policy raised them to 14,000 and 4,500 to 8,300, and [pipelined merges](#pipelined-merges) raised them again; [the manual](../docs/performance.md#writes) has the results.
+the figures were 9,000 and 3,800. Faster kernels and a lazier merge policy raised them to 14,000 and 4,500 to 8,300, and [pipelined merges](#pipelined-merges) raised them again; [past-figures.md](past-figures.md#writes) has the results.
 Unless stated, figures here are single runs on pinned cores of a shared machine, where the same work varies by a factor of 1.5.
 
 ## Roofline

@@ -17,7 +17,7 @@ real scheduler and cache of 3 to 300 nodes in virtual time. It models the slidin
 connection and a shared link per node. It has no CPU, disk or writes, every segment is 100 MB, and its queries are
 generated ranges. At 300 nodes it sends only the queries of the partition with the hottest segment, so links are less
 contended than in a whole cluster. "Slow" is 60 MB/s; otherwise a link has 1,250 MB/s. Real processes
-agree with it on the scaled corpus to about 15 ms (`docs/performance.md`).
+agree with it on the scaled corpus to about 15 ms ([figures](past-figures.md#cache-loss)).
 
 | Scenario | First queries, p99 ms | All queries to segments, p99 ms | Errors | GETs per run |
 |---|---|---|---|---|

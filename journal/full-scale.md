@@ -2,7 +2,7 @@
 
 The first run had 200M rows in 2M namespaces on 300 nodes, with 48 store shards and 24 load generators, and
 beside it 12 nodes at production density. [The second](#the-second-run) tested the fixes on a quarter of
-the corpus. The figures are in `docs/performance.md`. Every phase ran once, so none has an error bar.
+the corpus. The figures are in [past-figures.md](past-figures.md#full-scale). Every phase ran once, so none has an error bar.
 
 ## Rehearsal: 15 nodes, 5% of the corpus
 
@@ -125,7 +125,7 @@ network. It took three attempts:
 
 1. Without `--shared-cores`, on a busy machine, the store got no more CPU time than any one node. Leases expired, nodes were evicted 1,373 times, and loading 2M rows took over 6 minutes.
 2. With the store on cores of its own, the traffic completed, but the machine ran short of memory during the final check, and the run was stopped without a report.
-3. With [jemalloc](memory.md#jemalloc-instead-of-mimalloc) and more free memory, it completed. The figures are in `docs/performance.md`.
+3. With [jemalloc](memory.md#jemalloc-instead-of-mimalloc) and more free memory, it completed. The figures are in [past-figures.md](past-figures.md#full-scale).
 
 A ramp before the second attempt chose the rate. On 22 cores, the nodes answered 10,000 queries a second without a failure, and refused 8% at 15,000.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plot latency, storage requests and 503 responses over time from `cache-loss` reports.
 
-    scripts/plot_cache_loss.py --output docs/cache-loss.png brief=a.json throttled=b.json
+    scripts/plot_cache_loss.py --output cache-loss.png brief=a.json throttled=b.json
 
 Each LABEL=REPORT is one column; a `scenario` report shows its first loss. Needs matplotlib.
 """

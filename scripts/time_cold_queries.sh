@@ -13,6 +13,8 @@ bench_executable=$(realpath "$(dirname "$0")/../target/release/coldtier")
 node_executable=$(realpath "${2:-$bench_executable}")
 workload_options=("${@:3}")
 core_count=$(($(nproc) / 4))
+classes=vector,keyword,filtered,hybrid,hybrid-filtered,opposing-1,opposing-10
+classes+=$(printf ',filtered-%s' 0.01 0.1 1 10 50 99)
 mkdir -p "$1"
 cd "$1"
 
@@ -24,19 +26,22 @@ run_cold() {
   taskset --cpu-list "$first_core-$((first_core + core_count - 1))" \
     "$bench_executable" bench run cold --executable "$node_executable" --data-dir "$name" \
     --node-arg=--disk-cache-size=256MiB --cold-only --output "$name.json" \
-    "${load_options[@]}" "$@" "${workload_options[@]}" >"$name.txt" 2>&1
+    --classes "$classes" "${load_options[@]}" "$@" "${workload_options[@]}" >"$name.txt" 2>&1
 }
 
 run_small_sizes() {
   run_cold 0 100 --rows 100 --namespaces 16 --samples 8
   run_cold 0 1000 --rows 1000 --namespaces 16 --samples 8
-  run_cold 0 1000-edits --rows 1000 --namespaces 16 --samples 4 --edits 100
+  run_cold 0 1000-edits --rows 1000 --namespaces 8 --samples 8 --edits 100
 }
 
 run_small_sizes &
-run_cold 1 50000 --rows 50000 --namespaces 4 --samples 4 &
-run_cold 2 50000-edits --rows 50000 --namespaces 4 --samples 3 --rate 20 --edits 200 &
-run_cold 3 1000000 --rows 1000000 --namespaces 1 --samples 2 &
+run_cold 1 50000 --rows 50000 --namespaces 4 --samples 8 --rate 10 &
+(
+  run_cold 2 50000-edits --rows 50000 --namespaces 4 --samples 4 --rate 20 --edits 200
+  run_cold 2 250000 --rows 250000 --namespaces 1 --samples 3 --rate 5
+) &
+run_cold 3 1000000 --rows 1000000 --namespaces 1 --samples 3 --rate 4 &
 exit_status=0
 for process_id in $(jobs -p); do
   wait "$process_id" || exit_status=1

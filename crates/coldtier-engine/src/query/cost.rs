@@ -1,6 +1,6 @@
 //! Estimates the CPU time of a query on cached data, to choose the thread that runs it.
 //!
-//! The constants are nanoseconds, from the measurements in `docs/performance.md`.
+//! The constants are nanoseconds, from the measurements in `journal/past-figures.md`.
 
 use coldtier_index::model::{
     Aggregate, ComputedAttribute, Filter, Predicate, Query, QueryRequest, Ranking, RowQuery, Score,
