@@ -23,6 +23,9 @@ The index, the caches and the head still see one object. The alternatives were r
 | The stripe length | In the segment's name, which garbage records, listings and peer messages already carry. It leaves 64 random bits | A field of the root, which none of them has; a field of the name, which changes records of version 1 |
 | Orphans | The sweep lists the eight member prefixes of each slot that has a permanent flag object. A purge always lists them | An object under the segment's key, written first and deleted last: a paused writer can complete a member after the sweep has deleted it. No flag: 9 times the LISTs for every store |
 
+A third of the simulation's seeds write stripes, which gave it its first multipart uploads. Two of 4,000 found an older fault: if the response to a completion was lost
+and the sweep then deleted the object, the write got a 500. It now gets a retryable error.
+
 ## Real machines: the fleet corpus on six buckets
 
 Alternated runs of 25 s at `7036c4d`, three with stripes and two without. Single runs vary by about 60 ms.

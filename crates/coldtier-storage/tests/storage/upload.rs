@@ -121,3 +121,17 @@ async fn object_of_another_length_is_corrupt() {
     let result = object.fetch_ranges(&[0..1, 1..2], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: KEY.into(), offset: 0 }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn upload_that_was_swept_before_its_completion_is_retryable() {
+    let store = ModelStore::new();
+    store.set_script(|request| match request.operation {
+        Operation::CompleteUpload { .. } => Behavior::Fail(BackendError::NotFound),
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store);
+    let context = client.create_context(RequestClass::Foreground);
+    let source = UploadSource::Bytes(generate_bytes(0, LENGTH));
+    let result = client.create_cache(0, None).upload(KEY, source, &context).await;
+    assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{result:?}");
+}
