@@ -1,5 +1,7 @@
 # Surviving a cache loss
 
+`read-path.md` replaces the mechanisms of this entry.
+
 ## Problem
 
 On `throttled`, 3 nodes get 55 reads a second in each of 16 partitions. After a cache loss, 92% of the GETs

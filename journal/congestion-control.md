@@ -1,5 +1,7 @@
 # Congestion control
 
+`read-path.md` replaces the mechanisms of this entry.
+
 ## Problem
 
 On real machines, first queries after a cache loss had a p99 of 7.9 s (`full-scale.md`). The store's servers ran out of bandwidth and slowed

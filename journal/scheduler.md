@@ -1,5 +1,7 @@
 # The request scheduler
 
+`read-path.md` replaces the mechanisms of this entry.
+
 ## Problem
 
 When every cache is lost, each query becomes 13 GETs and starts a 100 MB prefetch. The client
