@@ -17,6 +17,7 @@ Format version 2 has its share in these figures.
 | Profile | Load average | First queries, p99 ms | Later: p50, p99 ms | Requests, MB a query |
 |---|--:|--:|---|---|
 | `brief` | 23 | 278 | 3.5, 184 | 8.0, 1.54 |
+| `brief`, 60 s | 55 | 297 | 6.3, 201 | 7.7, 1.13 |
 | `tail` | 85 | 574 | 13, 424 | 8.5, 1.50 |
 | `s3` | 85 | **697** | 29, 494 | 8.7, 1.47 |
 
