@@ -61,6 +61,7 @@ struct RequestWindow {
 struct Throttling {
     size: f64,
     start: Instant,
+    last_throttled_at: Instant,
     expiry: Instant,
 }
 
@@ -235,6 +236,10 @@ impl RequestWindow {
         let get_rate = |size: f64| success_rate.max(size * ROUND_TRIPS_PER_SECOND) as u64;
         match self.get_throttling(now) {
             None => get_rate(self.max_size),
+            // The store has accepted every request of a whole second, so the queue will drain.
+            Some(throttling) if now - throttling.last_throttled_at > Duration::from_secs(1) => {
+                get_rate(throttling.size.max(PARTITION_WINDOW_MIN))
+            }
             Some(Throttling { size, start, .. }) if now - start < BURST_DURATION => {
                 get_rate(size).max(get_rate(self.min_size) * BURST_DURATION.as_secs())
             }
@@ -259,7 +264,12 @@ impl RequestWindow {
         let min_size =
             if now - start < INITIAL_DURATION { initial_min_size } else { self.min_size };
         let size = (size.min(used_size) - 1.0).max(min_size).min(self.max_size);
-        *throttling = Some(Throttling { size, start, expiry: now + THROTTLING_DURATION });
+        *throttling = Some(Throttling {
+            size,
+            start,
+            last_throttled_at: now,
+            expiry: now + THROTTLING_DURATION,
+        });
         self.gate.update_limit(|_| size as u64);
         size <= min_size
     }
