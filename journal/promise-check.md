@@ -315,3 +315,13 @@ Reading the commit path, branches, collection, pins, erasure, the routing map, e
 | `patterns_read_few_rows_of_a_large_segment`, new | A page for a pattern without a literal may read 20% of the segment instead of 3% | Weaker; the product now requests the scan at once |
 | Tests of split reads, first-query priority, prefetch and the copy size limit | Deleted or replaced with their mechanisms | Accepted |
 | `reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused` | 550 ms instead of 1,500 | Stricter |
+
+## Commit `ab141a9` on seven machines
+
+1,707,064 operations under 109 faults in 7 minutes gave one `NoReplay` violation. A write was sent 0.2 s after its node had been cut off from
+every machine, the client included. The client gave up after 1 s, and the partition ended after 4. The write applied behind one that was sent 6.3 s
+after it, which is when TCP repeats a segment for the fifth time. So the request probably arrived then, ahead of the connection's FIN; no packet
+capture confirms that. `docs/guarantees.md` excludes this case, since no node can know that such a client has left. The checker cannot tell it from a real replay,
+so a fault schedule must leave the client's links alone.
+
+A rolling upgrade from `2fae0cf` to this commit, on one machine with random faults, had no violation in 55,129 operations.
