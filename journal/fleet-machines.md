@@ -48,8 +48,9 @@ Two early measurements of the floor were discarded, because idle nodes may still
 ## What is left
 
 - **Bytes of large namespaces.** 13% of the first queries go to 140,000 rows or more, and their second round can still exceed 3 MB.
-- **Probably compaction.** With exponent 0, twice as many queries are cold, yet the p99 is lower. With exponent 1, the busy namespaces take branch switches and merge
-  continually: node CPU rose from 29 to 43 ms a query over the three losses, and the bulk window does not cover uploads. This was not isolated.
+- **The first loss was the slowest,** at every size, and the last run, with twice as many cold queries, the fastest. The cause was not isolated. It is not compaction:
+  the nodes wrote 1, 11 and 19 GB in the three losses. Those writes are probably the merges that small namespaces get 120 s after their last write, here the load's copy.
+  They raised node CPU to 43 ms a query, so a run should start five minutes after the load.
 - Set C shared its tunnel configuration with seven machines on which partitions were switched every few seconds. Any effect of that is unknown.
 - **`throttled` nearly collapsed** at `ab141a9`: first queries had a p50 of 7.9 s, and of 8.7 s in the 15 s after the throttling ended. Reads of 16 MiB
   save requests, but asked this network for 2 GB/s. One machine, which has no such limit, did not show it.
