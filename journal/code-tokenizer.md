@@ -20,6 +20,10 @@ The rejected options were not built. `word_v4` stays UAX #29, for compatibility.
 
 Sequences, and so token pairs, now consist of words and parts only. The filter change needs no new tokens, so it also serves the first revision.
 
+A whole identifier does not imply adjacent parts: `filename` has the token of `fileName`. At first, token pairs and write conditions assumed that it did,
+so `filename is the name of a file` matched `fileName` in a segment of 10 rows and not in one of 5,000. Every path now accepts either the adjacent parts,
+or the whole identifier with its parts anywhere. Requiring adjacency would also be consistent, but would verify every match.
+
 ## Measurements
 
 49,875 Django chunks without vectors, in one write; three nodes; caches dropped before each query.

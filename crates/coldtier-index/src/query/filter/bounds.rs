@@ -118,7 +118,10 @@ impl Check {
                 for &(ordinal, row) in &rows {
                     upcoming_rows.next().into_iter().for_each(|(_, row)| row.prefetch_attributes());
                     batch.reader.check_cancellation()?;
-                    if row.get_value(*attribute_id)?.is_some_and(|v| condition.matches_value(&v)) {
+                    if row
+                        .get_value(*attribute_id)?
+                        .is_some_and(|v| condition.matches_candidate(&v))
+                    {
                         matches.insert_rows(&[ordinal]);
                     }
                 }

@@ -1,5 +1,6 @@
 //! Conditions on the tokens of a full-text attribute.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
@@ -7,11 +8,11 @@ use rustc_hash::FxHashSet;
 use super::bounds::{Bounds, Check, IndexResult};
 use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
-use crate::plan::Reader;
+use crate::plan::{Reader, try_join_all};
 use crate::query::context::AttributeRef;
 use crate::query::query_tokens::QueryTokens;
 use crate::query::row_set::RowSet;
-use crate::segment::{CommonTokens, Field, KeyRange, Segment};
+use crate::segment::{CommonTokens, Field, KeyRange, Segment, Term};
 use crate::text::{TokenRole, Tokenizer};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,13 +28,36 @@ pub(in crate::query) struct TokenCondition {
     tokenizer: Tokenizer,
     /// The tokens that may occur anywhere.
     query: QueryTokens,
-    /// Each has two or more words that must be adjacent: a phrase, or the parts of an identifier.
-    sequences: Vec<Vec<String>>,
-    /// Unless it is empty, a row that has all of these matches: each identifier occurs whole.
-    sufficient_keys: Vec<Vec<u8>>,
+    sequences: Vec<Sequence>,
     mode: TokenMode,
     /// Each array element is one token, so a sequence spans elements.
     is_pre_tokenized: bool,
+}
+
+/// Two or more words that must be adjacent: a phrase, or the parts of an identifier.
+struct Sequence {
+    words: Vec<String>,
+    /// An identifier and its parts. A value that has all of them matches, in any order.
+    sufficient_tokens: Option<Vec<String>>,
+}
+
+impl Sequence {
+    /// Returns the keys of the common pairs and of the other words, and whether they decide
+    /// that the words are adjacent.
+    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, bool) {
+        let (mut keys, mut is_paired) = (Vec::new(), vec![false; self.words.len()]);
+        for (index, [first, second]) in self.words.array_windows().enumerate() {
+            if let Some(key) = common_tokens.and_then(|common| common.find_pair_key(first, second))
+            {
+                keys.push(key.to_vec());
+                is_paired[index..index + 2].fill(true);
+            }
+        }
+        let is_exact = is_paired == [true; 2];
+        let unpaired = self.words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
+        keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
+        (keys, is_exact)
+    }
 }
 
 impl TokenCondition {
@@ -41,29 +65,38 @@ impl TokenCondition {
         let tokenizer = Tokenizer::new(options);
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
         let mut tokens = QueryTokens::new(&tokenizer, query);
-        let sufficient_tokens = tokens.exact.iter().filter(|_| mode == TokenMode::All);
-        let sufficient_keys = sufficient_tokens.map(|token| token.as_bytes().to_vec()).collect();
         let sequences = extract_sequences(&tokenizer, query, mode, &mut tokens.exact);
-        Self { query: tokens, sequences, sufficient_keys, tokenizer, mode, is_pre_tokenized }
+        Self { query: tokens, sequences, tokenizer, mode, is_pre_tokenized }
     }
 
     pub(super) fn matches_value(&self, value: &Value) -> bool {
-        self.sequences.iter().all(|sequence| self.matches_sequence(value, sequence))
-            && self.matches_tokens(value)
-    }
-
-    fn matches_tokens(&self, value: &Value) -> bool {
-        let mut positions = 0..self.query.count_tokens();
-        let mut tokens = Vec::new();
-        if !positions.is_empty() {
+        let tokens = LazyCell::new(|| {
+            let mut tokens = Vec::new();
             self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
-        }
+            tokens
+        });
+        let has_tokens = |expected: &[String]| expected.iter().all(|token| tokens.contains(token));
+        let has_sequence = |Sequence { words, sufficient_tokens }: &Sequence| {
+            self.matches_sequence(value, words)
+                || sufficient_tokens.as_deref().is_some_and(has_tokens)
+        };
+        let mut positions = 0..self.query.count_tokens();
         let is_present = |position| tokens.iter().any(|t| self.query.matches_token(position, t));
         match self.mode {
             TokenMode::Any => positions.any(is_present),
             TokenMode::All | TokenMode::Sequence => {
-                *value != Value::Null && positions.all(is_present)
+                *value != Value::Null
+                    && self.sequences.iter().all(has_sequence)
+                    && positions.all(is_present)
             }
+        }
+    }
+
+    /// Like [`Self::matches_value`], for a row between the bounds of [`Self::read_index`].
+    pub(super) fn matches_candidate(&self, value: &Value) -> bool {
+        match &self.sequences[..] {
+            [sequence] => self.matches_sequence(value, &sequence.words),
+            _ => self.matches_value(value),
         }
     }
 
@@ -114,58 +147,49 @@ impl TokenCondition {
     ) -> Result<IndexResult> {
         let (field, attribute_id) =
             (attribute.open_text_field(segment, reader)?, attribute.get_definition()?.id);
-        let (keys, is_exact) = self.list_keys(segment.get_common_tokens(attribute_id));
-        let rows = self.read_rows(field, &keys, segment.get_row_count());
-        if is_exact {
-            return rows.await.map(IndexResult::Exact);
+        let (row_count, common_tokens) =
+            (segment.get_row_count(), segment.get_common_tokens(attribute_id));
+        let lookups = self.sequences.iter().map(|sequence| async move {
+            let (keys, is_exact) = sequence.list_keys(common_tokens);
+            if !is_exact {
+                segment.request_row_index(reader);
+            }
+            let sufficient_tokens = sequence.sufficient_tokens.as_deref().unwrap_or_default();
+            let (terms, sufficient_terms) =
+                futures::try_join!(field.find_terms(&keys), field.find_terms(sufficient_tokens))?;
+            Result::<_>::Ok((terms, sufficient_terms, is_exact))
+        });
+        let lookups = try_join_all(Vec::from_iter(lookups));
+        let (mut superset, lookups) =
+            futures::try_join!(self.read_rows(field, row_count), lookups)?;
+        let mut subset = None;
+        for (terms, sufficient_terms, is_exact) in lookups {
+            let matches = match sufficient_terms.is_empty() {
+                true => RowSet::create_empty(row_count),
+                false => intersect_terms(sufficient_terms, row_count)?,
+            };
+            superset = superset
+                .into_intersection(&intersect_terms(terms, row_count)?.into_union(&matches));
+            if !is_exact {
+                subset = Some(subset.iter().fold(matches, RowSet::into_intersection));
+            }
         }
-        segment.request_row_index(reader);
+        let Some(subset) = subset else { return Ok(IndexResult::Exact(superset)) };
+        let subset = subset.into_intersection(&superset);
         let check = Check::Sequence(attribute_id, self.clone());
-        if self.sufficient_keys.is_empty() {
-            return Ok(IndexResult::from_candidates(rows.await?, check));
-        }
-        let matches = self.read_rows(field, &self.sufficient_keys, segment.get_row_count());
-        let (subset, superset) = futures::try_join!(matches, rows)?;
         Ok(IndexResult::Bounded(Bounds { subset, superset, check }))
     }
 
-    /// Returns the keys of the sequences' common pairs and of the other tokens, and whether they
-    /// decide the condition.
-    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, bool) {
-        let mut keys =
-            Vec::from_iter(self.query.exact.iter().map(|token| token.as_bytes().to_vec()));
-        let mut is_exact = true;
-        for words in &self.sequences {
-            let mut is_paired = vec![false; words.len()];
-            for (index, [first, second]) in words.array_windows().enumerate() {
-                if let Some(key) =
-                    common_tokens.and_then(|common| common.find_pair_key(first, second))
-                {
-                    keys.push(key.to_vec());
-                    is_paired[index..index + 2].fill(true);
-                }
-            }
-            is_exact &= is_paired == [true; 2];
-            let unpaired = words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
-            keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
-        }
-        (keys, is_exact)
-    }
-
-    /// Returns the rows that have all or any of `keys` and the prefix, in at most one round.
-    async fn read_rows(
-        &self,
-        field: Field<'_>,
-        keys: &[Vec<u8>],
-        row_count: u32,
-    ) -> Result<RowSet> {
+    /// Evaluates the tokens that may occur anywhere, in at most one round.
+    async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
+        let keys = &Vec::from_iter(self.query.exact.iter().map(|token| token.as_bytes().to_vec()));
         let exact_rows = async {
             match self.mode {
                 TokenMode::Any => read_key_rows(field, keys, row_count).await,
-                _ if keys.is_empty() && self.query.prefix.is_none() => {
+                _ if self.query.count_tokens() == 0 && self.sequences.is_empty() => {
                     Ok(read_missing_rows(field, row_count).await?.into_complement())
                 }
-                _ => read_intersection(field, keys, row_count).await,
+                _ => intersect_terms(field.find_terms(keys).await?, row_count),
             }
         };
         let Some(prefix) = &self.query.prefix else { return exact_rows.await };
@@ -184,7 +208,7 @@ fn extract_sequences(
     query: &TextQuery,
     mode: TokenMode,
     tokens: &mut Vec<String>,
-) -> Vec<Vec<String>> {
+) -> Vec<Sequence> {
     let list_words = |text: &str| {
         let mut words = Vec::new();
         tokenizer.for_each_word(text, |word| words.push(word.to_owned()));
@@ -200,16 +224,17 @@ fn extract_sequences(
                 && let Some(index) = tokens.iter().position(|token| token == identifier)
                 && let parts @ [_, _, ..] = &list_words(source)[..]
             {
-                tokens.swap_remove(index);
-                sequences.push(parts.to_vec());
+                let sufficient_tokens = Some([parts, &[tokens.swap_remove(index)]].concat());
+                sequences.push(Sequence { words: parts.to_vec(), sufficient_tokens });
             }
         });
     }
     if mode == TokenMode::Sequence {
-        sequences = vec![texts.iter().flat_map(|text| list_words(text)).collect()];
-        sequences.retain(|words| words.len() > 1);
+        let words = texts.iter().flat_map(|text| list_words(text)).collect();
+        sequences = vec![Sequence { words, sufficient_tokens: None }];
+        sequences.retain(|sequence| sequence.words.len() > 1);
     }
-    let words = FxHashSet::from_iter(sequences.iter().flatten());
+    let words = FxHashSet::from_iter(sequences.iter().flat_map(|sequence| &sequence.words));
     tokens.retain(|token| !words.contains(token));
     sequences
 }
@@ -248,8 +273,8 @@ pub(in crate::query) async fn read_prefix_rows(
     scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), None, row_count).await
 }
 
-async fn read_intersection(field: Field<'_>, keys: &[Vec<u8>], row_count: u32) -> Result<RowSet> {
-    let terms: Option<Vec<_>> = field.find_terms(keys).await?.into_iter().collect();
+fn intersect_terms(terms: Vec<Option<Term>>, row_count: u32) -> Result<RowSet> {
+    let terms: Option<Vec<_>> = terms.into_iter().collect();
     let Some(terms) = terms else { return Ok(RowSet::create_empty(row_count)) };
     terms.iter().try_fold(RowSet::create_full(row_count), |intersection, term| {
         let mut rows = RowSet::create_empty(row_count);
@@ -287,7 +312,7 @@ mod tests {
             let phrase = text.chars().skip(start.index(text.len() + 1)).take(length).collect();
             let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix: false };
             let condition = TokenCondition::new(&options, &query, TokenMode::Sequence);
-            for sequence in &condition.sequences {
+            for Sequence { words: sequence, .. } in &condition.sequences {
                 let mut expected = SequenceMatcher::new(sequence);
                 condition.tokenizer.for_each_word(&text, |token| expected.add_token(token));
                 prop_assert_eq!(condition.matches_sequence(&Value::String(text.clone()), sequence), expected.is_match);

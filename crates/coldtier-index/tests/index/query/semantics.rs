@@ -53,6 +53,20 @@ fn code_tokenizer_finds_identifier_parts_keywords_and_hashes() {
 }
 
 #[test]
+fn identifier_matches_do_not_depend_on_token_pairs() {
+    let mut texts = vec!["filename: name of a file, get_row_id", "file_name", "filename"];
+    for row_count in [10, 3000] {
+        texts.resize(row_count, "name or file");
+        let namespace = create_namespace(&create_texts(&texts), &[]);
+        for (text, expected) in [("fileName", &[0, 1][..]), ("fileName get_row", &[0])] {
+            let filter =
+                create_filter("text", Predicate::ContainsAllTokens(create_text_query(text)));
+            assert_ids(&namespace, create_query(create_ordering("id"), Some(filter)), expected);
+        }
+    }
+}
+
+#[test]
 fn missing_value_equals_null_and_sorts_lowest() {
     use Comparison::*;
     let documents = create_documents("size", [Value::Int(1), Value::Int(2), Value::Null]);
