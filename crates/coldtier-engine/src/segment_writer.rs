@@ -99,7 +99,7 @@ impl Engine {
         Ok(Some(self.store_segment(namespace, output, context).await?))
     }
 
-    /// Returns the size up to which a new segment is not worth compressing: a small part of
+    /// Returns the size up to which a new segment stays uncompressed: a small part of
     /// the namespace that the next flush rewrites.
     pub(crate) fn get_uncompressed_bytes_max(&self, namespace: &Namespace) -> u64 {
         let stored = namespace.get_cached_head().stored;

@@ -120,7 +120,7 @@ impl Oracle {
     }
 }
 
-/// The fewest rows that are worth a task of their own.
+/// The minimum row count of a parallel task.
 const PARALLEL_ROWS_MIN: usize = 4096;
 
 fn is_match(query: &Query, document: &Document) -> bool {

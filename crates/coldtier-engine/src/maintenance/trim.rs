@@ -24,16 +24,16 @@ const FRAGMENT_OVERHEAD_PERCENT: u64 = 25;
 
 const RECEIPT_BYTES: u64 = 40;
 
-/// Returns the bytes that a trim would save, or 0 if that is not worth a rewrite.
+/// Returns the bytes that a trim would save, or 0 if that does not justify a rewrite.
 pub(crate) fn estimate_trimmable_bytes(head: &Head) -> u64 {
     let segments = head.get_segments();
     let stored_bytes: u64 = segments.iter().map(HeadSegment::get_stored_bytes).sum();
     let receipt_bytes = head.log.count_receipts() as u64 * RECEIPT_BYTES;
     let saved_bytes = estimate_segment_savings(segments) + receipt_bytes;
-    let is_worthwhile = stored_bytes <= NAMESPACE_BYTES_MAX
+    let needs_trim = stored_bytes <= NAMESPACE_BYTES_MAX
         && !head.contents.as_ref().is_some_and(Contents::is_unchanged_branch)
         && saved_bytes >= SAVED_BYTES_MIN.max(stored_bytes * SAVED_PERCENT_MIN / 100);
-    if is_worthwhile { saved_bytes } else { 0 }
+    if needs_trim { saved_bytes } else { 0 }
 }
 
 fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {

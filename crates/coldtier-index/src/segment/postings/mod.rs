@@ -143,7 +143,7 @@ impl Postings {
         })
     }
 
-    /// Decodes a list of one posting, which is common enough to be worth avoiding a cursor.
+    /// Decodes a list of one posting, a common case, without a cursor.
     fn read_only_ordinal(&self) -> Result<u32> {
         let mut decoder = Decoder::open_at(&self.bytes, self.get_first_block().start)?;
         let ordinal = read_varint_posting(&mut decoder, 0)?.ordinal;

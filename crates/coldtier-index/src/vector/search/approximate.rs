@@ -25,7 +25,7 @@ const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
 const DENSE_CANDIDATE_RATIO: usize = 10;
 const DENSE_ERROR_COUNT: f32 = 1.6;
 
-/// With fewer candidates per neighbor, a refuted threshold is a marginal miss, not worth a round.
+/// With fewer candidates per neighbor, a refuted threshold is a marginal miss, and adds no round.
 const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
 
 /// The second pass keeps 99% of the rows at its threshold, up to about 20,000 candidates.

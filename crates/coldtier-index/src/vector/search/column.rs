@@ -236,7 +236,7 @@ impl MatchingRows<'_> {
         self.list_positions(first_position..self.get_zero_start())
     }
 
-    /// Reports whether the matches are so few that their codes may not be worth a round.
+    /// Reports whether the matches are so few that their rows may cost less than a round for codes.
     pub(super) fn may_score_directly(&self) -> bool {
         (self.column.is_selective || !self.column.has_few_codes())
             && self.count_clustered_matches() <= DIRECT_MATCH_COUNT_MAX

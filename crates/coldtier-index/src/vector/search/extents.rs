@@ -1,4 +1,4 @@
-//! Chooses the clusters, or the rows, whose expected neighbors are worth their reads.
+//! Chooses the clusters, or the rows, whose expected benefit exceeds their read cost.
 //!
 //! An item beside another costs its bytes, and an isolated one a storage request too. See
 //! `journal/selection-by-value.md`.
@@ -8,8 +8,8 @@ use std::ops::Range;
 /// The unneeded bytes that cost as much as one more request, as in the storage planner.
 pub(super) const REQUEST_COST: f32 = 100e3;
 
-/// The factor by which the worth of the weight rises until little enough of it is dropped.
-const WORTH_FACTOR: f32 = 1.4;
+/// The factor by which `bytes_per_weight` rises until little enough weight is dropped.
+const BENEFIT_GROWTH_FACTOR: f32 = 1.4;
 const ATTEMPT_COUNT_MAX: usize = 16;
 
 /// A range that may be read.
@@ -44,7 +44,7 @@ pub(super) fn compute_read_cost<'a>(
     ranges.into_iter().map(compute_cost).sum()
 }
 
-/// Reports for each of the ascending `ranges` whether it is in an extent that is worth its cost.
+/// Reports for each of the ascending `ranges` whether its extent's benefit exceeds its cost.
 pub(super) fn select_ranges(ranges: &[WeightedRange], mut prices: Prices) -> Vec<bool> {
     let evaluate_prices = |prices: Prices| {
         let selection = select_extents(ranges, prices);
@@ -63,10 +63,10 @@ pub(super) fn select_ranges(ranges: &[WeightedRange], mut prices: Prices) -> Vec
             Some((selection, cost)) if cost <= prices.cost_max => return selection,
             Some((selection, _)) => {
                 accepted = Some(selection);
-                prices.bytes_per_weight /= WORTH_FACTOR;
+                prices.bytes_per_weight /= BENEFIT_GROWTH_FACTOR;
             }
             None if accepted.is_some() => break,
-            None => prices.bytes_per_weight *= WORTH_FACTOR,
+            None => prices.bytes_per_weight *= BENEFIT_GROWTH_FACTOR,
         }
     }
     accepted.unwrap_or_else(|| vec![true; ranges.len()])

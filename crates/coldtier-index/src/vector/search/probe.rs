@@ -31,7 +31,7 @@ enum Source {
 
 impl<'a> Probe<'a> {
     /// Reads the codes of the `neighbor_count` matches nearest to the normalized `query`. With
-    /// `may_drop_clusters`, it omits the clusters that are not worth their reads.
+    /// `may_drop_clusters`, it omits the clusters whose read cost exceeds their benefit.
     pub(super) async fn read(
         column: &Column<'a>,
         counts: MatchCounts<'_>,

@@ -1,4 +1,4 @@
-//! Chooses the candidates whose chance of being a neighbor is worth the read of their row.
+//! Chooses the candidates whose probability of being a neighbor justifies reading their row.
 
 use super::candidates::Candidate;
 use super::column::MatchingRows;
@@ -20,7 +20,7 @@ const LOGISTIC_SLOPE: f32 = 1.7;
 
 const BISECTION_COUNT: usize = 5;
 
-/// Returns those of `candidates` that are worth reading, by column and position.
+/// Returns those of `candidates` whose benefit exceeds their read cost, by column and position.
 pub(super) fn select_rerank_rows(
     rows: &[MatchingRows<'_>],
     mut candidates: Vec<Candidate>,

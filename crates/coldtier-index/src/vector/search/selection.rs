@@ -14,9 +14,9 @@ use crate::vector::directory::{ClusterRanking, Directory};
 use crate::vector::index::Header;
 use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel, compute_decay};
 
-/// Ten neighbors together are worth reading this many times the bytes of the segment's codes.
-/// Outside about 50,000 to 1M rows, their worth changes only with the square root of those.
-const NEIGHBORS_WORTH_RATIO: f32 = 4.0;
+/// The total benefit of ten neighbors is this many times the bytes of the segment's codes.
+/// Outside about 50,000 to 1M rows, their benefit changes only with the square root of those.
+const NEIGHBORS_BENEFIT_RATIO: f32 = 4.0;
 const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
 const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
 
@@ -26,7 +26,7 @@ const PRICED_ROW_LENGTH_MIN: f32 = 100.0;
 /// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
 const MISSED_SHARE_MAX: f32 = 0.04;
 
-/// Where the neighbors are among this many nearest rows, their worth alone gives the recall. The
+/// Where the neighbors are among this many nearest rows, their benefit alone gives the recall. The
 /// largest rounds set the tail of the latency, so a probe that costs more than this share of the codes,
 /// and more than this many bytes, may instead drop up to this share of its neighbors.
 const CAPPED_RANK_MAX: f32 = 40.0;
@@ -65,7 +65,7 @@ const SPARSE_CODES_REQUEST_COUNT: usize = 40;
 pub(super) struct Selection {
     /// Nearest first.
     pub(super) clusters: Vec<RankedCluster>,
-    /// Whether their matches are so few that their codes are not worth a round.
+    /// Whether their matches are so few that their rows cost less than a round for codes.
     pub(super) are_rows_cheaper: bool,
     pub(super) opposition: Opposition,
 }
@@ -278,7 +278,7 @@ impl ClusterSelector<'_> {
         }
         let length = (self.column.index.get_codes_length() as f32)
             .max(PRICED_ROW_LENGTH_MIN * row_count as f32);
-        let worth = NEIGHBORS_WORTH_RATIO
+        let benefit = NEIGHBORS_BENEFIT_RATIO
             * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
                 .sqrt();
         let is_capped = neighbor_count * row_count as f32 <= CAPPED_RANK_MAX * total_count;
@@ -289,7 +289,7 @@ impl ClusterSelector<'_> {
         let scale = (neighbor_count / FITTED_NEIGHBOR_COUNT as f32).sqrt();
         let prices = Prices {
             request_cost: self.column.get_request_cost(),
-            bytes_per_weight: scale * worth / total_weight.max(1.0),
+            bytes_per_weight: scale * benefit / total_weight.max(1.0),
             dropped_weight_max: missed_share_max * share_factor * total_weight,
             cost_max: scale * cost_max,
         };
@@ -298,7 +298,7 @@ impl ClusterSelector<'_> {
     }
 }
 
-/// Removes the `clusters` that are not worth their reads.
+/// Removes the `clusters` whose read cost exceeds their benefit.
 fn drop_costly_clusters(clusters: &mut Vec<RankedCluster>, prices: Prices) {
     let create_key =
         |(cluster, rank): (&RankedCluster, u64)| u64::from(cluster.positions.start) << 32 | rank;
