@@ -53,6 +53,19 @@ impl Engine {
         Ok(())
     }
 
+    /// Copies the segments of `names`, in order, from the disk cache to the free part of the memory
+    /// cache. After a restart only the disk has them, which is too slow for a hot namespace.
+    pub async fn promote_namespaces(&self, names: &[NamespaceName]) {
+        for name in names {
+            let stored = self.registry.open_namespace(name).get_cached_head().stored;
+            for segment in stored.head.get_segments() {
+                if let Some((_, object)) = self.open_object(name, segment) {
+                    object.promote_ranges(&segment.live.segment.get_prefetch_ranges()).await;
+                }
+            }
+        }
+    }
+
     async fn preload_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
         let objects: Vec<_> = segments
             .iter()

@@ -22,6 +22,10 @@ use crate::{Engine, NamespaceName};
 /// the commit that follows the staging, and the queries on the previous head.
 const RETENTION_DURATION: Duration = Duration::from_secs(10);
 
+/// A replaced object leaves memory after this long. Its blocks were used often, so the cache would
+/// otherwise evict those of its replacement first.
+const MEMORY_RETENTION_DURATION: Duration = Duration::from_secs(1);
+
 /// A staged object is loaded in steps of this size, which is about 50 MB/s. At full speed, loading
 /// takes the replica's cores and link from its queries.
 const STAGING_STEP_BYTES: u64 = 8 << 20;
@@ -73,6 +77,8 @@ struct Entry {
     loaded_bytes: u64,
     /// The object is loaded, and no head has named it yet.
     is_staged: bool,
+    /// When a head last named the object, until it has left memory.
+    named_at: Option<Instant>,
     expires_at: Instant,
 }
 
@@ -128,22 +134,27 @@ impl WorkingSet<'_> {
     /// whether all are loaded, except for `received_names`, which are in memory already.
     pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> bool {
         let stored = self.namespace.get_cached_head().stored;
-        let mut is_loaded = true;
+        let (mut is_loaded, now) = (true, self.engine.runtime.now());
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
             let step_bytes = self.step_bytes.min(object.length);
             let entry = self.open_entry(&object);
-            entry.is_staged = false;
+            (entry.is_staged, entry.named_at) = (false, Some(now));
             if received_names.contains(&object.name) {
                 entry.loaded_bytes = object.length;
             }
             is_loaded &= entry.advance_load(&object, step_bytes);
         }
-        let now = self.engine.runtime.now();
         self.entries.retain(|&name, entry| {
             let is_retained = now < entry.expires_at;
+            let get_key = || ObjectName::Segment(name).get_key(&self.namespace.name);
             if !is_retained {
-                let key = ObjectName::Segment(name).get_key(&self.namespace.name);
-                self.engine.block_cache.remove(&key);
+                self.engine.block_cache.remove(&get_key());
+            } else if entry
+                .named_at
+                .take_if(|time| now > *time + MEMORY_RETENTION_DURATION)
+                .is_some()
+            {
+                self.engine.block_cache.evict_from_memory(&get_key());
             }
             is_retained
         });
@@ -168,7 +179,7 @@ impl WorkingSet<'_> {
             let origin = object.origin.as_ref().unwrap_or(&self.namespace.name);
             let key = ObjectName::Segment(object.name).get_key(origin);
             let cached = self.engine.block_cache.open(&key, object.length);
-            Entry { cached, loaded_bytes: 0, is_staged: false, expires_at }
+            Entry { cached, loaded_bytes: 0, is_staged: false, named_at: None, expires_at }
         });
         entry.expires_at = expires_at;
         entry

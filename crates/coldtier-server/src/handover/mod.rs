@@ -32,6 +32,9 @@ const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
 /// A shorter pass of a preload is not repeated, since little was written meanwhile.
 const FINAL_PASS_DURATION: Duration = Duration::from_secs(1);
 
+/// The longest time for copying the most queried namespaces from the disk cache to memory.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// At 80 ms a read, this loads 1,600 heads a second.
 const NAMESPACE_CONCURRENCY: usize = 128;
 
@@ -181,6 +184,8 @@ impl Routing {
         loop {
             let started_at = self.runtime.now();
             stream::iter(names.clone()).for_each_concurrent(NAMESPACE_CONCURRENCY, preload).await;
+            let deadline = self.runtime.now() + PROMOTION_TIMEOUT;
+            let _ = self.runtime.run_until(deadline, self.engine.promote_namespaces(&names)).await;
             let duration = self.runtime.now() - started_at;
             if duration < FINAL_PASS_DURATION || duration > previous_duration / 2 {
                 return;

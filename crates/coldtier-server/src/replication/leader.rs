@@ -21,7 +21,7 @@ const CANDIDATE_COUNT: usize = 2 * REPLICA_COUNT_MAX;
 
 /// The candidates whose loads one decision compares, and the longest wait for their replies.
 const COMPARED_COUNT: usize = 4;
-const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A commit waits this long for the replicas to load an object, plus its transfer at this rate. A
 /// slower replica stops taking queries until it has caught up.

@@ -34,6 +34,10 @@ const SHRINK_DELAY: Duration = Duration::from_secs(30);
 /// The owner takes queries for this long after a replica has reported a backlog.
 const BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
 
+/// An owner counts as busy for this long after it was, and after it has inherited replicas: it then
+/// has the writes and merges that waited for the failover.
+const BUSY_LIFETIME: Duration = Duration::from_secs(5);
+
 /// A replica that has not reported for this long is removed.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -65,6 +69,9 @@ pub(super) struct ReplicaSet {
     /// The list of the previous owner, and when all its replicas have had time to report.
     inherited_list: Option<(ServerList, Instant)>,
     backlog_expires_at: Instant,
+    /// When a loaded replica last reported that it has no backlog.
+    spare_capacity_at: Instant,
+    owner_busy_until: Instant,
     may_grow_at: Instant,
     may_shrink_at: Instant,
     /// The objects whose commit waits for the replicas.
@@ -84,6 +91,8 @@ impl ReplicaSet {
             is_owner_loaded: false,
             has_owner_backlog: false,
             reports: BTreeMap::new(),
+            spare_capacity_at: now,
+            owner_busy_until: if inherited_list.is_some() { now + BUSY_LIFETIME } else { now },
             inherited_list: inherited_list.map(|list| (list, now + 2 * REPORT_LIFETIME)),
             backlog_expires_at: now,
             may_grow_at: now + GROWTH_DELAY,
@@ -96,7 +105,12 @@ impl ReplicaSet {
     pub(super) fn update_load(&mut self, owner_load: f64, process_load: f64, now: Instant) -> bool {
         self.owner_load = owner_load;
         self.other_load = (process_load - owner_load).max(0.0);
-        self.reports.retain(|_, (_, expires_at)| now < *expires_at);
+        if self.has_owner_backlog || self.other_load > self.config.get_busy_load() {
+            self.owner_busy_until = now + BUSY_LIFETIME;
+        }
+        // The owner's own backlog delays the reports, and removing the replicas would increase it.
+        let extension = if self.has_owner_backlog { BACKLOG_LIFETIME } else { Duration::ZERO };
+        self.reports.retain(|_, (_, expires_at)| now < *expires_at + extension);
         if self.count_required(1.0) <= self.reports.len() {
             self.may_grow_at = now + GROWTH_DELAY;
         }
@@ -116,7 +130,12 @@ impl ReplicaSet {
         report: Report,
         now: Instant,
     ) -> bool {
-        if report.has_backlog {
+        if report.is_loaded && !report.has_backlog {
+            self.spare_capacity_at = now;
+        }
+        // A busy owner answers checks late, and each late reply releases a burst of queries.
+        let is_sustained = now >= self.spare_capacity_at + GROWTH_DELAY;
+        if report.has_backlog && (is_sustained || now >= self.owner_busy_until) {
             self.backlog_expires_at = now + BACKLOG_LIFETIME;
         }
         self.reports.insert(replica, (report, now + REPORT_LIFETIME));
@@ -152,8 +171,8 @@ impl ReplicaSet {
     }
 
     /// Lists the loaded replicas. It adds a loaded owner if they have a backlog, or if they are too
-    /// few and would be busier than it. Otherwise the owner keeps its cores for writes, compaction
-    /// and head checks.
+    /// few and would be busier than it, unless it is busy. Otherwise the owner keeps its cores for
+    /// writes, compaction and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
         if let Some((list, expires_at)) = &self.inherited_list
@@ -164,7 +183,8 @@ impl ReplicaSet {
             return Some(list.clone());
         }
         let is_owner_needed = now < self.backlog_expires_at
-            || servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
+            || now >= self.owner_busy_until
+                && servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
                 && self.other_load * servers.len() as f64 <= self.sum_loads();
         if servers.is_empty() || self.is_owner_loaded && is_owner_needed {
             servers.push(owner);
@@ -227,6 +247,27 @@ mod tests {
             set.accept_report(replica, report, now);
             set.update_load(0.1, 3.0, now);
             assert_eq!(set.should_grow(now + GROWTH_DELAY), has_backlog);
+        }
+    }
+
+    #[test]
+    fn busy_owner_takes_queries_only_for_a_sustained_backlog() {
+        let [owner, replica] =
+            ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
+        let now = Instant::default();
+        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
+        (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
+        set.update_load(2.0, 2.5, now);
+        for (time, expected) in [(now, vec![replica]), (now + GROWTH_DELAY, vec![replica, owner])] {
+            let report =
+                Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
+            set.accept_report(replica, report, time);
+            assert_eq!(set.list_servers(owner, time).unwrap().servers, expected);
+        }
+        for has_owner_backlog in [true, false] {
+            set.has_owner_backlog = has_owner_backlog;
+            set.update_load(2.0, 2.5, now + GROWTH_DELAY + REPORT_LIFETIME);
+            assert_eq!(set.has_replica(replica), has_owner_backlog);
         }
     }
 

@@ -5,14 +5,14 @@ use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_runtime::Instant;
+use coldtier_runtime::{BlockingClass, Instant};
 use futures::future::{join_all, try_join_all};
 
 use super::CachedObject;
 use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
-use super::pages::{Block, align_range};
+use super::pages::{Block, align_range, split_at_multiples};
 use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
@@ -68,6 +68,25 @@ impl CachedObject {
             shared.unwrap_or_else(|| assemble_range(&blocks, range))
         };
         Ok(ranges.iter().map(get_bytes).collect())
+    }
+
+    /// Copies the disk's parts of `ranges` to memory, in order, until that would evict other blocks.
+    pub async fn promote_ranges(&self, ranges: &[Range<u64>]) {
+        let (memory, token) = (&self.tiers.memory, FillToken::new(&self.object));
+        let Some(disk) = &self.tiers.disk else { return };
+        for range in ranges.iter().filter(|range| !range.is_empty()) {
+            let pages = align_range(range, self.object.get_length());
+            for chunk in split_at_multiples(pages, READ_LENGTH_MAX) {
+                if memory.get_free_bytes() < 2 * get_length(&chunk) {
+                    return;
+                }
+                let missing = memory.collect_blocks(&self.object, &[chunk], &mut Vec::new());
+                let deadline = self.tiers.storage.get_runtime().now() + DISK_READ_TIMEOUT;
+                let read =
+                    disk.read_blocks(self.object.id, &missing, deadline, BlockingClass::Disk);
+                memory.insert_blocks(&token, &read.await);
+            }
+        }
     }
 
     /// Returns whether a partition of this object throttled a read recently.

@@ -92,6 +92,10 @@ impl MemoryCache {
         self.queues.lock().get_used_bytes()
     }
 
+    pub(super) fn get_free_bytes(&self) -> u64 {
+        self.limit.load(Ordering::Relaxed).saturating_sub(self.get_used_bytes())
+    }
+
     pub(super) fn get_ranges(
         &self,
         object: &Arc<Object>,

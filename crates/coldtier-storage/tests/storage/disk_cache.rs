@@ -44,6 +44,20 @@ async fn survives_a_restart_and_promotes_hits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn promotion_fills_only_free_memory_from_the_disk() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    for index in [1, 2] {
+        assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, index).await, 1);
+    }
+    let cache = start_cache(&fixture, directory.path(), 64 * MIB);
+    let object = fixture.open_object(&cache);
+    cache.set_memory_limit(MIB / 4);
+    let ranges = [0, MIB, 2 * MIB].map(|start| start..start + MIB / 8);
+    object.promote_ranges(&ranges).await;
+    assert_eq!(ranges.map(|range| object.get_range(range).is_some()), [false, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_the_newest_records_within_its_capacity() {
     let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
     let capacity = 7 * MIB / 2;
