@@ -159,6 +159,12 @@ impl Admission {
         self.read_polls.get_delay(tenant, now).max(self.read_functions.get_delay(tenant, now))
     }
 
+    /// Returns whether reads are being refused, and those of `tenant` are a large part of the load.
+    pub fn is_overloaded_by(&self, tenant: u64) -> bool {
+        self.read_polls.is_refusing(self.runtime.now())
+            && self.get_read_load(tenant) > self.config.get_heavy_load() / 2.0
+    }
+
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.query_memory.get_held_amount()

@@ -112,7 +112,7 @@ impl FairQueue {
     }
 
     /// Returns the amount that all tenants hold.
-    pub(super) fn get_held_amount(&self) -> u64 {
+    pub fn get_held_amount(&self) -> u64 {
         let state = self.state.lock();
         state.capacity - state.free_amount
     }

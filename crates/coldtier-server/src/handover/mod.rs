@@ -35,6 +35,9 @@ const FINAL_PASS_DURATION: Duration = Duration::from_secs(1);
 /// The longest time for copying the most queried namespaces from the disk cache to memory.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The interval at which a resumed node checks whether its backlog of reads has drained.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
 /// At 80 ms a read, this loads 1,600 heads a second.
 const NAMESPACE_CONCURRENCY: usize = 128;
 
@@ -45,6 +48,10 @@ impl Routing {
         loop {
             let mut transfers = self.cluster.predict_join().await;
             let deadline = self.runtime.now() + self.handover_timeout;
+            // The reads that arrived during a pause load the cluster as much as a handover does.
+            while self.resumed_reads.get_held_amount() > 0 && self.runtime.now() < deadline {
+                self.runtime.sleep(BACKLOG_POLL_INTERVAL).await;
+            }
             let mut loaded_names = BTreeSet::new();
             loop {
                 let epoch = self.cluster.get_map().get_epoch();

@@ -15,9 +15,12 @@ impl Routing {
         self.admission.get_read_load(name.compute_tenant())
     }
 
-    /// Returns whether a new read of namespace `name` would wait long for a core.
+    /// Returns whether a new read of namespace `name` would wait long for a core, or be refused.
+    /// A standing queue is kept short, so its delay does not show the backlog.
     pub(crate) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
-        self.admission.get_read_delay(name.compute_tenant()) > BACKLOG_DELAY
+        let tenant = name.compute_tenant();
+        self.admission.get_read_delay(tenant) > BACKLOG_DELAY
+            || self.admission.is_overloaded_by(tenant)
     }
 
     /// Returns whether the reads of namespace `name` use many cores, or would if they got them.
