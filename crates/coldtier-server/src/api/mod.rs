@@ -36,7 +36,7 @@ pub(crate) use retry::WriteAttempt;
 pub(crate) use route::{NamespaceOperation, Route};
 pub use wire::replace_lone_surrogates;
 
-const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
+pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 /// The SDKs' count of a request's earlier attempts.
 const RETRY_COUNT_HEADER: HeaderName = HeaderName::from_static("x-stainless-retry-count");

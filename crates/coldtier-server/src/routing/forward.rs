@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, header};
 use serde::{Deserialize, Serialize};
 
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS};
+use crate::api::{ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, REQUEST_ID_HEADER};
 
 /// Holds a [`ForwardHeader`] as JSON.
 pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtier-forward");
@@ -104,6 +104,14 @@ impl Routing {
         if let Some(value) = response.headers().get(REFUSAL_HEADER) {
             let map_epoch = value.to_str().ok().and_then(|text| text.parse().ok());
             return ForwardOutcome::Refused { map_epoch: map_epoch.unwrap_or(0) };
+        }
+        // Another server may have taken the address of a dead member. A node echoes the request id.
+        if response.headers().get(REQUEST_ID_HEADER) != request.parts.headers.get(REQUEST_ID_HEADER)
+        {
+            return ForwardOutcome::Unknown(format!(
+                "the server at {} is not a node of this cluster",
+                owner.address
+            ));
         }
         for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING] {
             response.headers_mut().remove(hop_by_hop_header);

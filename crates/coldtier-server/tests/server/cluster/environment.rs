@@ -199,7 +199,10 @@ impl PeerTransport for Endpoint {
         if request.uri().path().ends_with("/query")
             && self.environment.overloaded_addresses.lock().contains(address)
         {
-            let response = Response::builder().status(429).body(r#"{"code":"overloaded"}"#.into());
+            let response = Response::builder()
+                .status(429)
+                .header("x-request-id", &request.headers()["x-request-id"])
+                .body(r#"{"code":"overloaded"}"#.into());
             return Ok(response.unwrap());
         }
         let delay = *self.environment.forwarding_delay.lock();

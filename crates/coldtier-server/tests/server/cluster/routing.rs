@@ -1,10 +1,11 @@
 //! Forwarding in a healthy cluster, and the protection of the peer routes.
 
+use axum::Router;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};
 use http::{Request, StatusCode};
 
-use crate::cluster::harness::TestCluster;
+use crate::cluster::harness::{TestCluster, format_address};
 
 #[tokio::test(start_paused = true)]
 async fn every_node_serves_a_warm_strong_read_without_storage() {
@@ -20,6 +21,19 @@ async fn every_node_serves_a_warm_strong_read_without_storage() {
         }
         assert_eq!(count_requests(), request_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_server_at_the_address_of_a_dead_owner_is_not_relayed() {
+    let mut cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    cluster.kill_node(0);
+    let listener = (Router::new().fallback(async || "{}"), Default::default());
+    cluster.environment.listeners.lock().insert(format_address(0), listener);
+    assert_eq!(client.read_value().await, Ok(1));
+    client.write_value(2).await.unwrap();
+    assert_eq!(client.read_value().await, Ok(2));
 }
 
 #[tokio::test(start_paused = true)]
