@@ -53,7 +53,8 @@ impl Compactor {
         live_bytes: u64,
     ) -> (SemaphorePermit<'_>, BlockingClass) {
         let (permits, permit_count, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
-            (&self.small_permits, 1, BlockingClass::Background)
+            // File saves wait for the flush of a full tail.
+            (&self.small_permits, 1, BlockingClass::Bulk)
         } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
             let memory_mib = BUFFER_MIB + (live_bytes / MIB / 3).min(CLUSTERING_MIB_MAX);
             (

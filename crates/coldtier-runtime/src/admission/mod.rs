@@ -24,7 +24,7 @@ pub use ticket::{Overloaded, Ticket};
 /// node with a large cache allows a quarter of its size, since the cache holds the same buffers.
 const QUERY_MEMORY_BYTES_MIN: u64 = 256 << 20;
 
-/// The retries of reads that a node invites, per core and second. Refusing them again takes about 2%
+/// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
 /// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
 const RETRY_RATE_MAX: f64 = 500.0;
 
@@ -128,7 +128,7 @@ impl Admission {
         Arc::new(Ticket::new(self.clone(), number, tenant, kind, self.runtime.now() + timeout))
     }
 
-    /// Returns whether the client of a refused read should retry it.
+    /// Returns whether the client of a refused request should retry it.
     pub fn allow_retry(&self) -> bool {
         let (mut rate, now) = (self.retry_rate.lock(), self.runtime.now());
         let is_allowed = rate.get_rate(now) < RETRY_RATE_MAX * self.config.core_count as f64;
@@ -170,16 +170,19 @@ impl Admission {
         self.query_memory.get_held_amount()
     }
 
+    /// Returns whether the node refuses reads, and `tenant` is among those that send most of them.
+    pub fn is_overload_source(&self, tenant: u64) -> bool {
+        self.read_polls.is_refusing(self.runtime.now()) && {
+            let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
+            2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
+        }
+    }
+
     /// Returns whether `tenant` is among those that overload the node, and has used their share.
     fn exceeds_write_share(&self, tenant: u64) -> bool {
-        if !self.read_polls.is_refusing(self.runtime.now()) {
-            return false;
-        }
-        let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
-        let free_load = OVERLOAD_WRITE_SHARE * self.config.core_count as f64
-            - self.sum_loads(RequestKind::Write).0;
-        2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
-            && self.get_load(RequestKind::Write, tenant) > free_load
+        self.is_overload_source(tenant)
+            && self.get_load(RequestKind::Write, tenant) + self.sum_loads(RequestKind::Write).0
+                > OVERLOAD_WRITE_SHARE * self.config.core_count as f64
     }
 
     /// Returns the total load of `kind`, and the number of its tenants.

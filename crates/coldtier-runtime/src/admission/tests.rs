@@ -97,7 +97,9 @@ async fn writes_are_limited_only_while_their_tenant_overloads_the_node() {
     assert_eq!(list_admitted(), [true, true]);
     send_requests(&admission, &admission.read_polls, 0, (400, Duration::ZERO)).await;
     assert_eq!(list_admitted(), [false, true]);
+    assert_eq!([0, 1].map(|tenant| admission.is_overload_source(tenant)), [true, false]);
     sleep(Duration::from_secs(1)).await;
+    assert!(!admission.is_overload_source(0));
     assert_eq!(list_admitted(), [true, true]);
 }
 

@@ -43,9 +43,11 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let route = Route::parse(request.method(), request.uri().path());
     let label = route.as_ref().map_or("unknown", Route::get_label);
     let is_read = route.as_ref().is_ok_and(|route| !route.is_write());
+    let tenant = route.as_ref().ok().and_then(Route::get_namespace);
+    let tenant = tenant.map_or(0, NamespaceName::compute_tenant);
 
     let (mut parts, mut body) = request.into_parts();
-    let result = async { admit_request(api, route?, &mut parts, &mut body).await }.await;
+    let result = async { admit_request(api, route?, tenant, &mut parts, &mut body).await }.await;
     api.bodies.discard_body(body);
     let client_grant = parts.extensions.get::<Arc<Grant>>().filter(|_| !is_forwarded).cloned();
     let body_bytes = result.as_ref().map_or(0, |body| body.bytes.len());
@@ -57,9 +59,11 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
         Err(error) => error.into_response(),
     };
     let status = response.status();
+    // Other refused writes are always retried, which a bulk load relies on.
+    let is_retry_limited =
+        || if is_read { !is_forwarded } else { api.admission.is_overload_source(tenant) };
     if status == StatusCode::TOO_MANY_REQUESTS
-        && is_read
-        && !is_forwarded
+        && is_retry_limited()
         && !is_rate_limited
         && !api.admission.allow_retry()
     {
@@ -107,6 +111,7 @@ fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
 async fn admit_request(
     api: &Api,
     route: Route,
+    tenant: u64,
     parts: &mut Parts,
     body: &mut Body,
 ) -> Result<BufferedBody> {
@@ -130,7 +135,7 @@ async fn admit_request(
     let forwarded = parts.extensions.get::<Forwarded>();
     let stage = forwarded.map_or(BodyStage::FromClient, |_| BodyStage::FromPeer);
     let ticket = api.admission.issue_ticket(
-        route.get_namespace().map_or(0, NamespaceName::compute_tenant),
+        tenant,
         if route.is_write() { RequestKind::Write } else { RequestKind::Read },
         forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
     );
