@@ -77,8 +77,54 @@ With the final version, the test under "Problem" has no 429 from 10 s after the 
 With one tenant sending half of 700 queries a second (six namespaces, three nodes of two cores), the others' p99 rose from 6.0 to 6.9 ms to 8.3 to 11.1 ms.
 Release 0.1 did about the same, so this did not reproduce the tail of 32 ms that was once seen with 300 namespaces.
 
+## Compaction debt
+
+With the write share and 4 polls a core, the mix still did not recover: 5 to 12 s after factor 2, 73 to 91% of the file saves failed in three of four runs.
+Saturating queries leave merges 9% of a core. Segments accumulate, and the flush of a full tail queues behind a large merge on the one background thread.
+Refused writes were also retried four times, and so arrived during the recovery. There are three changes:
+
+1. The retry budget also covers the writes of the namespaces that overload the node. Other writes keep their retries, which bulk loads need.
+2. Merges of up to 4 MiB, which include flushes, run on the pool of bulk writes.
+3. An overloading namespace gets no writes while it is above half of its object limit. Its write share is checked again after the wait for body memory.
+
+`overload --nodes 1 --cores-per-node 1 --namespaces 2 --warmup 6s --duration 10s --recovery 12s --factors 2,8`, single runs on a busy machine.
+The builds without LTO are incremental, and their second run has `--rate 1000`. All runs under "After" but that one also had the first form of the losing pool below.
+
+| | Factor | Before | After |
+|---|--:|---|---|
+| Goodput, `release` | 2 | 57%, 64% | 75%, 87% |
+| | 8 | 25%, 33% | 14%, 49% |
+| Goodput, without LTO | 2 | 46%, 90% | 73%, 73% |
+| | 8 | 22%, 32% | 37%, 37% |
+| Recovery, all four runs | 2 | None within 7 s | 4 s, 5 s, 7 s, none |
+| | 8 | None | None |
+| Failed saves, 5 to 12 s afterwards | 2 | 91%, 73%, 0%, 89% | 0% in all |
+| | 8 | 0%, 2%, 2%, 6% | 0%, 0%, 3%, 9% |
+| Failed queries, 5 to 12 s afterwards | 8 | 8%, 12%, 0%, 2% | 0.2%, 0%, 11%, 5% |
+| Longest refusal | 8 | 10.3 to 11.2 s | 9.3, 2.7, 1.7, 1.7 s |
+
+At factor 8, the generator's send delay had a p99 of up to 134 ms, and three `release` runs had attempts that failed without a 429 or 503 (up to 7%).
+Loading 100,000 rows did not get slower (6,100 and 6,700 rows a second, one run each, with the losing pool). The p99 of `steady` was 17.4 ms before and 19.2 ms after, which is within this machine's noise.
+
+Each step was run once, with `--rows 20000 --rate 2000`, about twice the capacity of those builds. Only the third one raised the goodput:
+
+| Steps | Goodput at factors 2 and 8 | Other effect |
+|---|---|---|
+| None | 965, 280 | |
+| 1 | 787, 255 | Refusals in the 3 s after factor 2: 1,600 instead of 4,400 |
+| 1 and 2 | 590, 152 | None by itself. With the losing pool, saves were acknowledged in every second after factor 2, instead of stopping for 7 s. |
+| 1 to 3 | 878, 362 | Longest refusal 3.2 s instead of 10.7 s |
+
+**Wrong guess: that merges need a higher priority.** A pool at the priority of bulk writes took the merges above half of the object limit, and then all merges
+of edits from four objects on ([the patch](../experiments/urgent-merge-pool.patch)). It took up to 26% of the core during the overload, which is the run with 14%,
+and the second form did not recover sooner.
+
+**Wrong guess: that the measured capacity is sustainable.** It comes from 6 s on compact namespaces. At half of it, with no overload, the core is already 82% busy,
+and at factor 1 the goodput is 66%. So factor 2 is about three times the sustainable rate, and the recovery has a fifth of a core for its debt.
+At factor 8, the request thread takes 85% of the core. In a profile of 13,000 refusals a second, the kernel had 26% of the samples, the index 28%, and no function over 4%.
+
 ## Open
 
-- **The mix with writes misses 80% and the recovery in 5 s.** Compaction is a backlog that no queue here sees. Its threads and the builds took two thirds of a core, and writes
-  behind it wait 10 s for their 429. Refusing large writes by the node's compaction debt would address that. The capacity of a 6 s run also omits that debt, and so is too high.
+- **The mix with writes misses 80% at factor 8, mostly at factor 2 too, and the recovery in 5 s after factor 8.** See "Compaction debt". Refusals would have to be
+  cheaper or happen before the node, and the workload would have to measure a capacity that includes compaction. A write at the object limit can still wait for its deadline (20 s once).
 - A body above 512 KiB still waits up to 45 s, since the SDKs would give up on a bulk load after four prompt refusals.
