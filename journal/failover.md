@@ -82,7 +82,7 @@ Four nodes of two cores on a quiet machine, both namespaces on one owner, 1,000 
 No query through a live node failed. The slowest took 683, 644 and 762 ms after a kill, and 525, 524 and 534 ms after a pause; writes resumed within 4.0 s.
 Release 0.1 had 689 and 924 ms in the one run that passed the history check.
 
-**On five machines the target is missed.** They had 4 cores and 512 MiB of cache each, one store machine, and 2,200 queries and 3,000 recorded events a second.
+**On five machines the target was missed.** They had 4 cores and 512 MiB of cache each, one store machine, and 2,200 queries and 3,000 recorded events a second.
 
 | Commit | Failed of 81,000 queries: kill | Pause | Writes resumed after |
 |---|---|---|---|
@@ -92,6 +92,39 @@ Release 0.1 had 689 and 924 ms in the one run that passed the history check.
 The first run's 429s came from [too few runnable polls](admission.md#steps-and-wrong-guesses). The second commit fixes that, but also has other changes to the cache and the format, and the
 effects were not separated. In its first run most 429s were for query memory, some before any fault. The owner read 0.9 GB from its disk, each namespace got only one or two replicas at a time, and a
 returning owner preloaded for 1 s and then read storage, where queries of 16 to 200 KB took 1 to 4 s. The guess is that merges and the replicas' loads saturate the one store's link. No answer was wrong.
+
+## A returning owner
+
+The same five machines, now with `/metrics` sampled each second and the threads' CPU time every 2 s.
+
+**The guess about the store's link was wrong.** The returned owner read under 50 MB/s, and was out of CPU: it did not answer `/metrics` within 1 s, while the others used 1 to 2 cores.
+The machines' network emulation takes over one of the four cores at this rate, and the owner's merges, writes and forwarding take nearly all the rest.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A restarted owner found its segments on disk, and so counted as loaded. | A preload of 356 ms, 30 MB in memory, and queries of up to 9.5 s | A preload copies them to free memory: 937 ms and 340 MB. |
+| An owner's slow queries raise the namespace's load, which keeps the owner in the list. | It executed over 1,000 queries a second beside replicas with spare cores. | A busy or new owner takes queries only after 0.5 s of backlog on the replicas. Its own backlog delays their expiry by 2 s. |
+| Replaced segments stay in the protected part of the memory cache for 10 s. | The code, and full caches | They leave memory after 1 s. |
+| A standing queue is kept shorter than the 50 ms that counted as a backlog. | The smaller namespace's first replica started after 7 to 9 s. | Refusals count as a backlog. Candidates get 250 ms instead of 100 to report their load. |
+| A resumed node rejoins during its backlog of reads. | The 429s began at the join. | It waits until that backlog is empty. |
+
+Queries through live nodes, about 81,000 for each fault (58,000 for the first row's pause):
+
+| Version | Kill: failed; slowest ms | Pause: failed; slowest ms | Writes resumed after | Writes that succeeded before; after the faults |
+|---|---|---|---|---|
+| Before, on fresh machines | 137 | 314 | 4.1 and 9.3 s | 97.5%; 82.7% |
+| The first three changes and the 250 ms, without LTO | 0; 1,686 | 2,224 | 3.8 and 4.8 s | 100%; 100% |
+| All | 0; 771 | 0; 570 | 3.9 s | 100%; 100% |
+| | 0; 467 | 0; 1,400 | 3.9 s | 95.7%; 100% |
+| | 0; 503 | 0; 4,085 | 4.2 s | 92.7%; 100% |
+
+The gains were not separated further, and the versions did not alternate. The last three runs had no violation and no 429 for query memory.
+The second row's build took about a third more CPU time. Its previous run, which got no fault and still had 429s, was aborted before it restored the corpus. That is the presumed cause of the
+second row's 76 violations against the oracle, which began with its first queries; its recorded history had none.
+
+**What still fails.** Three of the six faults exceeded 750 ms, and one exceeded 1.5 s. Why a pause took 4.1 s is unknown. The step from no load to 2,200 queries a second fails 1,500 to 3,200 queries
+in its first 8 s, before any fault, until the replicas have loaded. One run also failed 11 queries 12 s after the resume, outside the counted period.
+A slot that moves back discards the interim owner's running merges, so leaving a hot slot with its new owner is the next thing to try.
 
 ## Connections
 
