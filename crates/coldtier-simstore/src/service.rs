@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::s3::{S3Error, S3Request, S3Response, execute_request};
 use crate::simulation::{
-    Accounting, Admission, Connection, Direction, ResponseBody, Simulation, build_paced_body,
+    Accounting, Connection, Direction, RequestPlan, ResponseBody, Simulation, build_paced_body,
     wait_until,
 };
 use crate::store::{ContentReader, Store};
@@ -70,7 +70,7 @@ impl Service {
             &trace.entry.key,
             access_key_id,
         );
-        let Admission { latency, fault, .. } = admission;
+        let RequestPlan { latency, fault, .. } = admission;
         trace.entry.request_bytes = request.body.len() as u64;
         trace.entry.fault = fault;
         trace.partition.clone_from(&admission.partition);
@@ -114,7 +114,7 @@ impl Service {
     async fn apply_request(
         &self,
         request: S3Request,
-        admission: &Admission,
+        admission: &RequestPlan,
     ) -> io::Result<S3Response> {
         if admission.is_throttled {
             let message = format!("partition {:?} is over its request limit", admission.partition);

@@ -10,7 +10,7 @@ use crate::head::{Contents, HeadSegment};
 /// Each segment of the tail costs a query a few microseconds.
 const TAIL_SEGMENT_COUNT_MAX: usize = 4;
 
-/// The fewest objects of similar size that are worth a merge.
+/// The fewest objects of similar size that are merged.
 const TIER_SEGMENT_COUNT_MIN: usize = 4;
 
 /// The factor by which a merge must exceed its largest input, which bounds the rewrites of a row

@@ -23,7 +23,7 @@ use throttle::Throttle;
 pub(crate) use timing::wait_until;
 
 /// The decisions about one request.
-pub(crate) struct Admission {
+pub(crate) struct RequestPlan {
     pub(crate) latency: Duration,
     pub(crate) partition: String,
     pub(crate) is_throttled: bool,
@@ -56,7 +56,7 @@ impl Simulation {
         bucket: &str,
         key: &str,
         access_key_id: Option<&str>,
-    ) -> Admission {
+    ) -> RequestPlan {
         let profile = self.settings.profile;
         let partition = self.settings.get_partition(key);
         let fault = self
@@ -81,7 +81,7 @@ impl Simulation {
             Some(entry.or_insert_with(|| SharedLink::new(bandwidth.get())).clone())
         });
         let links = links.collect();
-        Admission { latency, partition: partition.into_owned(), is_throttled, fault, links }
+        RequestPlan { latency, partition: partition.into_owned(), is_throttled, fault, links }
     }
 }
 

@@ -138,7 +138,7 @@ impl ClusteredColumn<'_> {
         let row_indexes = &self.source.column.row_indexes;
         let ordinals: Option<Vec<_>> = ordinals
             .map(|ordinals| row_indexes.iter().map(|&index| ordinals[index as usize]).collect());
-        let attributes = match self.layout.is_worth_copying() {
+        let attributes = match self.layout.needs_ordered_copies() {
             true => bucket_attributes(schema, self.source.rows, row_indexes)?,
             false => OrderingAttributes::default(),
         };

@@ -137,7 +137,7 @@ impl VectorLayout {
     }
 
     /// Reports whether the column may have ordered copies.
-    pub(crate) fn is_worth_copying(&self) -> bool {
+    pub(crate) fn needs_ordered_copies(&self) -> bool {
         let code_length = self.vector_type.dimension_count.div_ceil(8) as usize;
         self.version >= FormatVersion::V2
             && self.cluster_sizes.len() > 1
