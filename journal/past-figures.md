@@ -619,3 +619,11 @@ Six machines read from three shards with a plain HTTP client, without any coldti
 | Its maximum, ms | 219 | 140 | 433 | 771 | 1,610 | 5,308 |
 
 The network drops packets under load, and single connections then stall for seconds. At production density, the first queries alone need about 0.7 GB, mostly in the first seconds.
+
+## Notes on measuring 0.2.0
+
+- Nine prose vector queries gave a recall of 0.911 at 1M rows and 0.944 at 250,000. With 100 and 50 queries it was 0.953 and 0.972, so the manual takes recall by class from the larger, untimed runs.
+- The timed cold runs use the 26 classes that 0.1.0 also has. `suffix-glob`, `line-range` and `excluding` together had a p50 of 337 to 341 ms and a maximum of 355 to 403 ms at 50,000 rows.
+- One-node runs on a store that three nodes had loaded failed while warming, with both releases: the node relayed a store's 404, presumably from a dead member's reused port. They were repeated on fresh stores.
+- With a memory cache of 64 MiB, the warm p99 was 5.3 to 5.6 ms, against 6.2 to 7.1 for 0.1.0. The disk cache was on tmpfs, so this says nothing about a device.
+- The ingest runs of 0.2.0 had the `overload` workload on other cores, which 0.1.0 lacks.
