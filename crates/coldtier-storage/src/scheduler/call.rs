@@ -80,6 +80,8 @@ impl<'a> Call<'a> {
                     .bulk_controller
                     .lock()
                     .record_foreground_read(tenant, self.created_at);
+                let byte_count = policy::estimate_bytes(&self.operation);
+                let _pending_bytes = self.scheduler.pending_bytes.try_acquire(byte_count);
                 tokio::select! {
                     biased;
                     outcome = self.send_with_retries() => outcome,

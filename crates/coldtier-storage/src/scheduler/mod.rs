@@ -23,6 +23,7 @@ use self::budget::AttemptBudgets;
 use self::bulk_window::BulkController;
 use self::call::Call;
 use self::fair_queue::Caller;
+use self::gate::Gate;
 pub(crate) use self::gate::Permit;
 use self::latency::LatencyBaseline;
 use self::limiter::RequestLimiter;
@@ -56,6 +57,8 @@ pub(crate) struct Scheduler {
     pub(crate) runtime: Runtime,
     buckets: Vec<Arc<BucketClient>>,
     bulk_controller: Mutex<BulkController>,
+    /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
+    pending_bytes: Gate,
     metrics: Mutex<StorageMetrics>,
 }
 
@@ -81,6 +84,7 @@ impl Scheduler {
         Self {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
             bulk_controller: BulkController::new(backend.count_buckets()).into(),
+            pending_bytes: Gate::new(u64::MAX),
             metrics: Mutex::default(),
             backend,
             runtime,
@@ -121,6 +125,11 @@ impl Scheduler {
                 return;
             }
         }
+    }
+
+    /// Returns the bytes of the foreground reads that are queued or in flight, in all buckets.
+    pub(crate) fn count_pending_bytes(&self) -> u64 {
+        self.pending_bytes.get_usage().used
     }
 
     /// Returns whether many tenants wait for reads, as after a cache loss.

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use coldtier_storage::keys::MAP_KEY;
-use coldtier_storage::{RequestClass, RequestContext, StorageError};
+use coldtier_storage::backend::{Operation, Request};
+use coldtier_storage::keys::{MAP_KEY, list_stored_keys};
+use coldtier_storage::{
+    BackendError, CachedObject, LoadPolicy, RequestClass, RequestContext, StorageError,
+    UploadSource,
+};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
-use crate::model_store::{LATENCY, ModelStore};
-use crate::support::Client;
+use crate::model_store::{Behavior, LATENCY, ModelStore};
+use crate::support::{Client, Fixture, KEY, MIB};
 
 const OVERLOAD_SECONDS: u32 = 60;
 const ROUND_REQUEST_COUNTS: [usize; 3] = [1, 3, 6];
@@ -82,4 +86,55 @@ async fn limit_serves_answered_queries_and_every_lease() {
         assert!(lease_ages.iter().all(|age| age.as_secs() < 2), "{lease_ages:?}");
         assert_eq!(last_result, (Ok(()), 3 * LATENCY));
     }
+}
+
+/// Stores and opens `copy_count` striped copies of the fixture's object, in a cache that fits all.
+async fn open_striped_copies(fixture: &Fixture, copy_count: u64) -> Vec<CachedObject> {
+    let cache = fixture.client.create_cache(16_384 * MIB, None);
+    let (source_key, length) = (format!("{KEY}.s{MIB}"), fixture.contents.len() as u64);
+    let context = fixture.client.create_context(RequestClass::Foreground);
+    let source = UploadSource::Bytes(fixture.contents.clone());
+    cache.upload(&source_key, source, &context).await.unwrap();
+    let open_copy = |index| {
+        let copy_key = format!("{index:02x}00/copy/object.s{MIB}");
+        let [source_keys, keys] = [&source_key, &copy_key].map(|key| list_stored_keys(key, length));
+        for (source_key, key) in source_keys.into_iter().zip(keys) {
+            let operation = Operation::Copy { source_key };
+            let request = Request { key, operation, class: RequestClass::Bulk, sink: None };
+            fixture.store.memory.apply_request(request).unwrap();
+        }
+        cache.open(&copy_key, length)
+    };
+    (0..copy_count).map(open_copy).collect()
+}
+
+/// Each of 120 objects has three queries during 6 s of throttling. Reading all of them whole would
+/// occupy the link for 27 s.
+#[tokio::test(start_paused = true)]
+async fn reused_objects_leave_no_backlog_of_bytes_after_throttling() {
+    let fixture = Fixture::new(64 * MIB).await;
+    let objects = open_striped_copies(&fixture, 120).await;
+    fixture.store.limit_bandwidth(300);
+    let (start, mut request_count) = (Instant::now(), 0);
+    fixture.store.set_script(move |_| {
+        request_count += 1;
+        match start.elapsed().as_secs() < 6 && request_count % 5 == 0 {
+            true => Behavior::Fail(BackendError::Throttled),
+            false => Behavior::NORMAL,
+        }
+    });
+    let send_query = async |index: u64| {
+        sleep(Duration::from_millis(index / 3 * 50 + index % 3 * 200)).await;
+        let object = &objects[index as usize / 3];
+        object.record_use(&[0..64 * MIB], LoadPolicy::Speculative);
+        let context = RequestContext {
+            tenant: index / 3,
+            ..fixture.client.create_context(RequestClass::Foreground)
+        };
+        let starts = (0..7).map(|member_index| member_index * 9 * MIB + index % 3 * 100_000);
+        let rows = Vec::from_iter(starts.map(|start| start..start + 2000));
+        object.fetch_ranges(&rows, &context).await
+    };
+    try_join_all((0..360).map(send_query)).await.unwrap();
+    assert!(start.elapsed().as_secs() < 8, "the last query ended at {:?}", start.elapsed());
 }

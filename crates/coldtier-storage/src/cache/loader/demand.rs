@@ -72,10 +72,10 @@ impl Demand {
         self.count_uses(now) / sum_lengths(&self.ranges).max(1) as f64
     }
 
-    /// Returns whether the reuse so far justifies a load. Under throttling any does, since a load
-    /// takes no more requests than two cold queries.
-    pub(super) fn is_load_amortized(&self, is_throttled: bool, now: Instant) -> bool {
-        let byte_count = if is_throttled { 1 } else { sum_lengths(&self.ranges) };
-        self.count_uses(now) - 1.0 >= REUSE_COUNT_MAX.min(byte_count as f64 / BYTES_PER_REUSE)
+    /// Returns whether the reuse so far justifies a load. `byte_cost` is relative to the usual cost.
+    /// A single use justifies none, even at a cost of zero.
+    pub(super) fn is_load_amortized(&self, byte_cost: f64, now: Instant) -> bool {
+        let cost = (sum_lengths(&self.ranges) as f64 * byte_cost).max(1.0);
+        self.count_uses(now) - 1.0 >= REUSE_COUNT_MAX.min(cost / BYTES_PER_REUSE)
     }
 }

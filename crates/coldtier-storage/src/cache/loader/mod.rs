@@ -37,6 +37,10 @@ const QUEUE_LENGTH_MAX: usize = 1024;
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// A cancelled chunk wastes its bytes and its connection, so one halving of a window cancels none.
 const UTILIZATION_MAX: f64 = 2.0;
+/// Under throttling a load takes no more requests than two cold queries, but those read it outside
+/// the bulk window. So the cost of its bytes is proportional to the pending foreground bytes, and
+/// is the usual cost at this many.
+const NOMINAL_PENDING_BYTES: f64 = (128 << 20) as f64;
 /// Covers every retry of one chunk.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -142,9 +146,13 @@ impl CachedObject {
     fn is_load_allowed(&self, policy: LoadPolicy, now: Instant) -> bool {
         let scheduler = self.tiers.storage.get_scheduler();
         let is_throttled = self.is_throttled();
+        let byte_cost = match is_throttled {
+            true => scheduler.count_pending_bytes() as f64 / NOMINAL_PENDING_BYTES,
+            false => 1.0,
+        };
         policy == LoadPolicy::Unconditional
             || (policy == LoadPolicy::Speculative && !is_throttled && !scheduler.is_busy())
-            || self.object.demand.lock().is_load_amortized(is_throttled, now)
+            || self.object.demand.lock().is_load_amortized(byte_cost, now)
     }
 
     fn queue_load(&self, policy: LoadPolicy) {
