@@ -126,6 +126,39 @@ The likely cause is that popular namespaces exhaust their partitions while other
 A refusal within 1 s and a burst without refusals conflict. The first 5 s of throttling queue more, so refusals there took up to 4.4 s. Later, up to 1.4% took over a second, and single ones up to 19 s.
 An answered query takes seconds.
 
+### On real machines
+
+On six nodes and six buckets with stripes, `ab141a9` gave first queries a p50 of 7.9 s over 60 s, and 17% of all queries failed, some at their deadline. The p50 was still 8.7 s
+in the 15 s after the throttling. **Cause:** at a segment's second use, its queries read whole units, so nearly all of it, in the foreground class. No window limits those bytes.
+They saturated the network, and admitted queries queued behind them.
+
+Now the cost of a load's bytes is proportional to the node's pending foreground bytes, and equals the unthrottled cost at 128 MiB. So a backlog admits only more popular segments.
+
+Each row is one run of the fleet: 30 s on `throttled` after a cache loss, then `brief`. The limit is 1,760 reads a second. `experiments/read-path/throttling.patch` has the variants, for `52197c4`.
+"64 GETs" is the least number of pending GETs at which a segment that is not resident is read in units.
+
+| Variant | First, later p50 ms | Failed | MB a query | Share of the limit served | 5 to 15 s afterwards: first p50, p99 ms |
+|---|---|--:|--:|--:|---|
+| `52197c4` | 4,874, 64 | 7% | 5.3 | 64% | 1,968, 15,174 |
+| **Usual cost at 128 MiB** | 1,886, 32 | 16% | 3.3 | 72% | 298, 1,069 |
+| **The same**, a second run | 1,618, 27 | 14% | 3.5 | 74% | 287, 416 |
+| Usual cost at 128 MiB, 64 GETs | 2,060, 117 | 20% | 3.0 | 72% | 303, 483 |
+| Usual cost at 512 MiB, 64 GETs | 2,059, 253 | 24% | 3.7 | 73% | 285, 436 |
+| 128 MiB, 64 GETs, residency without the bulk window, no refusal of a resident's reads | 1,814, 19 | 17% | 3.2 | 72% | 290, 475 |
+| Usual cost on a busy node, 64 GETs, no units above 256 MiB pending | 2,004, 420 | 23% | 2.7 | 73% | 291, 514 |
+| The same, above 64 MiB | 3,001, 2,223 | 42% | 2.2 | 73% | 296, 2,048 |
+
+**Wrong guess:** that a fixed bound on the pending bytes would do. It also denies units to the most popular segments, whose loads end most of the demand for requests.
+The threshold of 64 GETs refuses more, and fails 172 queries of `production-throttled` in the model, against none. The chosen variant has a p99 of 2,543 ms there, and 745 ms on `scaled-3-throttled`.
+Residency without the bulk window and the exemption from refusal are promising, but were measured neither alone nor with a single partition.
+
+What still **misses**:
+
+- The store serves 72 to 74% of its limit, against 80%, and that includes reads of queries that were then refused. Probably some of the 96 partitions, of 18 reads a second each, are idle while others refuse.
+- The p99 is not back at 350 ms after 5 s. One likely cause is that a burst of parallel queries still reads whole units at any backlog.
+- Within 30 s, twice as many queries are refused as before, when they were queued instead.
+- `cluster-300-throttled` in the model now has a p99 of 551 ms over 8 s, not 251. It has the same at a cost of zero, so an earlier change caused that, which is not identified.
+
 ## CPU
 
 A cold query of 1.5 MB in 14 GETs must copy its bytes from the kernel, hash them and copy them into blocks: about 0.5 ms at 10 GB/s each. At an estimated 50 us a request
