@@ -12,6 +12,7 @@ A plain HTTP client reads 1.5 MB in 17 GETs and three rounds, 40 times a second 
 | A | 265 to 277 | 281 to 423; median 313 |
 | B, after 45 minutes of use | 277 to 287 | 370 to 922; median 540 |
 | C | 269 to 280 | 298 to 513; median 319 |
+| C, after 35 minutes of use | | 314 to 610; median 367 |
 
 One idle pair of set B took about 97 ms for 1 MB, 100 to 130 ms for four parallel reads of 1 MB, and 140 to 260 ms for ten. A fifth of the last kind took
 over 330 ms on four of the six pairs. So a pair carries 80 to 170 MB/s, and a burst above about 3 MB loses a packet, which costs a 200 ms timeout.
@@ -31,6 +32,7 @@ p99 in ms after a cache loss. No query failed and no checked answer was wrong.
 | B | The same with [stripes](striping.md) of 1 MiB | 25 | 543, 474, 531 | 375, 371, 355 | |
 | C | `ab141a9`, three losses in a row | 60 | 735, 524, 565 | 429, 341, 367 | 1.4 |
 | C | The same with Zipf exponent 0 | 60 | 464 | 404 | 1.3 |
+| C | `437f0e3`, 30 minutes after the load | 60 | 480, 460, 470 | 327, 315, 304 | 1.4 |
 
 On version 1, the read path alone gains a factor of 1.5 to 2, and lowers a query's node CPU from 28 to 31 ms to 11 to 12, and its requests from 12 to 8. The aim of 700 ms
 there is missed, on a network whose floor for a third of those bytes was 540 ms. With stripes, set B reached its floor. Set C did not.
@@ -48,9 +50,9 @@ Two early measurements of the floor were discarded, because idle nodes may still
 ## What is left
 
 - **Bytes of large namespaces.** 13% of the first queries go to 140,000 rows or more, and their second round can still exceed 3 MB.
-- **The first loss was the slowest,** at every size, and the last run, with twice as many cold queries, the fastest. The cause was not isolated. It is not compaction:
+- **The first loss was the slowest,** at every size, and the runs long after the load the fastest. The cause was not isolated. It is not compaction:
   the nodes wrote 1, 11 and 19 GB in the three losses. Those writes are probably the merges that small namespaces get 120 s after their last write, here the load's copy.
   They raised node CPU to 43 ms a query, so a run should start five minutes after the load.
 - Set C shared its tunnel configuration with seven machines on which partitions were switched every few seconds. Any effect of that is unknown.
 - **`throttled` nearly collapsed** at `ab141a9`: first queries had a p50 of 7.9 s, and of 8.7 s in the 15 s after the throttling ended. Reads of 16 MiB
-  save requests, but asked this network for 2 GB/s. One machine, which has no such limit, did not show it.
+  save requests, but asked this network for 2 GB/s. One machine, which has no such limit, did not show it. [A fix](read-path.md) ended the backlog.

@@ -325,3 +325,6 @@ capture confirms that. `docs/guarantees.md` excludes this case, since no node ca
 so a fault schedule must leave the client's links alone.
 
 A rolling upgrade from `2fae0cf` to this commit, on one machine with random faults, had no violation in 55,129 operations.
+
+Commit `437f0e3`, with the later failover and overload changes, had no violation in 1,106,405 operations under 106 faults, and its writes recovered fully.
+That schedule left the client's links alone and replaced no machine. The change of schedule has not had an independent review.
