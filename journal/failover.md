@@ -137,3 +137,9 @@ simulated store, which has no bound, did run out. That run also showed that an e
 ## Still open
 
 A namespace with a few hundred queries a second and no loaded replica starts cold on its successor. At 60 MB/s, such a start took 1.7 to 2.1 s at the beginning of these runs.
+
+## Another server at a dead member's address
+
+After a restart in a benchmark, a node answered a client with the store's 404. The store had probably taken the port of a dead member, and a forwarder
+relayed whatever came back. A forwarder now requires the response to echo the request id, and otherwise treats the outcome as unknown. A new response
+header would be stricter, since some proxies also echo that id, but nodes of 0.1.0 would not send it during an upgrade.
