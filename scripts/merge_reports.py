@@ -76,7 +76,7 @@ def merge_values(key: str, shards: list[Any]) -> Any:
     """Merge the shards' values of the field `key`. Of a scalar, keep the first that is not null."""
     shards = [shard for shard in shards if shard is not None] or [None]
     match key, shards[0]:
-        case "errors", _:
+        case "errors" | "live_node_errors", _:
             return sum((Counter(dict(shard)) for shard in shards), Counter()).most_common(10)
         case "slowest", _:
             queries = sorted(chain(*shards), key=lambda query: -query["latency_ms"])

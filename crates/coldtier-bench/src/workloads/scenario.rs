@@ -20,7 +20,7 @@ use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Headline, Measurement, Run};
 use crate::history::History;
 use crate::local_cluster::{Disk, LocalCluster};
-use crate::summary::QuerySummary;
+use crate::summary::{QuerySummary, WriteSummary, count_errors};
 use crate::table;
 use crate::traffic::{Traffic, TrafficArgs};
 
@@ -93,8 +93,10 @@ struct PhaseReport {
     #[serde(flatten)]
     setup: PhaseSetup,
     unready_node_count: usize,
-    /// The queries sent to nodes that were ready throughout the phase.
+    /// The requests sent to nodes that were ready throughout the phase.
     live_node_queries: QuerySummary,
+    live_node_writes: WriteSummary,
+    live_node_errors: Vec<(String, usize)>,
     #[serde(flatten)]
     window: WindowReport,
 }
@@ -272,11 +274,15 @@ fn report_phase(traffic: &Traffic, history: &History, record: &PhaseRecord) -> P
     let PhaseRecord { phase, series, cache_loss, unready_nodes, setup } = record;
     let mut live_node_queries = history.get_queries(&series.window);
     live_node_queries.retain(|query| !unready_nodes.contains(&query.node_index));
+    let mut live_node_writes = history.get_writes(&series.window);
+    live_node_writes.retain(|write| !unready_nodes.contains(&write.node_index));
     PhaseReport {
         phase: phase.clone(),
         setup: setup.clone(),
         unready_node_count: unready_nodes.len(),
         live_node_queries: QuerySummary::new(&live_node_queries),
+        live_node_writes: WriteSummary::new(&live_node_writes),
+        live_node_errors: count_errors(live_node_queries, live_node_writes),
         window: WindowReport::new(traffic, history, series, *cache_loss),
     }
 }

@@ -12,24 +12,31 @@ use crate::{Operation, Profile, Settings};
 
 const READS_PER_SECOND: f64 = 5500.0;
 const WRITES_PER_SECOND: f64 = 3500.0;
+/// The partitions of `throttled`, in all shards together.
+const THROTTLED_PARTITION_COUNT: u32 = 16;
 const WINDOW: Duration = Duration::from_secs(1);
 
 impl Settings {
-    /// Returns the first two characters of `key` below the root. `throttled` uses one character,
-    /// which gives keys that start with a hexadecimal hash 16 partitions. With `partition_count`,
-    /// returns an index.
+    /// Returns the first two characters of `key` below the root. With `throttled`, returns one
+    /// character, and with `partition_count` an index.
     pub(super) fn get_partition<'a>(&self, key: &'a str) -> Cow<'a, str> {
         let key = key.strip_prefix(&self.partition_root).unwrap_or(key);
         let get_prefix =
             |length| &key[..key.char_indices().nth(length).map_or(key.len(), |(offset, _)| offset)];
-        match self.partition_count {
-            Some(count) => {
-                let index = u32::from_str_radix(get_prefix(2), 16).unwrap_or(0) % count;
-                index.to_string().into()
+        let hash_byte = u32::from_str_radix(get_prefix(2), 16).ok();
+        match (self.partition_count, self.profile, hash_byte) {
+            (Some(count), ..) => (hash_byte.unwrap_or(0) % count).to_string().into(),
+            (None, Profile::Throttled, Some(hash_byte)) => {
+                format!("{:x}", hash_byte * self.count_throttled_partitions() / 256).into()
             }
-            None if self.profile == Profile::Throttled => get_prefix(1).into(),
-            None => get_prefix(2).into(),
+            (None, Profile::Throttled, None) => get_prefix(1).into(),
+            (None, ..) => get_prefix(2).into(),
         }
+    }
+
+    /// Returns this shard's partitions. They cannot span shards, so the count is rounded up.
+    fn count_throttled_partitions(&self) -> u32 {
+        THROTTLED_PARTITION_COUNT.div_ceil(self.shard_count.get())
     }
 
     fn get_limit(&self, partition: &str, operation: Operation) -> usize {
@@ -43,6 +50,10 @@ impl Settings {
             && partition.starts_with(|character: char| character.is_ascii_hexdigit())
         {
             limit /= f64::from(self.shard_count.get());
+            if self.partition_count.is_none() {
+                limit *= f64::from(THROTTLED_PARTITION_COUNT)
+                    / f64::from(self.count_throttled_partitions());
+            }
         }
         (limit.round() as usize).max(1)
     }
@@ -106,6 +117,19 @@ mod tests {
         for partition_count in [1, 3] {
             settings.partition_count = partition_count.try_into().ok();
             assert_eq!(count_admissions(&settings, Operation::Get) as u32, partition_count * 2750);
+        }
+    }
+
+    #[test]
+    fn shards_divide_the_throttled_partitions_without_raising_a_limit() {
+        let mut settings = Settings { profile: Profile::Throttled, ..Settings::default() };
+        settings.partition_root = "root/".to_owned();
+        for (shard_count, partition_limit) in
+            [(1, 5500), (4, 5500), (5, 4400), (16, 5500), (80, 1100)]
+        {
+            settings.shard_count = shard_count.try_into().unwrap();
+            assert_eq!(settings.get_limit("0", Operation::Get), partition_limit);
+            assert_eq!(count_admissions(&settings, Operation::Get) as u32 * shard_count, 88_000);
         }
     }
 

@@ -25,8 +25,8 @@ use tower::{BoxError, ServiceExt, service_fn};
 
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Below the 350 s after which an AWS NAT gateway forgets a silent connection.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Below the time after which a NAT gateway (350 s on AWS) or a tunnel (30 s) forgets a silent peer.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
 pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
