@@ -17,7 +17,7 @@ use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 
 pub(crate) use self::compactor::Compactor;
-use self::policy::WriteKind;
+use self::policy::{WriteKind, count_live_bytes};
 use crate::commit::{CommitError, CommitResult, CommitScope};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment, ObjectName};
@@ -132,9 +132,9 @@ impl Compaction {
         let (engine, namespace) = (&self.engine.clone(), &self.namespace.clone());
         let compactor = &engine.compactor;
         let merge = {
-            let (_permit, pool) = compactor.admit_merge(self.count_live_bytes()).await;
+            let (_permit, pool) = compactor.admit_merge(count_live_bytes(&self.inputs)).await;
             self.extend_inputs();
-            let live_bytes = self.count_live_bytes();
+            let live_bytes = count_live_bytes(&self.inputs);
             let deadline =
                 engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
             engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
@@ -150,10 +150,6 @@ impl Compaction {
             engine.discard_segments(&namespace.name, std::slice::from_ref(&output));
         }
         result.map(|_| self.evict_loaded_segments(&output))
-    }
-
-    fn count_live_bytes(&self) -> u64 {
-        self.inputs.iter().map(HeadSegment::estimate_live_bytes).sum()
     }
 
     /// Adds the objects that a bulk load has written while this merge waited for its permit, which
@@ -173,7 +169,7 @@ impl Compaction {
             policy::select_active_inputs(contents, &other_ids, write_kind, &self.engine.config);
         let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
         if input_ids.is_superset(&own_ids)
-            && compactor::fits_permit(self.count_live_bytes(), policy::count_live_bytes(&inputs))
+            && compactor::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
         {
             compacting_ids.extend(input_ids);
             self.inputs = inputs.into_iter().cloned().collect();

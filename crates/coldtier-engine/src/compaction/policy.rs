@@ -1,5 +1,6 @@
 //! Chooses the segments to merge. Every function is pure, and an empty result means no merge.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 
 use coldtier_index::model::Schema;
@@ -229,6 +230,6 @@ fn count_stored_bytes(segments: &[&HeadSegment]) -> u64 {
     segments.iter().map(|segment| segment.get_stored_bytes()).sum()
 }
 
-pub(crate) fn count_live_bytes(segments: &[&HeadSegment]) -> u64 {
-    segments.iter().map(|segment| segment.estimate_live_bytes()).sum()
+pub(crate) fn count_live_bytes(segments: &[impl Borrow<HeadSegment>]) -> u64 {
+    segments.iter().map(|segment| segment.borrow().estimate_live_bytes()).sum()
 }
