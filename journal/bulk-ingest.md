@@ -152,7 +152,6 @@ One run of `scripts/measure_writes.py one` at 66157e4, under `perf record` and s
 So no single kernel can return the 28%. The code shows the following costs, none of which was timed alone:
 
 - The choice of a replica's cluster evaluates up to 512 losses a row in a scalar loop, and `bucket_attributes` reads every staged row on one thread.
-  `experiments/bulk-ingest/replica-loss-and-buckets.patch` vectorizes the first and parallelizes the second. It should leave the output unchanged, but neither that nor its gain was measured, so it is not applied.
 - Each pass of `visit_clusters` reads, normalizes and quantizes every vector twice: 6 more loads above 87,000 rows, and 2 below. Centroids updated from the moved points would save most of two.
 - Ordered copies are assembled on one thread, one after another.
 - Calibration ranks all clusters for each sample query twice, with and without replicas.

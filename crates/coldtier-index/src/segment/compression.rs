@@ -20,6 +20,8 @@ struct Symbol {
 pub(crate) struct SymbolTable(Vec<Symbol>);
 
 impl SymbolTable {
+    pub(super) const EMPTY: Self = Self(Vec::new());
+
     pub(super) fn from_compressor(compressor: &Compressor) -> Self {
         let symbols = compressor.symbol_table().iter().zip(compressor.symbol_lengths());
         let symbols = symbols.take(compressor.n_symbols());

@@ -6,128 +6,29 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use fsst::Compressor;
 use half::f16;
 
 use super::compression::SymbolTable;
-use super::encoding::{
-    Decoder, create_corruption_error, decode_zigzag, encode_zigzag, write_slice, write_varint,
-};
+use super::encoding::{Decoder, create_corruption_error, decode_zigzag};
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
 use crate::vector::prefetch_bytes;
 
-mod tag {
-    pub(super) const NULL: u8 = 0;
-    pub(super) const BOOL: u8 = 1;
-    pub(super) const INT: u8 = 2;
-    pub(super) const UINT: u8 = 3;
-    pub(super) const FLOAT: u8 = 4;
-    pub(super) const STRING: u8 = 5;
-    pub(super) const COMPRESSED_STRING: u8 = 6;
-    pub(super) const UUID: u8 = 7;
-    pub(super) const DATETIME: u8 = 8;
-    pub(super) const BYTES: u8 = 9;
-    pub(super) const ARRAY: u8 = 10;
-    pub(super) const F32_VECTOR: u8 = 11;
-    pub(super) const F16_VECTOR: u8 = 12;
-    pub(super) const I8_VECTOR: u8 = 13;
-}
-
-/// Encodes rows, reusing one buffer.
-#[derive(Default)]
-pub(super) struct RowEncoder<'a> {
-    compressor: Option<&'a Compressor>,
-    value_buffer: Vec<u8>,
-}
-
-impl<'a> RowEncoder<'a> {
-    pub(super) fn new(compressor: Option<&'a Compressor>) -> Self {
-        Self { compressor, value_buffer: Vec::new() }
-    }
-
-    pub(super) fn write_row<'v>(
-        &mut self,
-        output: &mut Vec<u8>,
-        id: &Id,
-        attributes: impl Iterator<Item = &'v (AttributeId, Value)> + Clone,
-    ) {
-        self.write_delimited_value(output, &id.clone().into());
-        let is_vector = |(_, value): &&(AttributeId, Value)| matches!(value, Value::Vector(_));
-        let vectors = attributes.clone().filter(is_vector);
-        for (attribute_id, value) in vectors.chain(attributes.filter(|entry| !is_vector(entry))) {
-            write_varint(output, attribute_id.0.into());
-            self.write_delimited_value(output, value);
-        }
-    }
-
-    fn write_delimited_value(&mut self, output: &mut Vec<u8>, value: &Value) {
-        self.value_buffer.clear();
-        write_value(&mut self.value_buffer, value, self.compressor);
-        write_slice(output, &self.value_buffer);
-    }
-}
-
-fn write_value(output: &mut Vec<u8>, value: &Value, compressor: Option<&Compressor>) {
-    match value {
-        Value::Null => output.push(tag::NULL),
-        Value::Bool(value) => write_integer(output, tag::BOOL, u64::from(*value)),
-        Value::Int(value) => write_integer(output, tag::INT, encode_zigzag(*value)),
-        Value::Uint(value) => write_integer(output, tag::UINT, *value),
-        Value::Datetime(value) => write_integer(output, tag::DATETIME, encode_zigzag(*value)),
-        Value::Float(value) => write_bytes(output, tag::FLOAT, &value.to_le_bytes()),
-        Value::Uuid(value) => write_bytes(output, tag::UUID, &value.to_le_bytes()),
-        Value::Bytes(value) => write_bytes(output, tag::BYTES, value),
-        Value::String(value) => write_string(output, value, compressor),
-        Value::Array(elements) => {
-            output.push(tag::ARRAY);
-            let mut encoder = RowEncoder::new(compressor);
-            elements.iter().for_each(|element| encoder.write_delimited_value(output, element));
-        }
-        Value::Vector(Vector::F32(vector)) => {
-            write_vector(output, tag::F32_VECTOR, vector, f32::to_le_bytes);
-        }
-        Value::Vector(Vector::F16(vector)) => {
-            write_vector(output, tag::F16_VECTOR, vector, f16::to_le_bytes);
-        }
-        Value::Vector(Vector::I8(vector)) => {
-            write_vector(output, tag::I8_VECTOR, vector, i8::to_le_bytes);
-        }
-    }
-}
-
-fn write_integer(output: &mut Vec<u8>, tag: u8, value: u64) {
-    output.push(tag);
-    write_varint(output, value);
-}
-
-fn write_bytes(output: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
-    output.push(tag);
-    output.extend_from_slice(bytes);
-}
-
-fn write_string(output: &mut Vec<u8>, text: &str, compressor: Option<&Compressor>) {
-    match compressor.map(|compressor| compressor.compress(text.as_bytes())) {
-        Some(codes) if codes.len() + 1 < text.len() => {
-            write_integer(output, tag::COMPRESSED_STRING, text.len() as u64);
-            output.extend_from_slice(&codes);
-        }
-        _ => write_bytes(output, tag::STRING, text.as_bytes()),
-    }
-}
-
-fn write_vector<T: Copy, const N: usize>(
-    output: &mut Vec<u8>,
-    tag: u8,
-    elements: &[T],
-    encode: impl Fn(T) -> [u8; N],
-) {
-    output.push(tag);
-    let start = output.len();
-    output.resize(start + N * elements.len(), 0);
-    for (bytes, &element) in output[start..].as_chunks_mut().0.iter_mut().zip(elements) {
-        *bytes = encode(element);
-    }
+pub(super) mod tag {
+    pub(crate) const NULL: u8 = 0;
+    pub(crate) const BOOL: u8 = 1;
+    pub(crate) const INT: u8 = 2;
+    pub(crate) const UINT: u8 = 3;
+    pub(crate) const FLOAT: u8 = 4;
+    pub(crate) const STRING: u8 = 5;
+    pub(crate) const COMPRESSED_STRING: u8 = 6;
+    pub(crate) const UUID: u8 = 7;
+    pub(crate) const DATETIME: u8 = 8;
+    pub(crate) const BYTES: u8 = 9;
+    pub(crate) const ARRAY: u8 = 10;
+    pub(crate) const F32_VECTOR: u8 = 11;
+    pub(crate) const F16_VECTOR: u8 = 12;
+    pub(crate) const I8_VECTOR: u8 = 13;
 }
 
 fn read_vector<T, const N: usize>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -> Vec<T> {
@@ -158,6 +59,10 @@ pub struct Row<'a> {
 }
 
 impl Row<'_> {
+    pub(super) fn from_uncompressed(bytes: Bytes) -> Self {
+        Self { bytes, symbols: const { &SymbolTable::EMPTY } }
+    }
+
     /// Starts loading the id and the end of the row, where the attributes other than vectors are.
     pub(crate) fn prefetch_attributes(&self) {
         const PREFETCHED_BYTES_MAX: usize = 384;
@@ -295,7 +200,9 @@ fn parse_string(value: &[u8]) -> Result<Option<StoredString<'_>>> {
     })
 }
 
-fn read_attribute<'a>(decoder: &mut Decoder<'a>) -> Result<Option<(AttributeId, &'a [u8])>> {
+pub(super) fn read_attribute<'a>(
+    decoder: &mut Decoder<'a>,
+) -> Result<Option<(AttributeId, &'a [u8])>> {
     if decoder.remaining.is_empty() {
         return Ok(None);
     }

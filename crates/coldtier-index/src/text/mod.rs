@@ -71,9 +71,22 @@ impl Tokenizer {
         text: &str,
         mut emit: impl FnMut(&str, &str, TokenRole),
     ) {
-        let mut buffer = String::new();
+        // One vectorized pass over the text costs less than a branch for each token.
+        let lowercase = (!self.case_sensitive).then(|| text.to_ascii_lowercase());
+        let is_ascii = text.is_ascii();
+        let has_filters = self.stopwords.is_some() || self.stemmer.is_some() || self.ascii_folding;
         self.split_text(text, |raw, role| {
-            self.normalize_token(raw, &mut buffer, &mut |token| emit(token, raw, role))
+            let token = match &lowercase {
+                None => raw,
+                Some(lowercase) if is_ascii || raw.is_ascii() => {
+                    &lowercase[locate_slice(text, raw)]
+                }
+                Some(_) => &raw.to_lowercase(),
+            };
+            let token = if has_filters { &self.apply_filters(token) } else { token };
+            if (1..=self.max_token_length).contains(&token.len()) {
+                emit(token, raw, role);
+            }
         });
     }
 
@@ -125,18 +138,16 @@ impl Tokenizer {
         }
     }
 
-    fn normalize_token(&self, raw: &str, buffer: &mut String, emit: &mut impl FnMut(&str)) {
-        let token = if self.case_sensitive { raw } else { convert_to_lowercase(raw, buffer) };
+    /// Returns the stemmed and folded `token`, or an empty string for a stop word.
+    fn apply_filters<'a>(&self, token: &'a str) -> Cow<'a, str> {
         if self.stopwords.is_some_and(|stopwords| stopwords.contains(token)) {
-            return;
+            return Cow::Borrowed("");
         }
-        let mut token = self.stemmer.as_ref().map_or(Cow::Borrowed(token), |s| s.stem(token));
+        let token = self.stemmer.as_ref().map_or(Cow::Borrowed(token), |s| s.stem(token));
         if self.ascii_folding && !token.is_ascii() {
-            token = Cow::Owned(language::fold_to_ascii(&token));
+            return Cow::Owned(language::fold_to_ascii(&token));
         }
-        if (1..=self.max_token_length).contains(&token.len()) {
-            emit(&token);
-        }
+        token
     }
 }
 
@@ -144,18 +155,4 @@ impl Tokenizer {
 pub(crate) fn locate_slice(text: &str, slice: &str) -> Range<usize> {
     let start = slice.as_ptr().addr() - text.as_ptr().addr();
     start..start + slice.len()
-}
-
-#[inline]
-fn convert_to_lowercase<'a>(token: &'a str, buffer: &'a mut String) -> &'a str {
-    if token.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase()) {
-        return token;
-    }
-    if token.is_ascii() {
-        token.clone_into(buffer);
-        buffer.make_ascii_lowercase();
-    } else {
-        *buffer = token.to_lowercase();
-    }
-    buffer
 }

@@ -86,8 +86,25 @@ pub(super) fn compute_sign_magnitude(residual: &[f32]) -> f32 {
 
 /// A noise-shaped code, which represents a residual by `magnitude * signs`.
 pub(super) struct ShapedCode {
-    pub(super) signs: Vec<f32>,
+    /// Each is 1 or -1.
+    pub(super) signs: Vec<i8>,
     pub(super) magnitude: f32,
+}
+
+impl ShapedCode {
+    /// Returns the code of `residual` without shaping: its own signs.
+    pub(super) fn from_signs(residual: &[f32]) -> Self {
+        let mut signs = vec![0; residual.len()];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (sign, &value) in signs.iter_mut().zip(residual) {
+                    *sign = if value > 0.0 { 1 } else { -1 };
+                }
+            },
+        );
+        Self { signs, magnitude: compute_sign_magnitude(residual) }
+    }
 }
 
 /// The quantization errors of a few noise-shaped codes. They give the standard error for any
@@ -148,12 +165,13 @@ impl BlockWriter {
         centroid: &[f32],
         penalty: f32,
     ) {
-        let (signs, magnitude) = match shaped {
-            Some(code) => (&code.signs[..], code.magnitude),
-            None => (residual, compute_sign_magnitude(residual)),
+        let ShapedCode { signs, magnitude } = match shaped {
+            Some(code) => code,
+            None => &ShapedCode::from_signs(residual),
         };
         let simd = Simd::detect();
-        let signed_sum = simd.sum_terms(signs, centroid, |s, x: f32| if s > 0.0 { x } else { -x });
+        let signed_sum =
+            simd.sum_terms(&centroid[..signs.len()], signs, |x, sign| x * f32::from(sign));
         let scale = 2.0 * magnitude;
         let offset = simd.compute_dot_product(residual, residual) + scale * signed_sum + penalty;
 
@@ -161,9 +179,9 @@ impl BlockWriter {
         let block_start = self.row_count / BLOCK_ROW_COUNT * block_length;
         let row_index = self.row_count % BLOCK_ROW_COUNT;
         self.bytes.resize(block_start + block_length, 0);
-        let pack_signs =
-            |values: &[f32; 8]| (0..8).map(|bit| u8::from(values[bit] > 0.0) << bit).sum();
-        let code = signs.as_chunks().0.iter().map(pack_signs);
+        let pack_signs = |&signs: &[i8; 64]| (!simd.pack_sign_bits(signs)).to_le_bytes();
+        let words = Vec::from_iter(signs.as_chunks().0.iter().map(pack_signs));
+        let code = words.as_flattened().iter().copied();
         write_code(&mut self.bytes[block_start..], row_index, offset, scale, code);
         self.row_count += 1;
     }

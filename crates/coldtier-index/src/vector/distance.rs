@@ -10,7 +10,7 @@ const ACCURATE_SUM_MIN: f32 = 1e-28;
 pub(super) const ZERO_VECTOR_DISTANCE: f64 = 1.0;
 
 /// Returns the number of bytes of a stored vector.
-pub(super) fn get_stored_length(vector_type: VectorType) -> usize {
+pub(crate) fn get_stored_length(vector_type: VectorType) -> usize {
     let element_length = match vector_type.element_type {
         ElementType::F32 => 4,
         ElementType::F16 => 2,

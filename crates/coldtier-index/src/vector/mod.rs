@@ -24,7 +24,7 @@ mod tests;
 pub(crate) use build::{
     BucketedAttribute, IndexOutput, OrderingAttributes, VectorLayout, VectorSource,
 };
-pub(crate) use distance::ExactScorer;
+pub(crate) use distance::{ExactScorer, get_stored_length};
 pub(crate) use index::VectorIndex;
 pub(crate) use key_filter::{FilterSummary, KeyCondition, KeyFilter, find_bucket};
 pub(crate) use search::search_filtered_vectors;

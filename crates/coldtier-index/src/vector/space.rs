@@ -65,3 +65,23 @@ pub(super) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, a
         || vector.iter_mut().zip(addend).for_each(|(value, &x)| *value += factor * x.into()),
     );
 }
+
+/// Like [`add_scaled`] for each of `addends` in turn, in one pass over `vector`. All have the same
+/// length, a multiple of 64.
+pub(super) fn add_scaled_rows<T: Copy + Into<f32>>(vector: &mut [f32], addends: &[(f32, &[T])]) {
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || {
+            for (chunk_index, chunk) in vector.as_chunks_mut::<64>().0.iter_mut().enumerate() {
+                let mut sums = *chunk;
+                for &(factor, addend) in addends {
+                    let addend = addend.as_chunks::<64>().0[chunk_index];
+                    for lane in 0..64 {
+                        sums[lane] += factor * addend[lane].into();
+                    }
+                }
+                *chunk = sums;
+            }
+        },
+    );
+}

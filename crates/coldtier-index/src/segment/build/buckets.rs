@@ -3,6 +3,8 @@
 
 use std::cmp::Reverse;
 
+use rayon::prelude::*;
+
 use super::staging::StagedRows;
 use crate::model::{Attribute, AttributeId, Result, ScalarType, Schema, ValueType};
 use crate::segment::key::encode_key;
@@ -21,6 +23,9 @@ const CATEGORY_BUCKET_COUNT: usize = 32;
 
 /// Only this prefix of a key determines its bucket.
 const KEY_LENGTH_MAX: usize = 256;
+
+/// The number of rows of one parallel task.
+const TASK_ROW_COUNT: usize = 2048;
 
 /// The keys of one attribute in the sample.
 struct KeySample<'a> {
@@ -62,14 +67,25 @@ pub(super) fn bucket_attributes(
         key: other.map(|keys| keys.create_buckets(bucket_count)),
     };
     let mut selected = Vec::from_iter(attributes.category.iter_mut().chain(&mut attributes.key));
-    if !selected.is_empty() {
+    if selected.is_empty() {
+        return Ok(attributes);
+    }
+    let find_buckets = |row_indexes: &[u32]| {
+        let mut columns = vec![Vec::new(); selected.len()];
         rows.visit_rows(row_indexes, |row| {
-            for BucketedAttribute { attribute_id, separators, buckets } in &mut selected {
-                buckets
-                    .push(find_bucket(separators, read_key(row, *attribute_id)?.as_deref()) as u16);
+            for (attribute, buckets) in selected.iter().zip(&mut columns) {
+                let key = read_key(row, attribute.attribute_id)?;
+                buckets.push(find_bucket(&attribute.separators, key.as_deref()) as u16);
             }
             Ok(())
         })?;
+        Ok(columns)
+    };
+    let tasks = row_indexes.par_chunks(TASK_ROW_COUNT).map(find_buckets);
+    for columns in tasks.collect::<Result<Vec<_>>>()? {
+        for (attribute, buckets) in selected.iter_mut().zip(columns) {
+            attribute.buckets.extend(buckets);
+        }
     }
     Ok(attributes)
 }

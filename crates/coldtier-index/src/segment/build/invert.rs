@@ -3,6 +3,7 @@
 //! A run is a sequence of entries, each a `u32` size, a key and varint postings. The first entry
 //! lists the rows that have the attribute, with their token counts in place of frequencies.
 
+use std::hint::select_unpredictable;
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 
@@ -19,6 +20,10 @@ use crate::text::{TokenRole, Tokenizer};
 /// A merge holds one buffer per run: about 40 MB for ten million rows.
 const RUN_BUFFER_SIZE: u64 = 16 << 10;
 
+/// The table of a text field starts with room for the typical number of distinct terms.
+const TERMS_PER_ROW: usize = 12;
+const RESERVED_TERM_COUNT_MAX: usize = 14_000;
+
 /// The origin of a field's terms.
 #[derive(Clone, Copy)]
 pub(super) enum FieldSource<'a> {
@@ -29,6 +34,19 @@ pub(super) enum FieldSource<'a> {
     Array(AttributeId),
     Text(AttributeId, &'a FullTextOptions, &'a CommonTokens),
     Trigrams(AttributeId),
+}
+
+impl FieldSource<'_> {
+    pub(super) fn get_attribute_id(self) -> Option<AttributeId> {
+        match self {
+            Self::Id => None,
+            Self::Scalar(id)
+            | Self::Optional(id)
+            | Self::Array(id)
+            | Self::Text(id, ..)
+            | Self::Trigrams(id) => Some(id),
+        }
+    }
 }
 
 /// The state of a term in an [`Inverter`].
@@ -50,12 +68,17 @@ pub(super) struct Inverter<'a> {
     postings: Vec<(u32, Posting)>,
     /// The index of the current row's first posting.
     row_start: u32,
+    /// The common tokens of each pair in the current row.
+    pairs: Vec<[u8; 2]>,
 }
 
 impl<'a> Inverter<'a> {
-    pub(super) fn new(source: FieldSource<'a>) -> Self {
-        let (lengths, table, terms, postings) = Default::default();
-        let mut inverter = Self { source, lengths, table, terms, postings, row_start: 0 };
+    pub(super) fn new(source: FieldSource<'a>, row_count: usize) -> Self {
+        let term_count =
+            if let FieldSource::Text(..) = source { TERMS_PER_ROW * row_count } else { 0 };
+        let table = TermTable::with_capacity(term_count.min(RESERVED_TERM_COUNT_MAX));
+        let (lengths, terms, postings, pairs) = Default::default();
+        let mut inverter = Self { source, lengths, table, terms, postings, row_start: 0, pairs };
         if let FieldSource::Text(.., CommonTokens(tokens)) = source {
             // The term number of a common token is then its index.
             for token in tokens {
@@ -103,10 +126,10 @@ impl<'a> Inverter<'a> {
         options: &FullTextOptions,
         common_count: usize,
     ) -> u32 {
-        let (tokenizer, mut token_count, mut previous_index) = (Tokenizer::new(options), 0, None);
+        let (tokenizer, mut token_count, mut previous) = (Tokenizer::new(options), 0, u32::MAX);
         for element in value.get_elements() {
             if options.tokenizer != TokenizerKind::PreTokenizedArray {
-                previous_index = None;
+                previous = u32::MAX;
             }
             let Value::String(text) = element else { continue };
             tokenizer.for_each_token_with_role(text, |token, _, role| {
@@ -116,12 +139,15 @@ impl<'a> Inverter<'a> {
                 if role != TokenRole::Word {
                     return;
                 }
-                let index = ((term_number as usize) < common_count).then_some(term_number as u8);
-                if let (Some(first), Some(second)) = (previous_index, index) {
-                    self.add_key(ordinal, &encode_pair_key(first, second), 0);
-                }
-                previous_index = index;
+                // The truncation replaces an unpredictable branch.
+                let is_pair = (previous.max(term_number) as usize) < common_count;
+                self.pairs.push([previous as u8, term_number as u8]);
+                self.pairs.truncate(self.pairs.len() - usize::from(!is_pair));
+                previous = term_number;
             });
+        }
+        while let Some([first, second]) = self.pairs.pop() {
+            self.add_key(ordinal, &encode_pair_key(first, second), 0);
         }
         token_count
     }
@@ -132,20 +158,21 @@ impl<'a> Inverter<'a> {
         self.add_posting(ordinal, term_number, increment);
     }
 
-    /// Each repetition of a term in a row raises its frequency by `increment`.
+    /// Each repetition of a term in a row raises its frequency by `increment`, 0 or 1.
     #[inline]
     fn add_posting(&mut self, ordinal: u32, term_number: u32, increment: u32) {
         if term_number as usize == self.terms.len() {
             self.terms.push(TermState::default());
         }
         let term = &mut self.terms[term_number as usize];
-        if term.postings_end > self.row_start {
-            self.postings[term.postings_end as usize - 1].1.frequency += increment;
-        } else {
-            self.postings.push((term_number, Posting { ordinal, frequency: 1 }));
-            term.posting_count += 1;
-            term.postings_end = self.postings.len() as u32;
-        }
+        // About half of all tokens are repetitions, so this does not branch on that.
+        let (is_repeated, new_end) =
+            (term.postings_end > self.row_start, self.postings.len() as u32 + 1);
+        self.postings.push((term_number, Posting { ordinal, frequency: 1 - increment }));
+        term.postings_end = select_unpredictable(is_repeated, term.postings_end, new_end);
+        term.posting_count += u32::from(!is_repeated);
+        self.postings[term.postings_end as usize - 1].1.frequency += increment;
+        self.postings.truncate(self.postings.len() - usize::from(is_repeated));
     }
 
     pub(super) fn encode_run(mut self) -> Result<Vec<u8>> {

@@ -12,6 +12,7 @@ mod invert;
 mod optional_indexes;
 mod output;
 mod patterns;
+mod row_encoding;
 mod rows;
 mod scratch_file;
 mod spill;
@@ -32,6 +33,7 @@ use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
 use self::patterns::DistinctValues;
+use self::row_encoding::write_row;
 use self::rows::RowWriter;
 use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;
@@ -39,11 +41,10 @@ use self::staging::StagedRows;
 use self::threads::run_on_private_pool;
 use self::vectors::{ClusteredColumn, VectorColumn};
 use super::FormatVersion;
-use super::compression::SymbolTable;
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::root::{Root, VectorSection, needs_value_field};
-use super::row::{Row, RowEncoder};
+use super::row::Row;
 use super::token_pairs::CommonTokens;
 use crate::model::{
     Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
@@ -76,7 +77,6 @@ pub struct SegmentBuilder {
     distinct_values: BTreeMap<AttributeId, DistinctValues>,
     id_type: Option<ScalarType>,
     rows: StagedRows,
-    encoder: RowEncoder<'static>,
     /// In ascending order of attribute id. The first that is not empty orders the rows.
     vector_columns: Vec<VectorColumn>,
 }
@@ -109,7 +109,6 @@ impl SegmentBuilder {
                 .collect(),
             id_type: schema.id_type,
             rows: StagedRows::new(scratch_directory.clone()),
-            encoder: RowEncoder::default(),
             vector_columns,
             schema,
             version,
@@ -142,9 +141,9 @@ impl SegmentBuilder {
         let attributes =
             document.attributes.iter().filter(|(id, _)| self.value_totals.contains_key(id));
         let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
-        self.encoder.write_row(&mut row, &document.id, attributes);
+        write_row(&mut row, &document.id, attributes);
         let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append(&row)?);
-        let row = Row { bytes: row.into(), symbols: &SymbolTable::default() };
+        let row = Row::from_uncompressed(row.into());
         for column in &mut self.vector_columns {
             column.add(&row, row_index, row_offset)?;
         }

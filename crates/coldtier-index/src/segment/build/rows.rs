@@ -4,9 +4,11 @@ use std::io::Write;
 use std::ops::Range;
 
 use fsst::Compressor;
+use rustc_hash::FxHashSet;
 
 use super::invert::{FieldSource, Inverter};
 use super::output::DataWriter;
+use super::row_encoding::{CompressedStrings, write_row};
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
@@ -15,7 +17,7 @@ use crate::segment::FormatVersion;
 use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, write_offset};
 use crate::segment::interpolated_array::InterpolatedArray;
-use crate::segment::row::RowEncoder;
+use crate::segment::row::Row;
 use crate::segment::row_block::{BlockOffsets, RowLayout};
 use crate::size_threshold::resolve_threshold;
 
@@ -179,32 +181,56 @@ impl<'a> RowWriter<'a> {
     }
 
     fn encode_batch(&self, ordinals: &Range<u32>) -> Result<EncodedBatch> {
-        let mut inverters: Vec<_> = self.fields.iter().copied().map(Inverter::new).collect();
-        let mut encoder = RowEncoder::new(self.compressor.as_ref());
+        let create_inverter = |&source| Inverter::new(source, ordinals.len());
+        let mut inverters: Vec<_> = self.fields.iter().map(create_inverter).collect();
+        let inverted_ids =
+            FxHashSet::from_iter(self.fields.iter().filter_map(|field| field.get_attribute_id()));
         let indexes = &self.order[ordinals.start as usize..ordinals.end as usize];
         let get_size =
             |&index: &u32| self.staged.get_size(index..index + 1) as usize + size_of::<u32>();
         let mut blocks = Vec::with_capacity(indexes.iter().map(get_size).sum());
         let (mut block_ends, mut row_ends, mut ordinals) =
             (Vec::new(), Vec::new(), ordinals.clone());
-        for block in indexes.chunks(self.rows_per_block as usize) {
-            let header = blocks.len()..blocks.len() + size_of_val(block);
-            blocks.resize(header.end, 0);
-            for (&index, ordinal) in block.iter().zip(&mut ordinals) {
-                let mut document = self.staged.read_document(index)?;
-                if let Some(selected) = self.selected_attribute {
-                    document.id = Id::Uint(0);
-                    document.attributes.retain(|(id, _)| *id == selected);
+        let rows_per_block = self.rows_per_block as usize;
+        for chunk in
+            indexes.chunks(self.staged.get_read_row_count().next_multiple_of(rows_per_block))
+        {
+            let rows = self.read_rows(chunk)?;
+            let compress = |compressor| CompressedStrings::new(compressor, &rows);
+            let mut strings = self.compressor.as_ref().map(compress).transpose()?;
+            for block in rows.chunks(rows_per_block) {
+                let header = blocks.len()..blocks.len() + block.len() * size_of::<u32>();
+                blocks.resize(header.end, 0);
+                for row in block {
+                    match &mut strings {
+                        Some(strings) => strings.write_row(&mut blocks, row)?,
+                        None => blocks.extend_from_slice(&row.bytes),
+                    }
+                    write_offset(&mut row_ends, blocks.len() - header.end)?;
                 }
-                inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
-                encoder.write_row(&mut blocks, &document.id, document.attributes.iter());
-                write_offset(&mut row_ends, blocks.len() - header.end)?;
+                blocks[header].copy_from_slice(&row_ends);
+                row_ends.clear();
+                block_ends.push(blocks.len() as u64);
             }
-            blocks[header].copy_from_slice(&row_ends);
-            row_ends.clear();
-            block_ends.push(blocks.len() as u64);
+            for (row, ordinal) in rows.iter().zip(&mut ordinals) {
+                let document = row.decode_document(|id| inverted_ids.contains(&id))?;
+                inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
+            }
         }
         let runs = inverters.into_iter().map(Inverter::encode_run).collect::<Result<_>>()?;
         Ok(EncodedBatch { blocks, block_ends, runs })
+    }
+
+    /// Reads the staged rows `indexes`. Those of a copy get id 0 and only its attribute.
+    fn read_rows(&self, indexes: &[u32]) -> Result<Vec<Row<'static>>> {
+        let Some(selected) = self.selected_attribute else { return self.staged.read_rows(indexes) };
+        let mut rows = Vec::with_capacity(indexes.len());
+        self.staged.visit_rows(indexes, |row| {
+            let (mut bytes, document) = (Vec::new(), row.decode_document(|id| id == selected)?);
+            write_row(&mut bytes, &Id::Uint(0), document.attributes.iter());
+            rows.push(Row::from_uncompressed(bytes.into()));
+            Ok(())
+        })?;
+        Ok(rows)
     }
 }

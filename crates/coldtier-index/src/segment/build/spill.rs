@@ -5,8 +5,13 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use super::ScratchFile;
+use crate::vector::prefetch_bytes;
 
 const MEMORY_LIMIT: usize = 1 << 20;
+
+/// Ranges share a read across a gap that takes less time to copy than a system call.
+const READ_GAP_MAX: u64 = 6 << 10;
+const READ_LENGTH_MAX: u64 = 64 << 10;
 
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {
@@ -61,6 +66,42 @@ impl SpillBuffer {
             Some(file) if offset < self.get_file_length() => file.read_at(offset, output),
             _ => (&self.memory[(offset - self.get_file_length()) as usize..]).read_exact(output),
         }
+    }
+
+    /// Calls `visit` with the bytes of each of `ranges`, which lie within one record each.
+    pub(super) fn visit_ranges<E: From<io::Error>>(
+        &self,
+        mut ranges: &[Range<u64>],
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let file_length = self.get_file_length();
+        let get_offsets =
+            |range: &Range<u64>, base| (range.start - base) as usize..(range.end - base) as usize;
+        while let [first, others @ ..] = ranges {
+            if first.start >= file_length {
+                if let Some(next) = others.first().filter(|next| next.start >= file_length) {
+                    prefetch_bytes(&self.memory[get_offsets(next, file_length)]);
+                }
+                visit(&self.memory[get_offsets(first, file_length)])?;
+                ranges = others;
+                continue;
+            }
+            let end_max = file_length.min(first.start + READ_LENGTH_MAX);
+            let is_near = |[previous, next]: &&[Range<u64>; 2]| {
+                (previous.end..=previous.end + READ_GAP_MAX).contains(&next.start)
+                    && next.end <= end_max
+            };
+            let last_index = ranges.array_windows().take_while(is_near).count();
+            let length = (ranges[last_index].end - first.start) as usize;
+            buffer.resize(buffer.len().max(length), 0);
+            self.read_at(first.start, &mut buffer[..length])?;
+            for range in &ranges[..=last_index] {
+                visit(&buffer[get_offsets(range, first.start)])?;
+            }
+            ranges = &ranges[last_index + 1..];
+        }
+        Ok(())
     }
 
     /// Fails if the disk has changed the file. Call it after the last read.

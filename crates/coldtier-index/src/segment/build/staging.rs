@@ -1,5 +1,6 @@
 //! The added documents, before their order is known.
 
+use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -9,8 +10,9 @@ use rayon::prelude::*;
 
 use super::spill::SpillBuffer;
 use crate::model::{AttributeId, Document, Result, Value};
-use crate::segment::compression::SymbolTable;
 use crate::segment::row::Row;
+
+const READ_SIZE: usize = 128 << 10;
 
 /// The rows whose strings train the compressor.
 const SAMPLE_ROW_COUNT: usize = 256;
@@ -67,11 +69,28 @@ impl StagedRows {
         &mut self.buffers.last_mut().expect("there is at least one buffer").1
     }
 
-    /// Fills `output` from `offset`. The bytes must lie within one row.
-    pub(super) fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
-        let (start, buffer) =
-            &self.buffers[self.buffers.partition_point(|(start, _)| *start <= offset) - 1];
-        Ok(buffer.read_at(offset - start, output)?)
+    /// Calls `visit` with the bytes of each of `ranges`, which lie within one row each.
+    pub(super) fn visit_ranges(
+        &self,
+        ranges: impl Iterator<Item = Range<u64>>,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let locate_range = |range: Range<u64>| {
+            let index = self.buffers.partition_point(|(start, _)| *start <= range.start) - 1;
+            let start = self.buffers[index].0;
+            (index, range.start - start..range.end - start)
+        };
+        let (buffer_indexes, ranges): (Vec<_>, Vec<_>) = ranges.map(locate_range).unzip();
+        let (mut ranges, mut read_buffer) = (&ranges[..], Vec::new());
+        for run in buffer_indexes.chunk_by(PartialEq::eq) {
+            self.buffers[run[0]].1.visit_ranges(
+                &ranges[..run.len()],
+                &mut read_buffer,
+                &mut visit,
+            )?;
+            ranges = &ranges[run.len()..];
+        }
+        Ok(())
     }
 
     /// Frees the rows, and fails if the disk has changed any of them.
@@ -93,15 +112,24 @@ impl StagedRows {
         (self.get_total_size() / u64::from(self.get_row_count().max(1))) as usize
     }
 
-    fn read_row(&self, index: u32) -> Result<Bytes> {
-        let mut bytes = vec![0; self.get_size(index..index + 1) as usize];
-        self.read_at(self.offsets[index as usize], &mut bytes)?;
-        Ok(bytes.into())
+    /// Returns the rows `indexes`, which share one allocation.
+    pub(super) fn read_rows(&self, indexes: &[u32]) -> Result<Vec<Row<'static>>> {
+        let sizes = indexes.iter().map(|&index| self.get_size(index..index + 1) as usize);
+        let mut bytes = Vec::with_capacity(sizes.clone().sum());
+        let get_range =
+            |&index: &u32| self.offsets[index as usize]..self.offsets[index as usize + 1];
+        self.visit_ranges(indexes.iter().map(get_range), |row| Ok(bytes.write_all(row)?))?;
+        let mut bytes = Bytes::from(bytes);
+        Ok(sizes.map(|size| Row::from_uncompressed(bytes.split_to(size))).collect())
+    }
+
+    /// Returns the number of rows to read at once, so that they stay in the processor's cache.
+    pub(super) fn get_read_row_count(&self) -> usize {
+        READ_SIZE.div_ceil(self.get_mean_size().max(1))
     }
 
     pub(super) fn read_document(&self, index: u32) -> Result<Document> {
-        Row { bytes: self.read_row(index)?, symbols: &SymbolTable::default() }
-            .decode_document(|_| true)
+        self.read_rows(&[index])?[0].decode_document(|_| true)
     }
 
     /// Calls `visit` with each of the rows `indexes`.
@@ -110,8 +138,8 @@ impl StagedRows {
         indexes: &[u32],
         mut visit: impl FnMut(&Row) -> Result<()>,
     ) -> Result<()> {
-        let symbols = &SymbolTable::default();
-        indexes.iter().try_for_each(|&index| visit(&Row { bytes: self.read_row(index)?, symbols }))
+        let mut chunks = indexes.chunks(self.get_read_row_count());
+        chunks.try_for_each(|chunk| self.read_rows(chunk)?.iter().try_for_each(&mut visit))
     }
 
     /// Returns a compressor for the strings of one attribute or of all, or `None` if there are too few.

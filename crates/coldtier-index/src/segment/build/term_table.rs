@@ -1,6 +1,8 @@
 //! Numbers the distinct terms of a batch of rows.
 
-use rustc_hash::FxHashMap;
+use std::hint::select_unpredictable;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// The longest key that is hashed and compared as two integers, which is nearly every token.
 const SHORT_KEY_LENGTH_MAX: usize = 15;
@@ -8,7 +10,7 @@ const SHORT_KEY_LENGTH_MAX: usize = 15;
 /// Assigns consecutive numbers to keys.
 #[derive(Default)]
 pub(super) struct TermTable {
-    short_keys: FxHashMap<[u64; 2], u32>,
+    short_keys: FxHashMap<(u64, u64), u32>,
     long_keys: FxHashMap<Box<[u8]>, u32>,
     /// All keys, in the order of their numbers.
     key_bytes: Vec<u8>,
@@ -16,6 +18,11 @@ pub(super) struct TermTable {
 }
 
 impl TermTable {
+    pub(super) fn with_capacity(term_count: usize) -> Self {
+        let short_keys = FxHashMap::with_capacity_and_hasher(term_count, FxBuildHasher);
+        Self { short_keys, ..Self::default() }
+    }
+
     /// Returns the number of `key`. That of a new key is the count of earlier keys.
     #[inline]
     pub(super) fn insert_key(&mut self, key: &[u8]) -> u32 {
@@ -60,14 +67,19 @@ pub(super) fn read_key_prefix(key: &[u8]) -> u64 {
         .swap_bytes()
 }
 
-/// Returns the bytes of a short `key`, with its length in the last byte.
+/// Returns integers that identify a short `key`, without a branch on its unpredictable length.
 #[inline]
-fn pack_short_key(key: &[u8]) -> [u64; 2] {
-    let length = (key.len() as u64) << 56;
-    match key.split_first_chunk() {
-        Some((&first, rest)) => [u64::from_le_bytes(first), read_partial_word(rest) | length],
-        None => [read_partial_word(key), length],
-    }
+fn pack_short_key(key: &[u8]) -> (u64, u64) {
+    let Some(last_index) = key.len().checked_sub(1) else { return (0, 0) };
+    // Three overlapping words cover the first 12 bytes of a key of at least 4.
+    let padded = select_unpredictable(key.len() < 4, &[0; 4][..], key);
+    let [first, second, third] = [0, 4, 8].map(|offset: usize| {
+        let word = padded[offset.min(padded.len() - 4)..].as_chunks().0[0];
+        u64::from(u32::from_le_bytes(word))
+    });
+    let read_last_byte = |offset| key[last_index.saturating_sub(offset)];
+    let end = [read_last_byte(0), read_last_byte(1), read_last_byte(2), key.len() as u8];
+    (first | second << 32, third | u64::from(u32::from_le_bytes(end)) << 32)
 }
 
 /// Reads fewer than 8 bytes as a little-endian integer. Overlapping loads avoid a call of `memcpy`.

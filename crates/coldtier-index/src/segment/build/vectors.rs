@@ -11,6 +11,7 @@ use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
 use crate::vector::{
     IndexOutput, OrderingAttributes, VectorClass, VectorLayout, VectorSource, classify_vector,
+    get_stored_length,
 };
 
 /// The locations of a column's vectors in the staged rows.
@@ -94,8 +95,13 @@ impl VectorSource for StagedVectors<'_> {
         &self.column.classes
     }
 
-    fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()> {
-        self.rows.read_at(self.column.offsets[index as usize], output)
+    fn visit_vectors(&self, indexes: &[u32], visit: &mut dyn FnMut(&[u8])) -> Result<()> {
+        let length = get_stored_length(self.column.vector_type) as u64;
+        let starts = indexes.iter().map(|&index| self.column.offsets[index as usize]);
+        self.rows.visit_ranges(starts.map(|start| start..start + length), |vector| {
+            visit(vector);
+            Ok(())
+        })
     }
 }
 

@@ -34,9 +34,22 @@ pub(in crate::segment) fn write_varint_postings(
 ) {
     let mut base = previous_ordinal.unwrap_or(0);
     for &Posting { ordinal, frequency } in postings {
-        write_varint(output, u64::from(ordinal - base) << 1 | u64::from(frequency != 1));
-        if frequency != 1 {
-            write_varint(output, frequency.into());
+        let code = u64::from(ordinal - base) << 1 | u64::from(frequency != 1);
+        if code < 1 << 14 && frequency < 0x80 {
+            // The usual lengths are unpredictable, so they are written without a branch.
+            let is_long = u64::from(code >= 0x80);
+            let word = code & 0x7f
+                | is_long << 7
+                | code >> 7 << 8
+                | u64::from(frequency) << (8 + 8 * is_long);
+            let end = output.len() + (1 + is_long + (code & 1)) as usize;
+            output.extend_from_slice(&(word as u32).to_le_bytes());
+            output.truncate(end);
+        } else {
+            write_varint(output, code);
+            if frequency != 1 {
+                write_varint(output, frequency.into());
+            }
         }
         base = ordinal;
     }

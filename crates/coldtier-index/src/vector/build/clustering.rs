@@ -7,6 +7,8 @@
 use super::kmeans::{Centroids, refine_clusters, trim_clusters};
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
+use super::reassignment::Clustering;
+use super::replicas::assign_replicas;
 use crate::model::Result;
 
 /// The range of the mean cluster size. Small clusters need less depth, but a larger directory.
@@ -35,81 +37,94 @@ const PARTITIONS_PER_TASK_MIN: usize = 5;
 /// The number of vectors from which the centroids of partitions are trained.
 const PARTITION_SAMPLE_COUNT: usize = 2048;
 
-/// Groups `indexes` into non-empty clusters, each in ascending order.
+/// The source indexes of the members of a cluster, in ascending order, and of its replicas.
+pub(super) type Cluster = (Vec<u32>, Vec<u32>);
+
+/// Groups `indexes` into non-empty clusters.
 pub(super) fn cluster_vectors(
     loader: &VectorLoader<'_>,
     indexes: Vec<u32>,
-) -> Result<Vec<Vec<u32>>> {
-    let mut clusters = Vec::new();
-    if indexes.len() > SINGLE_CLUSTER_SIZE_MAX {
-        let cluster_size =
-            (indexes.len() / PREFERRED_CLUSTER_COUNT).clamp(CLUSTER_SIZE_MIN, CLUSTER_SIZE_MAX);
-        Splitter { loader, cluster_size }.add_clusters(&indexes, 0, &mut clusters)?;
-    } else if !indexes.is_empty() {
-        clusters.push(indexes);
+    has_replicas: bool,
+) -> Result<Vec<Cluster>> {
+    if indexes.len() <= SINGLE_CLUSTER_SIZE_MAX {
+        return Ok(Vec::from_iter((!indexes.is_empty()).then_some((indexes, Vec::new()))));
     }
-    Ok(clusters)
-}
-
-/// Returns the number of vectors that are clustered in memory together.
-pub(super) fn get_partition_size_max(loader: &VectorLoader<'_>) -> usize {
-    PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count)
+    let cluster_size =
+        (indexes.len() / PREFERRED_CLUSTER_COUNT).clamp(CLUSTER_SIZE_MIN, CLUSTER_SIZE_MAX);
+    let center = &loader.compute_center(&indexes)?;
+    let mut clustering = Splitter { loader, center, cluster_size }.split_vectors(&indexes, 0)?;
+    clustering.refine_across_partitions()?;
+    let replicas = match has_replicas && clustering.clusters.len() > 1 {
+        true => assign_replicas(&clustering)?,
+        false => vec![Vec::new(); clustering.clusters.len()],
+    };
+    Ok(clustering.clusters.into_iter().zip(replicas).collect())
 }
 
 struct Splitter<'a> {
     loader: &'a VectorLoader<'a>,
+    center: &'a [f32],
     cluster_size: usize,
 }
 
-impl Splitter<'_> {
-    /// Appends the clusters of the vectors `indexes`, which may exceed the memory limit.
-    fn add_clusters(
-        &self,
-        indexes: &[u32],
-        level: usize,
-        clusters: &mut Vec<Vec<u32>>,
-    ) -> Result<()> {
-        let loader = self.loader;
-        let center = loader.compute_center(indexes)?;
-        let size_max = get_partition_size_max(loader);
+impl<'a> Splitter<'a> {
+    /// Clusters the vectors `indexes`, which may exceed the memory limit.
+    fn split_vectors(&self, indexes: &[u32], level: usize) -> Result<Clustering<'a>> {
+        let Self { loader, center, .. } = *self;
+        let size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
         if indexes.len() <= size_max {
-            for mut cluster in self.cluster_points(&loader.load_points(indexes, &center)?) {
-                cluster.sort_unstable();
-                clusters.push(cluster.into_iter().map(|index| indexes[index as usize]).collect());
-            }
-            return Ok(());
+            return self.cluster_partition(indexes);
         }
 
-        let sample =
-            loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), &center)?;
+        let sample = loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), center)?;
         let branch_count = (2 * indexes.len()).div_ceil(size_max).min(2 * BRANCH_COUNT_MAX);
         let centroids = Centroids::train(&sample, &sample.list_indexes(), branch_count);
         let labels = loader.parallelism.map_chunks(indexes, |chunk| {
-            let points = loader.load_points(chunk, &center)?;
+            let points = loader.load_points(chunk, center)?;
             Ok(centroids.label_points(&points, &points.list_indexes()))
         });
         let labels = labels.into_iter().collect::<Result<Vec<_>>>()?.concat();
         let partitions = form_branches(&centroids, indexes, labels, level, size_max);
         let task_count_max = if level == 0 { CONCURRENT_PARTITIONS_MAX } else { 1 };
         let task_length = partitions.len().div_ceil(task_count_max).max(PARTITIONS_PER_TASK_MIN);
-        let cluster_partitions = |partitions: &&[Vec<u32>]| {
-            let mut clusters = Vec::new();
-            let add = |partition: &Vec<u32>| self.add_clusters(partition, level + 1, &mut clusters);
-            partitions.iter().try_for_each(add).map(|()| clusters)
+        let cluster_partitions = |partitions: &&[Vec<u32>]| -> Result<Vec<_>> {
+            let parts = partitions.iter().map(|partition| self.split_vectors(partition, level + 1));
+            parts.map(|part| part.map(|part| (part.clusters, part.centroids))).collect()
         };
         let tasks = Vec::from_iter(partitions.chunks(task_length));
-        for result in loader.parallelism.map_items(&tasks, cluster_partitions) {
-            clusters.extend(result?);
+        let (mut clusters, mut centroids) =
+            (Vec::new(), Centroids::with_capacity(loader.bit_count, 0));
+        for parts in loader.parallelism.map_items(&tasks, cluster_partitions) {
+            for (part_clusters, part_centroids) in parts? {
+                clusters.extend(part_clusters);
+                centroids.append(part_centroids);
+            }
         }
-        Ok(())
+        Ok(Clustering { loader, center, clusters, centroids, partition: None })
     }
 
-    fn cluster_points(&self, points: &Points) -> Vec<Vec<u32>> {
-        let mut clusters = self.split_points(points, &points.list_indexes(), 0);
-        let (size_min, size_max) = (self.cluster_size / 3, 2 * self.cluster_size);
-        refine_clusters(points, &mut clusters, size_min, size_max, self.loader.parallelism);
-        trim_clusters(points, &mut clusters, self.loader.parallelism);
-        clusters
+    fn cluster_partition(&self, indexes: &[u32]) -> Result<Clustering<'a>> {
+        let Self { loader, center, cluster_size } = *self;
+        let points = loader.load_points(indexes, center)?;
+        let mut groups = self.split_points(&points, &points.list_indexes(), 0);
+        refine_clusters(
+            &points,
+            &mut groups,
+            cluster_size / 3,
+            2 * cluster_size,
+            loader.parallelism,
+        );
+        trim_clusters(&points, &mut groups, loader.parallelism);
+        groups.iter_mut().for_each(|group| group.sort_unstable());
+        let list_members =
+            |group: &Vec<u32>| group.iter().map(|&index| indexes[index as usize]).collect();
+        Ok(Clustering {
+            loader,
+            center,
+            clusters: groups.iter().map(list_members).collect(),
+            centroids: Centroids::compute_in_parallel(&points, &groups, loader.parallelism),
+            partition: Some((points, groups)),
+        })
     }
 
     fn split_points(&self, points: &Points, indexes: &[u32], level: usize) -> Vec<Vec<u32>> {

@@ -95,10 +95,10 @@ impl Encoder {
 
     fn encode_error(&self, residual: &[f32], code: &ShapedCode) -> Vec<u8> {
         let direction = match &self.quantizer {
-            Quantizer::Projected(encoder) => &encoder.sum_axes(&code.signs),
-            _ => &code.signs,
+            Quantizer::Projected(encoder) => encoder.sum_axes(&code.signs),
+            _ => code.signs.iter().copied().map(f32::from).collect(),
         };
-        ErrorSample::encode_error(residual, direction, code.magnitude)
+        ErrorSample::encode_error(residual, &direction, code.magnitude)
     }
 }
 

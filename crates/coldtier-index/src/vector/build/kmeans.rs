@@ -1,8 +1,8 @@
 //! Lloyd's algorithm on quantized points. A group is a list of point indexes.
 
 use super::loader::{Parallelism, select_sample};
-use super::matrix::PointMatrix;
-use super::points::{Point, Points};
+use super::matrix::{PointMatrix, find_minimum};
+use super::points::{Point, Points, sum_points};
 use crate::vector::directory::pack_key;
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 
@@ -32,31 +32,49 @@ pub(super) struct Centroids {
 }
 
 impl Centroids {
-    /// Computes the centroid of each of the non-empty `groups`.
-    pub(super) fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
-        let dimension_count = points.get_dimension_count();
-        let mut centroids = Points::with_capacity(dimension_count, groups.len());
-        let mut penalties = Vec::with_capacity(groups.len());
-        let mut mean = vec![0.0; dimension_count];
-        for group in groups {
-            mean.fill(0.0);
-            let weight = (group.len() as f32).recip();
-            let mut mean_squared_norm = 0.0;
-            for point in group.iter().map(|&index| points.get_point(index)) {
-                point.add_to_vector(&mut mean, weight);
-                mean_squared_norm += weight * point.squared_norm;
-            }
-            centroids.add_vector(&mean);
-            let variance = mean_squared_norm - Simd::detect().compute_dot_product(&mean, &mean);
-            penalties.push(VARIANCE_WEIGHT * variance);
+    pub(super) fn with_capacity(dimension_count: usize, count: usize) -> Self {
+        Self {
+            points: Points::with_capacity(dimension_count, count),
+            penalties: Vec::with_capacity(count),
         }
-        Self { points: centroids, penalties }
+    }
+
+    /// Computes the centroid of each of the non-empty `groups`.
+    fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
+        let mut centroids = Self::with_capacity(points.get_dimension_count(), groups.len());
+        for group in groups {
+            centroids.add_mean(group.iter().map(|&index| (1.0, points.get_point(index))).collect());
+        }
+        centroids
+    }
+
+    /// Appends the weighted mean of `terms`. A negative weight removes a point.
+    pub(super) fn add_mean(&mut self, mut terms: Vec<(f32, Point<'_>)>) {
+        let factor = terms.iter().map(|(weight, _)| weight).sum::<f32>().recip();
+        terms.iter_mut().for_each(|(weight, _)| *weight *= factor);
+        let mean = sum_points(&terms, self.points.get_dimension_count());
+        let mean_squared_norm: f32 =
+            terms.iter().map(|(weight, point)| weight * point.squared_norm).sum();
+        self.points.add_vector(&mean);
+        let variance = mean_squared_norm - Simd::detect().compute_dot_product(&mean, &mean);
+        self.penalties.push(VARIANCE_WEIGHT * variance);
+    }
+
+    /// Returns the mean point and the mean squared norm of group `label`, for [`Self::add_mean`].
+    pub(super) fn get_mean(&self, label: u32) -> Point<'_> {
+        let mut mean = self.points.get_point(label);
+        mean.squared_norm += self.penalties[label as usize] / VARIANCE_WEIGHT;
+        mean
     }
 
     /// Like [`Self::compute`], for many groups.
-    fn compute_in_parallel(points: &Points, groups: &[Vec<u32>], parallelism: Parallelism) -> Self {
+    pub(super) fn compute_in_parallel(
+        points: &Points,
+        groups: &[Vec<u32>],
+        parallelism: Parallelism,
+    ) -> Self {
         let tasks: Vec<_> = groups.chunks(TASK_CLUSTER_COUNT).collect();
-        let mut centroids = Self::compute(points, &[]);
+        let mut centroids = Self::with_capacity(points.get_dimension_count(), groups.len());
         for part in parallelism.map_items(&tasks, |groups| Self::compute(points, groups)) {
             centroids.append(part);
         }
@@ -98,13 +116,7 @@ impl Centroids {
             points,
             indexes,
             #[inline(always)]
-            |distances| {
-                let mut key_min = u64::MAX;
-                for (&distance, &label) in distances.iter().zip(labels) {
-                    key_min = key_min.min(pack_key(distance, label));
-                }
-                nearest.push(key_min as u32);
-            },
+            |distances| nearest.push(labels[find_minimum(distances.iter().copied())]),
         );
         nearest
     }
@@ -134,7 +146,7 @@ impl Centroids {
         parts.into_iter().flatten().collect()
     }
 
-    /// Returns the `count` nearest centroids of each of `labels`, itself included. `matrix` has all.
+    /// Returns the `count` nearest centroids of each of `labels`, itself first. `matrix` has all.
     pub(super) fn find_neighbors(
         &self,
         matrix: &PointMatrix,
@@ -143,15 +155,21 @@ impl Centroids {
     ) -> Vec<Vec<u32>> {
         let (mut neighbors, mut keys) = (Vec::<Vec<u32>>::new(), vec![0; self.penalties.len()]);
         let count = count.min(keys.len());
-        matrix.visit_distances(&self.points, labels, |distances| {
-            for ((key, &distance), other) in keys.iter_mut().zip(distances).zip(0..) {
-                *key = pack_key(distance, other);
-            }
-            let label = labels[neighbors.len()];
-            keys[label as usize] = pack_key(f32::MIN, label);
-            keys.select_nth_unstable(count - 1);
-            neighbors.push(keys[..count].iter().map(|&key| key as u32).collect());
-        });
+        matrix.visit_distances(
+            &self.points,
+            labels,
+            #[inline(always)]
+            |distances| {
+                for (other, (key, &distance)) in keys.iter_mut().zip(distances).enumerate() {
+                    *key = pack_key(distance, other as u32);
+                }
+                let label = labels[neighbors.len()];
+                keys[label as usize] = pack_key(f32::MIN, label);
+                keys.select_nth_unstable(count - 1);
+                keys[..count].select_nth_unstable(0);
+                neighbors.push(keys[..count].iter().map(|&key| key as u32).collect());
+            },
+        );
         neighbors
     }
 
@@ -197,7 +215,10 @@ pub(super) fn refine_clusters(
         let all_neighbors = centroids.list_neighbors(parallelism);
         let targets = parallelism.map_items(&centroids.points.list_indexes(), |&label| {
             let mut neighbors = all_neighbors[label as usize].clone();
-            neighbors.retain(|&other| iteration > 0 || clusters[other as usize].len() >= size_min);
+            neighbors.retain(|&other| {
+                let size = clusters[other as usize].len();
+                (iteration > 0 || size >= size_min) && (other == label || size < size_max)
+            });
             if neighbors.is_empty() {
                 neighbors.push(label);
             }
@@ -205,10 +226,11 @@ pub(super) fn refine_clusters(
         });
 
         *clusters = move_points(clusters, targets, size_max);
+        clusters.retain(|cluster| !cluster.is_empty());
     }
 }
 
-/// Returns the non-empty clusters after each point has moved to its target, unless that is full.
+/// Returns the clusters after each point has moved to its target, unless that is full.
 pub(super) fn move_points(
     clusters: &[Vec<u32>],
     targets: Vec<Vec<u32>>,
@@ -224,7 +246,6 @@ pub(super) fn move_points(
             refined[target].push(index);
         }
     }
-    refined.retain(|cluster| !cluster.is_empty());
     refined
 }
 

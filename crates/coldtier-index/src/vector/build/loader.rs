@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use super::VectorSource;
 use super::points::Points;
 use crate::model::{Result, VectorType};
-use crate::vector::distance::{decode_elements, get_stored_length};
+use crate::vector::distance::decode_elements;
 use crate::vector::rotation::{hash_integer, rotate_vector};
 use crate::vector::space::{add_scaled, get_padded_dimension_count, normalize_vector};
 
@@ -80,17 +80,14 @@ impl<'a> VectorLoader<'a> {
         center: &[f32],
         mut visit: impl FnMut(&[f32]),
     ) -> Result<()> {
-        let mut stored = vec![0; get_stored_length(self.vector_type)];
         let mut padded = vec![0.0; self.bit_count];
-        for &index in indexes {
-            self.source.read_vector(index, &mut stored)?;
+        self.source.visit_vectors(indexes, &mut |stored| {
             let vector = &mut padded[..self.vector_type.dimension_count as usize];
-            decode_elements(self.vector_type.element_type, &stored, vector);
+            decode_elements(self.vector_type.element_type, stored, vector);
             normalize_vector(self.vector_type.metric, vector);
             add_scaled(vector, -1.0, center);
             visit(&padded);
-        }
-        Ok(())
+        })
     }
 
     /// Returns the median of each coordinate in a sample, which outliers cannot move as they move
@@ -113,15 +110,17 @@ impl<'a> VectorLoader<'a> {
 
     /// Loads the vectors of `indexes`, relative to `center`, at one byte per element.
     pub(super) fn load_points(&self, indexes: &[u32], center: &[f32]) -> Result<Points> {
+        let load_chunk = |chunk: &[u32]| {
+            let mut points = Points::with_capacity(self.bit_count, chunk.len());
+            self.visit_vectors(chunk, center, |vector| points.add_vector(vector)).map(|()| points)
+        };
+        if indexes.len() <= TASK_VECTOR_COUNT {
+            return load_chunk(indexes);
+        }
         let mut points = Points::with_capacity(self.bit_count, indexes.len());
         // Batches bound the memory that is held twice.
         for batch in indexes.chunks(32 * TASK_VECTOR_COUNT) {
-            let chunks = self.parallelism.map_chunks(batch, |chunk| {
-                let mut points = Points::with_capacity(self.bit_count, chunk.len());
-                self.visit_vectors(chunk, center, |vector| points.add_vector(vector))
-                    .map(|()| points)
-            });
-            for chunk in chunks {
+            for chunk in self.parallelism.map_chunks(batch, load_chunk) {
                 points.append(&chunk?);
             }
         }

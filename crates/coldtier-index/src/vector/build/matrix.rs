@@ -15,18 +15,11 @@ impl PointMatrix {
     /// Packs the points at `indexes`.
     pub(super) fn new(points: &Points, indexes: &[u32]) -> Self {
         let group_count = points.get_dimension_count() / 4;
-        let mut panels = Vec::with_capacity(indexes.len().div_ceil(PANEL_WIDTH) * group_count);
-        for batch in indexes.chunks(PANEL_WIDTH) {
-            let columns: [_; PANEL_WIDTH] = gather_elements(points, batch);
-            for chunk_index in 0..columns[0].len() {
-                let mut groups = [PanelGroup::default(); 16];
-                for (lane, column) in columns.iter().enumerate() {
-                    for (group, &word) in groups.iter_mut().zip(column[chunk_index].as_chunks().0) {
-                        group.0[lane] = word;
-                    }
-                }
-                panels.extend_from_slice(&groups);
-            }
+        let mut panels =
+            vec![PanelGroup::default(); indexes.len().div_ceil(PANEL_WIDTH) * group_count];
+        for (panel, batch) in panels.chunks_exact_mut(group_count).zip(indexes.chunks(PANEL_WIDTH))
+        {
+            Simd::detect().pack_panel(gather_elements(points, batch), panel);
         }
         let columns = indexes.iter().map(|&index| points.get_point(index));
         let (steps, offsets) = columns.map(|point| (point.step, point.squared_norm)).unzip();
@@ -108,6 +101,20 @@ impl PointMatrix {
             },
         );
     }
+}
+
+/// Returns the index of the least of `values`, of which there are 1 to 1,024. Values that differ by
+/// under 0.01% may count as equal, and negative ones count as zero.
+#[inline(always)]
+pub(super) fn find_minimum(values: impl Iterator<Item = f32>) -> usize {
+    const INDEX_MASK: i32 = 1023;
+    let (mut key_min, mut index) = (i32::MAX, 0);
+    for value in values {
+        key_min = key_min.min(value.to_bits().cast_signed().max(0) & !INDEX_MASK | index);
+        index += 1;
+    }
+    debug_assert!((1..=INDEX_MASK + 1).contains(&index));
+    (key_min & INDEX_MASK) as usize
 }
 
 /// Returns the elements of the points at `indexes`. The last point fills the remaining lanes.

@@ -72,8 +72,8 @@ pub(crate) trait VectorSource: Sync {
     /// Returns the class of each vector.
     fn get_classes(&self) -> &[VectorClass];
 
-    /// Fills `output` with the little-endian elements of vector `index`.
-    fn read_vector(&self, index: u32, output: &mut [u8]) -> Result<()>;
+    /// Calls `visit` with the little-endian elements of each vector of `indexes`.
+    fn visit_vectors(&self, indexes: &[u32], visit: &mut dyn FnMut(&[u8])) -> Result<()>;
 }
 
 /// The vectors of a column, grouped into clusters, with near clusters adjacent.
@@ -111,15 +111,8 @@ impl VectorLayout {
         let has_replicas = version >= FormatVersion::V2
             && clustered.len() * loader.bit_count / 8
                 >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN);
-        let is_partitioned = clustered.len() > clustering::get_partition_size_max(&loader);
-        let mut clusters = clustering::cluster_vectors(&loader, clustered)?;
-        if is_partitioned {
-            clusters = reassignment::refine_across_partitions(&loader, clusters)?;
-        }
-        let replicas = match has_replicas && clusters.len() > 1 {
-            true => replicas::assign_replicas(&loader, &clusters)?,
-            false => vec![Vec::new(); clusters.len()],
-        };
+        let (clusters, replicas): (Vec<_>, _) =
+            clustering::cluster_vectors(&loader, clustered, has_replicas)?.into_iter().unzip();
         Ok(Self {
             vector_type,
             version,

@@ -2,7 +2,10 @@
 
 use crate::vector::codes::quantize_to_bytes;
 use crate::vector::simd::Simd;
-use crate::vector::space::add_scaled;
+use crate::vector::space::add_scaled_rows;
+
+/// The points that one pass adds to a sum. Their cache misses overlap.
+const SUMMED_POINT_COUNT: usize = 16;
 
 /// A vector whose value is `step * elements`.
 #[derive(Clone, Copy)]
@@ -22,11 +25,16 @@ impl Point<'_> {
     fn compute_product(self, other: Self, simd: Simd) -> f32 {
         self.step * other.step * simd.compute_byte_dot_product(self.elements, other.elements) as f32
     }
+}
 
-    /// Adds `factor` times this point to `vector`.
-    pub(super) fn add_to_vector(self, vector: &mut [f32], factor: f32) {
-        add_scaled(vector, factor * self.step, self.elements.as_flattened());
-    }
+/// Returns the sum of `terms`, each a weight and a point of `dimension_count` elements.
+pub(super) fn sum_points(terms: &[(f32, Point<'_>)], dimension_count: usize) -> Vec<f32> {
+    let addends = Vec::from_iter(
+        terms.iter().map(|(weight, point)| (weight * point.step, point.elements.as_flattened())),
+    );
+    let mut sum = vec![0.0; dimension_count];
+    addends.chunks(SUMMED_POINT_COUNT).for_each(|addends| add_scaled_rows(&mut sum, addends));
+    sum
 }
 
 /// A sequence of points whose length is a multiple of 64.

@@ -1,5 +1,4 @@
-//! Passes that compare every vector of a column with the centroids near its own, one cluster in
-//! memory at a time.
+//! Passes that compare every vector of a column with the centroids near its own.
 
 use super::kmeans::{Centroids, TASK_CLUSTER_COUNT, move_points};
 use super::loader::VectorLoader;
@@ -13,63 +12,91 @@ const CANDIDATE_COUNT: usize = 256;
 /// No move makes a cluster larger than this multiple of the mean.
 const SIZE_RATIO_MAX: usize = 2;
 
-/// Moves vectors to nearer clusters, which their partitions did not include.
-pub(super) fn refine_across_partitions(
-    loader: &VectorLoader<'_>,
-    mut clusters: Vec<Vec<u32>>,
-) -> Result<Vec<Vec<u32>>> {
-    let size_max = SIZE_RATIO_MAX * clusters.iter().map(Vec::len).sum::<usize>() / clusters.len();
-    for _ in 0..ITERATION_COUNT {
-        let targets =
-            visit_clusters(loader, &clusters, CANDIDATE_COUNT, |points, _, centroids, labels| {
-                centroids.find_nearest(points, &points.list_indexes(), labels)
-            })?;
-        clusters = move_points(&clusters, targets, size_max);
-    }
-    clusters.iter_mut().for_each(|members| members.sort_unstable());
-    Ok(clusters)
+/// The clusters of a column, or of a part of it.
+pub(super) struct Clustering<'a> {
+    pub(super) loader: &'a VectorLoader<'a>,
+    /// The origin of the points and centroids.
+    pub(super) center: &'a [f32],
+    /// The source indexes of each cluster, in ascending order. None is empty.
+    pub(super) clusters: Vec<Vec<u32>>,
+    pub(super) centroids: Centroids,
+    /// The points of a single partition, and each cluster's indexes among them. Without them, a pass
+    /// loads one cluster at a time.
+    pub(super) partition: Option<(Points, Vec<Vec<u32>>)>,
 }
 
-/// Calls `visit` for each cluster with its points, its vectors' indexes, all centroids, and the labels
-/// of the `candidate_count` nearest ones, its own first.
-pub(super) fn visit_clusters<T: Send>(
-    loader: &VectorLoader<'_>,
-    clusters: &[Vec<u32>],
-    candidate_count: usize,
-    visit: impl Fn(&Points, &[u32], &Centroids, &[u32]) -> T + Sync,
-) -> Result<Vec<T>> {
-    let center =
-        loader.compute_center(&Vec::from_iter(clusters.iter().map(|members| members[0])))?;
-    let centroids = compute_centroids(loader, clusters, &center)?;
-    let labels = centroids.points.list_indexes();
-    let matrix = PointMatrix::new(&centroids.points, &labels);
-    let visit_cluster = |(&label, mut labels): (&u32, Vec<u32>)| {
-        labels.sort_unstable_by_key(|&other| (other != label, other));
-        let members = &clusters[label as usize];
-        Ok(visit(&loader.load_points(members, &center)?, members, &centroids, &labels))
-    };
-    let tasks = Vec::from_iter(labels.chunks(TASK_CLUSTER_COUNT));
-    let results = loader.parallelism.map_items(&tasks, |task| -> Vec<Result<T>> {
-        task.iter()
-            .zip(centroids.find_neighbors(&matrix, task, candidate_count))
-            .map(visit_cluster)
-            .collect()
-    });
-    results.into_iter().flatten().collect()
-}
-
-fn compute_centroids(
-    loader: &VectorLoader<'_>,
-    clusters: &[Vec<u32>],
-    center: &[f32],
-) -> Result<Centroids> {
-    let compute_centroid = |members: &Vec<u32>| {
-        let points = loader.load_points(members, center);
-        points.map(|points| Centroids::compute(&points, &[points.list_indexes()]))
-    };
-    let mut centroids = Centroids::compute(&Points::with_capacity(loader.bit_count, 0), &[]);
-    for centroid in loader.parallelism.map_items(clusters, compute_centroid) {
-        centroids.append(centroid?);
+impl Clustering<'_> {
+    /// Moves vectors to nearer clusters, which their partitions did not include.
+    pub(super) fn refine_across_partitions(&mut self) -> Result<()> {
+        if self.partition.is_some() {
+            return Ok(());
+        }
+        let vector_count: usize = self.clusters.iter().map(Vec::len).sum();
+        let size_max = SIZE_RATIO_MAX * vector_count / self.clusters.len();
+        for _ in 0..ITERATION_COUNT {
+            let targets = self.visit_clusters(CANDIDATE_COUNT, Centroids::find_nearest)?;
+            let mut clusters = move_points(&self.clusters, targets, size_max);
+            clusters.iter_mut().for_each(|members| members.sort_unstable());
+            self.centroids = self.update_centroids(&clusters)?;
+            clusters.retain(|members| !members.is_empty());
+            self.clusters = clusters;
+        }
+        Ok(())
     }
-    Ok(centroids)
+
+    /// Calls `visit` for each cluster with all centroids, points, the indexes of its members among
+    /// those, and the labels of the `candidate_count` nearest centroids, its own first.
+    pub(super) fn visit_clusters<T: Send>(
+        &self,
+        candidate_count: usize,
+        visit: impl Fn(&Centroids, &Points, &[u32], &[u32]) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let Self { loader, centroids, .. } = self;
+        let labels = centroids.points.list_indexes();
+        let matrix = PointMatrix::new(&centroids.points, &labels);
+        let visit_cluster = |labels: Vec<u32>| {
+            let label = labels[0] as usize;
+            if let Some((points, clusters)) = &self.partition {
+                return Ok(visit(centroids, points, &clusters[label], &labels));
+            }
+            let points = loader.load_points(&self.clusters[label], self.center)?;
+            Ok(visit(centroids, &points, &points.list_indexes(), &labels))
+        };
+        let tasks = Vec::from_iter(labels.chunks(TASK_CLUSTER_COUNT));
+        let results = loader.parallelism.map_items(&tasks, |task| -> Vec<Result<T>> {
+            let neighbors = centroids.find_neighbors(&matrix, task, candidate_count);
+            neighbors.into_iter().map(visit_cluster).collect()
+        });
+        results.into_iter().flatten().collect()
+    }
+
+    /// Returns the centroids of the non-empty `new_clusters`. It loads only the vectors that moved.
+    fn update_centroids(&self, new_clusters: &[Vec<u32>]) -> Result<Centroids> {
+        let loader = self.loader;
+        let load_difference = |members: &[u32], excluded: &[u32]| {
+            let is_included = |index: &u32| excluded.binary_search(index).is_err();
+            loader.load_points(
+                &Vec::from_iter(members.iter().copied().filter(is_included)),
+                self.center,
+            )
+        };
+        let update_centroid = |&label: &u32| -> Result<Centroids> {
+            let (old, new) = (&self.clusters[label as usize], &new_clusters[label as usize]);
+            let mut centroid = Centroids::with_capacity(loader.bit_count, 1);
+            if !new.is_empty() {
+                let (added, removed) = (load_difference(new, old)?, load_difference(old, new)?);
+                let mut terms = vec![(old.len() as f32, self.centroids.get_mean(label))];
+                terms.extend(added.iterate_points().map(|point| (1.0, point)));
+                terms.extend(removed.iterate_points().map(|point| (-1.0, point)));
+                centroid.add_mean(terms);
+            }
+            Ok(centroid)
+        };
+        let labels = self.centroids.points.list_indexes();
+        let mut centroids = Centroids::with_capacity(loader.bit_count, labels.len());
+        for centroid in loader.parallelism.map_items(&labels, update_centroid) {
+            centroids.append(centroid?);
+        }
+        Ok(centroids)
+    }
 }

@@ -4,10 +4,9 @@
 //! residual should be short, and not parallel to the first (Sun et al., "SOAR", NeurIPS 2023).
 
 use super::kmeans::Centroids;
-use super::loader::VectorLoader;
-use super::matrix::PointMatrix;
+use super::matrix::{PointMatrix, find_minimum};
 use super::points::Points;
-use super::reassignment::visit_clusters;
+use super::reassignment::Clustering;
 use crate::model::Result;
 use crate::vector::directory::pack_key;
 use crate::vector::simd::BLOCK_ROW_COUNT;
@@ -23,25 +22,26 @@ const CANDIDATE_COUNT_MAX: usize = 512;
 struct Replica {
     /// The loss in that cluster, relative to the squared distance from the first centroid.
     loss_ratio: f32,
-    index: u32,
     label: u32,
 }
 
-/// Returns the points that each of `clusters` replicates. They fill whole blocks where possible.
-pub(super) fn assign_replicas(
-    loader: &VectorLoader<'_>,
-    clusters: &[Vec<u32>],
-) -> Result<Vec<Vec<u32>>> {
+/// Returns the vectors that each cluster replicates. They fill whole blocks where possible.
+pub(super) fn assign_replicas(clustering: &Clustering<'_>) -> Result<Vec<Vec<u32>>> {
+    let clusters = &clustering.clusters;
     let candidate_count = (clusters.len() / 2).clamp(2, CANDIDATE_COUNT_MAX);
-    let replicas = visit_clusters(loader, clusters, candidate_count, find_second_clusters)?;
-    let mut replicas: Vec<_> = replicas.into_iter().flatten().collect();
-    replicas.sort_unstable_by_key(|replica| pack_key(replica.loss_ratio, replica.index));
+    let replicas = clustering.visit_clusters(candidate_count, find_second_clusters)?;
+    let create_key = |(replica, &index): (Option<Replica>, &u32)| {
+        replica.map(|Replica { loss_ratio, label }| (pack_key(loss_ratio, index), label))
+    };
+    let replicas = replicas.into_iter().flatten().zip(clusters.iter().flatten());
+    let mut replicas = Vec::from_iter(replicas.filter_map(create_key));
+    replicas.sort_unstable_by_key(|&(key, _)| key);
 
     let selected_count = (REPLICATED_SHARE * replicas.len() as f32) as usize;
     let mut results = vec![(Vec::new(), 0); clusters.len()];
-    for (rank, replica) in replicas.into_iter().enumerate() {
-        let (indexes, count) = &mut results[replica.label as usize];
-        indexes.push(replica.index);
+    for (rank, (key, label)) in replicas.into_iter().enumerate() {
+        let (indexes, count) = &mut results[label as usize];
+        indexes.push(key as u32);
         *count += usize::from(rank < selected_count);
     }
     let round_to_blocks = |(mut indexes, count): (Vec<u32>, usize)| {
@@ -51,28 +51,33 @@ pub(super) fn assign_replicas(
     Ok(results.into_iter().map(round_to_blocks).collect())
 }
 
-/// `labels` are the cluster of `points`, which are the vectors `indexes`, and then the candidates.
+/// `labels` are the cluster of the points at `indexes`, and then the candidates.
 fn find_second_clusters(
+    centroids: &Centroids,
     points: &Points,
     indexes: &[u32],
-    centroids: &Centroids,
     labels: &[u32],
-) -> Vec<Replica> {
+) -> Vec<Option<Replica>> {
     let matrix = PointMatrix::new(&centroids.points, labels);
     let mut separations = Vec::new();
     matrix
         .visit_distances(&centroids.points, &labels[..1], |all| separations.extend_from_slice(all));
-    let (mut replicas, mut remaining) = (Vec::with_capacity(indexes.len()), indexes.iter());
-    matrix.visit_distances(points, &points.list_indexes(), |distances| {
-        let first = distances[0];
-        let compute_loss = |column: usize| {
-            let product = (first + distances[column] - separations[column]) / 2.0;
-            (distances[column] + product * product / first, labels[column])
-        };
-        let best = (1..labels.len()).map(compute_loss).min_by(|a, b| a.0.total_cmp(&b.0));
-        if let Some((&index, (loss, label))) = remaining.next().zip(best).filter(|_| first > 0.0) {
-            replicas.push(Replica { loss_ratio: loss / first, index, label });
-        }
-    });
+    let mut replicas = Vec::with_capacity(indexes.len());
+    matrix.visit_distances(
+        points,
+        indexes,
+        #[inline(always)]
+        |distances| {
+            let (first, reciprocal) = (distances[0], distances[0].recip());
+            let compute_loss_ratio = |(distance, separation): (&f32, &f32)| {
+                let product = (first + distance - separation) * (reciprocal / 2.0);
+                distance * reciprocal + product * product
+            };
+            let candidates = distances[1..].iter().zip(&separations[1..]);
+            let column = 1 + find_minimum(candidates.map(compute_loss_ratio));
+            let loss_ratio = compute_loss_ratio((&distances[column], &separations[column]));
+            replicas.push((first > 0.0).then_some(Replica { loss_ratio, label: labels[column] }));
+        },
+    );
     replicas
 }

@@ -9,9 +9,9 @@ use super::loader::{VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
-use crate::vector::codes::{ShapedCode, compute_sign_magnitude};
-use crate::vector::simd::{Simd, round_to_byte};
-use crate::vector::space::add_scaled;
+use crate::vector::codes::ShapedCode;
+use crate::vector::simd::{Simd, round_to_byte, round_to_i16};
+use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the covariance is estimated; a multiple of 64.
 const SAMPLE_COUNT: usize = 4096;
@@ -21,10 +21,20 @@ const SAMPLE_COUNT: usize = 4096;
 const WEIGHT_SATURATION: f32 = 2.0;
 const WEIGHT_FLOOR: f32 = 0.03;
 
-const PASS_COUNT: usize = 3;
+/// The least gain of an inversion in each pass, relative to that of an isolated wrong sign. Taking
+/// the large gains first reaches the same error with half of the inversions.
+const GAIN_THRESHOLDS: [f32; 3] = [0.4, 0.1, 0.0];
+
+/// Bounds on a row's norm times the square root of its length, and on a diagonal element, in steps of
+/// the matrix. Within them a margin fits an `i16`.
+const ROW_NORM_MAX: f32 = 24_000.0;
+const DIAGONAL_MAX: f32 = 512.0;
+
+/// The residuals that descend together. Their state fits the second-level cache.
+const BATCH_LENGTH: usize = 128;
 
 /// The number of signs that the descent tests together.
-const LANE_COUNT: usize = 32;
+const LANE_COUNT: usize = 64;
 
 /// The units per standard deviation of an element of the sample.
 const SAMPLE_RESOLUTION: f32 = 24.0;
@@ -32,14 +42,24 @@ const SAMPLE_RESOLUTION: f32 = 24.0;
 /// The pivots that are eliminated in one pass over a matrix. Their rows fit the first-level cache.
 const PIVOT_BLOCK_LENGTH: usize = 8;
 
+/// The state of the coordinate descent for one residual.
+struct Descent {
+    code: ShapedCode,
+    /// For each sign, the slope of the objective along it, in units of `4 * step * magnitude^2`.
+    /// Inverting a sign gains its product with its margin.
+    margins: Vec<[i16; LANE_COUNT]>,
+}
+
 /// The symmetric matrix `W` of the objective `error' W error`.
 pub(super) struct NoiseShaper {
+    /// In units of `2 * step`.
     diagonal: Vec<f32>,
-    /// `W` with a zero diagonal, in units of `step`. The product of a row and signs fits an `i16`.
+    /// `W` with a zero diagonal, in units of `step`.
     rows: Points,
     /// The same elements as `rows`.
     matrix: PointMatrix,
-    step: f32,
+    /// The first chunk of `rows`.
+    sample_matrix: PointMatrix,
 }
 
 impl NoiseShaper {
@@ -61,113 +81,164 @@ impl NoiseShaper {
 
     /// Creates the shaper whose `W` is `matrix`, of `size` rows.
     pub(super) fn from_weights(mut matrix: Vec<f32>, size: usize) -> Self {
-        let diagonal = matrix.iter_mut().step_by(size + 1).map(std::mem::take).collect();
-        let compute_step = |row: &[f32]| {
+        let simd = Simd::detect();
+        let diagonal = Vec::from_iter(matrix.iter_mut().step_by(size + 1).map(std::mem::take));
+        let compute_step = |(row, weight): (&[f32], &f32)| {
             let magnitude_max = row.iter().map(|x| x.abs().to_bits()).max().unwrap_or(0);
-            let magnitude_sum = Simd::detect().sum_terms(row, row, |x, _| x.abs());
+            let norm = (size as f32 * simd.compute_dot_product(row, row)).sqrt();
             (f32::from_bits(magnitude_max) / 127.0)
-                .max(magnitude_sum / (f32::from(i16::MAX) - size as f32))
+                .max(norm / ROW_NORM_MAX)
+                .max(weight / DIAGONAL_MAX)
         };
-        let step = matrix.chunks_exact(size).map(compute_step).fold(1e-30, f32::max);
+        let step = matrix.chunks_exact(size).zip(&diagonal).map(compute_step).fold(1e-30, f32::max);
         let rows = Points::from_elements(convert_to_bytes(&matrix, move |x| x / step), step, size);
-        let matrix = PointMatrix::new(&rows, &rows.list_indexes());
-        Self { diagonal, rows, matrix, step }
+        Self {
+            matrix: PointMatrix::new(&rows, &rows.list_indexes()),
+            sample_matrix: PointMatrix::new(&rows, &rows.list_indexes()[..LANE_COUNT]),
+            rows,
+            diagonal: diagonal.iter().map(|weight| weight / (2.0 * step)).collect(),
+        }
     }
 
     /// Finds a code for each of the consecutive `residuals`, unless its descent diverges.
     pub(super) fn shape_codes(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
+        let batches = residuals.chunks(BATCH_LENGTH * self.diagonal.len());
+        batches.flat_map(|batch| self.shape_batch(batch)).collect()
+    }
+
+    fn shape_batch(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
+        let (simd, size) = (Simd::detect(), self.diagonal.len());
+        let mean_weight = simd.sum_terms(&self.diagonal, &self.diagonal, |x, _| x) / size as f32;
+        let mut descents = self.start_descents(residuals);
+        for gain_min in GAIN_THRESHOLDS.map(|threshold| (threshold * mean_weight) as i16) {
+            // In this order, the rows of one chunk stay in the first-level cache.
+            for chunk_index in 0..size / LANE_COUNT {
+                simd.vectorize(
+                    #[inline(always)]
+                    || {
+                        for descent in &mut descents {
+                            self.descend_chunk(simd, descent, chunk_index, gain_min);
+                        }
+                    },
+                );
+            }
+        }
+        let weights = self.estimate_weights(residuals);
+        let finish = |((descent, residual), weight)| self.finish_descent(descent, residual, weight);
+        descents.into_iter().zip(residuals.chunks_exact(size)).zip(weights).map(finish).collect()
+    }
+
+    /// Estimates `r' W r / r' r` of each residual `r` from one chunk, in units of `2 * step`.
+    fn estimate_weights(&self, residuals: &[f32]) -> Vec<f32> {
+        let (points, mut weights) =
+            (Points::from_vectors(residuals, self.diagonal.len()), Vec::new());
+        self.sample_matrix.visit_products(&points, &points.list_indexes(), |point, products| {
+            let (mut weighted_norm, mut norm) = (0.0, 0.0);
+            for ((&element, &product), weight) in
+                point.elements[0].iter().zip(products).zip(&self.diagonal)
+            {
+                let element = f32::from(element);
+                weighted_norm += element * (product as f32 / 2.0 + weight * element);
+                norm += element * element;
+            }
+            weights.push(weighted_norm / norm);
+        });
+        weights
+    }
+
+    /// Starts a descent at the signs of each of the consecutive `residuals`.
+    fn start_descents(&self, residuals: &[f32]) -> Vec<Descent> {
         let size = self.diagonal.len();
-        let signs =
-            Points::from_elements(convert_to_bytes(residuals, |x| 1f32.copysign(x)), 1.0, size);
-        let (indexes, mut feedbacks) = (signs.list_indexes(), Vec::with_capacity(residuals.len()));
+        let (residuals, mut error) = (residuals.chunks_exact(size), vec![0.0; size]);
+        let mut errors = Points::with_capacity(size, residuals.len());
+        let start_descent = |residual: &[f32]| {
+            let code = ShapedCode::from_signs(residual);
+            error.fill(0.0);
+            add_scaled(&mut error, 1.0, &code.signs);
+            add_scaled(&mut error, -code.magnitude.max(1e-30).recip(), residual);
+            errors.add_vector(&error);
+            Descent { code, margins: vec![[0; LANE_COUNT]; size / LANE_COUNT] }
+        };
+        let mut descents = Vec::from_iter(residuals.clone().map(start_descent));
+        let mut remaining = descents.iter_mut().zip(residuals);
         self.matrix.visit_products(
-            &signs,
-            &indexes,
+            &errors,
+            &errors.list_indexes(),
             #[inline(always)]
-            |_, products| feedbacks.extend(products.iter().map(|product| (product >> 1) as i16)),
-        );
-        let (mut codes, mut target) = (Vec::with_capacity(indexes.len()), vec![0.0; size]);
-        self.matrix.visit_products(
-            &Points::from_vectors(residuals, size),
-            &indexes,
-            #[inline(always)]
-            |point, products| {
-                let (start, step) = (codes.len() * size, point.step * self.step);
-                let residual = &residuals[start..][..size];
+            |error, products| {
+                let Some((Descent { code, margins }, residual)) = remaining.next() else { return };
+                let (step, factor) = (error.step / 2.0, code.magnitude.max(1e-30).recip());
                 let terms = products.iter().zip(&self.diagonal).zip(residual);
-                for (target, ((&product, weight), value)) in target.iter_mut().zip(terms) {
-                    *target = step * product as f32 + weight * value;
+                for (margin, ((&product, weight), value)) in
+                    margins.as_flattened_mut().iter_mut().zip(terms)
+                {
+                    *margin = round_to_i16(step * product as f32 - factor * value * weight);
                 }
-                codes.push(self.shape_code(residual, &mut feedbacks[start..][..size], &target));
             },
         );
-        codes
+        descents
     }
 
-    /// Runs the coordinate descent. `feedback` is half the product of `self.rows` and the signs of
-    /// `residual`, and `target` is `W residual`.
+    /// Inverts, in ascending order, each sign of one chunk that gains more than `gain_min`.
     #[inline(always)]
-    fn shape_code(
-        &self,
-        residual: &[f32],
-        feedback: &mut [i16],
-        target: &[f32],
-    ) -> Option<ShapedCode> {
-        let simd = Simd::detect();
-        let mut signs = residual.to_vec();
-        signs.iter_mut().for_each(|sign| *sign = 1f32.copysign(*sign));
-        // This magnitude makes the error orthogonal to `W residual`, so estimates are unbiased.
-        let weighted_norm = simd.compute_dot_product(residual, target);
-        let compute_magnitude =
-            |signs: &[f32]| weighted_norm / simd.compute_dot_product(signs, target);
-        for _ in 0..PASS_COUNT {
-            let factor = (2.0 * self.step * compute_magnitude(&signs)).recip();
-            let chunks = signs.as_chunks_mut().0.iter_mut().zip(target.as_chunks().0);
-            for (chunk_index, (signs, target)) in chunks.enumerate() {
-                self.descend_chunk(chunk_index, signs, target, factor, feedback.as_chunks_mut().0);
-            }
-        }
-        let magnitude = compute_magnitude(&signs);
-        let ratio = magnitude / compute_sign_magnitude(residual);
-        (0.5..2.0).contains(&ratio).then_some(ShapedCode { signs, magnitude })
-    }
-
-    /// Inverts, in ascending order, each of `signs` that differs from that of
-    /// `factor * target - feedback`.
-    #[inline(always)]
-    fn descend_chunk(
-        &self,
-        chunk_index: usize,
-        signs: &mut [f32; LANE_COUNT],
-        target: &[f32; LANE_COUNT],
-        factor: f32,
-        feedback: &mut [[i16; LANE_COUNT]],
-    ) {
-        let (initial_signs, mut remaining_mask) = (*signs, u32::MAX);
+    fn descend_chunk(&self, simd: Simd, descent: &mut Descent, chunk_index: usize, gain_min: i16) {
+        let signs = &mut descent.code.signs.as_chunks_mut::<LANE_COUNT>().0[chunk_index];
+        let (initial_signs, margins) = (*signs, &mut descent.margins[..]);
+        // With this copy in registers, the next decision does not wait for the update of `margins`.
+        let (mut current, mut remaining_mask) = (margins[chunk_index], u64::MAX);
         loop {
-            let (current, mut mask) = (feedback[chunk_index], 0);
+            let mut flags = [0; LANE_COUNT];
             for lane in 0..LANE_COUNT {
-                let difference = factor * target[lane] - f32::from(current[lane]);
-                mask |= u32::from(initial_signs[lane] * difference < 0.0) << lane;
+                flags[lane] =
+                    -i8::from(current[lane].wrapping_mul(initial_signs[lane].into()) > gain_min);
             }
-            let lane = (mask & remaining_mask).trailing_zeros() as usize;
-            let Some(sign) = signs.get_mut(lane) else { return };
-            *sign = -*sign;
-            remaining_mask = u32::MAX << lane << 1;
+            let lane = (simd.pack_sign_bits(flags) & remaining_mask).trailing_zeros() as usize;
+            let Some(sign) = signs.get(lane).map(|sign| -sign) else { return };
+            (signs[lane], remaining_mask) = (sign, u64::MAX << lane << 1);
             let row = self.rows.get_point((chunk_index * LANE_COUNT + lane) as u32).elements;
-            let sign = if *sign > 0.0 { 1 } else { -1 };
-            for (sums, weights) in
-                feedback.iter_mut().zip(row.as_flattened().as_chunks::<LANE_COUNT>().0)
-            {
-                let (mut new_sums, weights) = (*sums, *weights);
-                for lane in 0..LANE_COUNT {
-                    new_sums[lane] =
-                        new_sums[lane].wrapping_add(i16::from(weights[lane]).wrapping_mul(sign));
-                }
-                *sums = new_sums;
+            current = add_weights(current, row[chunk_index], sign);
+            for (sums, &weights) in margins.iter_mut().zip(row) {
+                *sums = add_weights(*sums, weights, sign);
             }
         }
     }
+
+    /// Makes the error about orthogonal to `W residual`, so that estimates are unbiased. That changes
+    /// the magnitude by about 5%, so an estimated `weight` can replace a second matrix product.
+    fn finish_descent(
+        &self,
+        descent: Descent,
+        residual: &[f32],
+        weight: f32,
+    ) -> Option<ShapedCode> {
+        let (simd, Descent { mut code, margins }) = (Simd::detect(), descent);
+        let mut weighted_error = self.diagonal.clone();
+        simd.vectorize(
+            #[inline(always)]
+            || {
+                let terms = margins.as_flattened().iter().zip(&code.signs);
+                for (value, (&margin, &sign)) in weighted_error.iter_mut().zip(terms) {
+                    *value = *value * f32::from(sign) + f32::from(margin);
+                }
+            },
+        );
+        let bias = code.magnitude * simd.compute_dot_product(residual, &weighted_error);
+        let gain = 1.0 + bias / (weight * simd.compute_dot_product(residual, residual));
+        code.magnitude /= gain;
+        (0.5..2.0).contains(&gain).then_some(code)
+    }
+}
+
+#[inline(always)]
+fn add_weights(
+    mut sums: [i16; LANE_COUNT],
+    weights: [i8; LANE_COUNT],
+    sign: i8,
+) -> [i16; LANE_COUNT] {
+    for lane in 0..LANE_COUNT {
+        sums[lane] = sums[lane].wrapping_add(i16::from(weights[lane]) * i16::from(sign));
+    }
+    sums
 }
 
 /// Returns the weight of the error in a direction whose `variance` is relative to the mean.
@@ -242,30 +313,10 @@ fn invert_matrix(matrix: &mut [f32], size: usize) {
             pivot_rows[offset * size..][..size].copy_from_slice(&pivot_row);
         }
         for row in before.chunks_exact_mut(size).chain(after.chunks_exact_mut(size)) {
-            let factors: [f32; PIVOT_BLOCK_LENGTH] =
-                std::array::from_fn(|offset| -std::mem::take(&mut row[start + offset]));
-            add_scaled_rows(row, factors, pivot_rows);
+            let addends: [_; PIVOT_BLOCK_LENGTH] = std::array::from_fn(|offset| {
+                (-std::mem::take(&mut row[start + offset]), &pivot_rows[offset * size..][..size])
+            });
+            add_scaled_rows(row, &addends);
         }
     }
-}
-
-/// Adds each of the consecutive `addends`, times its factor, to `row` in one pass.
-fn add_scaled_rows(row: &mut [f32], factors: [f32; PIVOT_BLOCK_LENGTH], addends: &[f32]) {
-    let (chunks, addends) = (row.as_chunks_mut::<64>().0, addends.as_chunks::<64>().0);
-    let chunk_count = chunks.len();
-    Simd::detect().vectorize(
-        #[inline(always)]
-        || {
-            for (chunk_index, chunk) in chunks.iter_mut().enumerate() {
-                let mut sums = *chunk;
-                for (row_index, factor) in factors.into_iter().enumerate() {
-                    let addend = &addends[row_index * chunk_count + chunk_index];
-                    for lane in 0..64 {
-                        sums[lane] += factor * addend[lane];
-                    }
-                }
-                *chunk = sums;
-            }
-        },
-    );
 }

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use super::loader::{Parallelism, VectorLoader, select_sample};
 use super::matrix::PointMatrix;
-use super::points::Points;
+use super::points::{Points, sum_points};
 use super::shaping::{NoiseShaper, compute_covariance, compute_direction_weight};
 use crate::model::Result;
 use crate::size_threshold::resolve_threshold;
-use crate::vector::codes::{ShapedCode, compute_sign_magnitude};
+use crate::vector::codes::ShapedCode;
 use crate::vector::projection::pack_axis;
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
@@ -138,10 +138,7 @@ impl SubspaceEncoder {
         let codes = self.shaper.shape_codes(&coordinates).into_iter();
         let coordinates = coordinates.chunks_exact(coordinates.len() / codes.len());
         let complete_code = |((code, coordinates), share): ((Option<_>, &[f32]), f32)| {
-            let mut code = code.unwrap_or_else(|| ShapedCode {
-                signs: coordinates.iter().map(|&value| 1f32.copysign(value)).collect(),
-                magnitude: compute_sign_magnitude(coordinates),
-            });
+            let mut code = code.unwrap_or_else(|| ShapedCode::from_signs(coordinates));
             let Range { start, end } = COMPENSATED_NORM_SHARES;
             code.magnitude *= end / share.clamp(start, end);
             code
@@ -150,12 +147,9 @@ impl SubspaceEncoder {
     }
 
     /// Returns the sum of the axes with `signs`.
-    pub(super) fn sum_axes(&self, signs: &[f32]) -> Vec<f32> {
-        let mut sum = vec![0.0; self.axes.get_dimension_count()];
-        for (axis, &sign) in self.axes.iterate_points().zip(signs) {
-            axis.add_to_vector(&mut sum, sign);
-        }
-        sum
+    pub(super) fn sum_axes(&self, signs: &[i8]) -> Vec<f32> {
+        let terms = signs.iter().copied().map(f32::from).zip(self.axes.iterate_points());
+        sum_points(&Vec::from_iter(terms), self.axes.get_dimension_count())
     }
 }
 

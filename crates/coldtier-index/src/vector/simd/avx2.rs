@@ -104,6 +104,11 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
 }
 
 #[target_feature(enable = "avx2")]
+pub(super) fn pack_panel(columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
+    portable::pack_panel(columns, panel);
+}
+
+#[target_feature(enable = "avx2")]
 pub(super) fn multiply_panels(
     rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
     panels: &[PanelGroup],
@@ -133,6 +138,14 @@ pub(super) fn multiply_panels(
             }
         }
     }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
+    let halves = bytes.as_chunks::<32>().0;
+    let pack_half = |half| u64::from(_mm256_movemask_epi8(load_register(half)).cast_unsigned());
+    pack_half(&halves[0]) | pack_half(&halves[1]) << 32
 }
 
 #[target_feature(enable = "avx2,f16c")]

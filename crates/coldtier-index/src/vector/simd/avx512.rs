@@ -85,6 +85,30 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
     _mm512_reduce_add_epi32(_mm512_sub_epi32(sums, bias_sums))
 }
 
+#[target_feature(enable = "avx512bw")]
+pub(super) fn pack_panel(columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
+    let low_lanes = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+    let lanes = [low_lanes, _mm512_add_epi32(low_lanes, _mm512_set1_epi32(8))];
+    for (chunk_index, groups) in panel.as_chunks_mut::<PANEL_WIDTH>().0.iter_mut().enumerate() {
+        let mut words = [_mm512_setzero_si512(); PANEL_WIDTH];
+        for (words, column) in words.iter_mut().zip(&columns) {
+            *words = load_register(&column[chunk_index]);
+        }
+        // Four perfect shuffles transpose a matrix of 16 by 16 words.
+        for _ in 0..4 {
+            let input = words;
+            for (index, words) in words.iter_mut().enumerate() {
+                let (first, second) = (input[index / 2], input[index / 2 + PANEL_WIDTH / 2]);
+                *words = _mm512_permutex2var_epi32(first, lanes[index % 2], second);
+            }
+        }
+        for (group, words) in groups.iter_mut().zip(words) {
+            // SAFETY: `group` has 64 bytes.
+            unsafe { _mm512_storeu_si512(std::ptr::from_mut(group).cast(), words) };
+        }
+    }
+}
+
 #[target_feature(enable = "avx512bw,avx512vnni")]
 pub(super) fn multiply_panels(
     rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
@@ -102,26 +126,58 @@ pub(super) fn multiply_panels(
     }
     let rows = rows.map(|row| row.as_flattened().as_chunks::<4>().0);
     let (group_count, panel_count) = (rows[0].len(), products.len() / PRODUCT_BATCH_LENGTH);
+    // Two panels share each broadcast. With one, the loads limit the rate.
+    for (pair_index, pair) in panels.chunks(2 * group_count).enumerate() {
+        let mut store_sums = |row_index: usize, panel_offset: usize, sums| {
+            let output = &mut products[row_index * panel_count + 2 * pair_index + panel_offset];
+            let sums = _mm512_sub_epi32(sums, _mm512_set1_epi32(bias_products[row_index]));
+            // SAFETY: `output` has 64 bytes, and the store needs no alignment.
+            unsafe { _mm512_storeu_si512(output.as_mut_ptr().cast(), sums) };
+        };
+        match pair.split_at(group_count) {
+            (first, []) => multiply_tile(&rows, [first], &mut store_sums),
+            (first, second) => multiply_tile(&rows, [first, second], &mut store_sums),
+        }
+    }
+}
+
+/// Calls `store_sums` with the indexes of each row and panel, and the products of that row and the
+/// panel's columns plus 128.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vnni")]
+fn multiply_tile<const PANEL_COUNT: usize>(
+    rows: &[&[[i8; 4]]; PRODUCT_BATCH_LENGTH],
+    panels: [&[PanelGroup]; PANEL_COUNT],
+    mut store_sums: impl FnMut(usize, usize, __m512i),
+) {
+    let (group_count, bias) = (panels[0].len(), _mm512_set1_epi8(i8::MIN));
     assert!(rows.iter().all(|row| row.len() == group_count));
-    for (panel_index, panel) in panels.chunks_exact(group_count).enumerate() {
-        let mut sums = [_mm512_setzero_si512(); PRODUCT_BATCH_LENGTH];
-        for (index, group) in panel.iter().enumerate() {
-            let columns = _mm512_xor_si512(load_register(group), bias);
-            for (sums, row) in sums.iter_mut().zip(&rows) {
-                // SAFETY: `index` is less than `group_count`, the length of every row.
-                let word = unsafe { row.as_ptr().add(index).cast::<i32>().read_unaligned() };
+    assert!(panels.iter().all(|panel| panel.len() == group_count));
+    let mut sums = [[_mm512_setzero_si512(); PANEL_COUNT]; PRODUCT_BATCH_LENGTH];
+    for index in 0..group_count {
+        let mut columns = [bias; PANEL_COUNT];
+        for (columns, panel) in columns.iter_mut().zip(panels) {
+            *columns = _mm512_xor_si512(load_register(&panel[index]), bias);
+        }
+        for (sums, row) in sums.iter_mut().zip(rows) {
+            // SAFETY: `index` is less than `group_count`, the length of every row.
+            let word = unsafe { row.as_ptr().add(index).cast::<i32>().read_unaligned() };
+            for (sums, columns) in sums.iter_mut().zip(columns) {
                 *sums = _mm512_dpbusd_epi32(*sums, columns, _mm512_set1_epi32(word));
             }
         }
-        for row_index in 0..PRODUCT_BATCH_LENGTH {
-            let bias_product = _mm512_set1_epi32(bias_products[row_index]);
-            let output = products[row_index * panel_count + panel_index].as_mut_ptr();
-            // SAFETY: `output` points to 64 bytes, and the store needs no alignment.
-            unsafe {
-                _mm512_storeu_si512(output.cast(), _mm512_sub_epi32(sums[row_index], bias_product))
-            };
+    }
+    for (row_index, sums) in sums.into_iter().enumerate() {
+        for (panel_index, sums) in sums.into_iter().enumerate() {
+            store_sums(row_index, panel_index, sums);
         }
     }
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
+    _mm512_movepi8_mask(load_register(&bytes))
 }
 
 #[target_feature(enable = "avx512bw")]

@@ -142,6 +142,11 @@ impl Simd {
         dispatch!(self, compute_byte_dot_product(left, right))
     }
 
+    /// Transposes `columns` into `panel`, which has 16 groups for each of their chunks.
+    pub(super) fn pack_panel(self, columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
+        dispatch!(self, pack_panel(columns, panel));
+    }
+
     /// Computes [`Self::compute_byte_dot_product`] of each of `rows` and each column of the
     /// consecutive `panels`, into the row-major `products`. A column is a lane, so there is no
     /// horizontal sum.
@@ -153,6 +158,12 @@ impl Simd {
         products: &mut [[i32; PANEL_WIDTH]],
     ) {
         dispatch!(self, multiply_panels(rows, panels, products));
+    }
+
+    /// Returns the word whose bit `i` is set if `bytes[i]` is negative.
+    #[inline(always)]
+    pub(crate) fn pack_sign_bits(self, bytes: [i8; 64]) -> u64 {
+        dispatch!(self, pack_sign_bits(bytes))
     }
 
     /// Converts little-endian half-precision elements.
@@ -242,9 +253,15 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
 }
 
 /// Rounds `value`, in `-128.0..256.0`, to the nearest integer and returns its low byte.
-/// Unlike a saturating cast, this is vectorized.
 #[inline(always)]
 pub(super) fn round_to_byte(value: f32) -> u8 {
+    round_to_i16(value) as u8
+}
+
+/// Rounds `value`, which is in the range of the result, to the nearest integer. Unlike a saturating
+/// cast, this is vectorized.
+#[inline(always)]
+pub(super) fn round_to_i16(value: f32) -> i16 {
     // Between 2^23 and 2^24 the unit in the last place is 1.
-    (value + 12_582_912.0).to_bits() as u8
+    (value + 12_582_912.0).to_bits() as i16
 }

@@ -3,6 +3,7 @@
 use std::arch::aarch64::*;
 use std::arch::{asm, is_aarch64_feature_detected};
 
+pub(super) use super::portable::{pack_panel, pack_sign_bits};
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
     ScoreCoefficients, TableGroup, compute_terms, portable,

@@ -44,6 +44,14 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
     pairs.map(|(&x, &y)| i32::from(x) * i32::from(y)).sum()
 }
 
+pub(super) fn pack_panel(columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
+    for (lane, column) in columns.into_iter().enumerate() {
+        for (group, &word) in panel.iter_mut().zip(column.as_flattened().as_chunks().0) {
+            group.0[lane] = word;
+        }
+    }
+}
+
 pub(super) fn multiply_panels(
     rows: [&[[i8; 64]]; PRODUCT_BATCH_LENGTH],
     panels: &[PanelGroup],
@@ -60,6 +68,16 @@ pub(super) fn multiply_panels(
             }
         }
     }
+}
+
+#[inline]
+pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
+    let bytes = bytes.map(i8::cast_unsigned);
+    u64::from_le_bytes(std::array::from_fn(|index| {
+        let signs = u64::from_le_bytes(bytes.as_chunks().0[index]) & 0x8080_8080_8080_8080;
+        // The product has the sign of byte `i` in bit `56 + i`.
+        (signs.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
+    }))
 }
 
 pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {

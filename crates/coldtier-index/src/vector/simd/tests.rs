@@ -55,23 +55,33 @@ fn byte_dot_product_matches_the_scalar_reference() {
         for simd in Simd::list_supported() {
             let product = simd.compute_byte_dot_product(left.as_chunks().0, right.as_chunks().0);
             assert_eq!(product, expected, "{simd:?}");
-            // All rows but one, and all columns of two panels but one, are zero.
+            // All rows but one, and all columns of three panels but one, are zero.
             let zero = vec![0; length];
-            for column in 0..2 * PANEL_WIDTH {
+            for column in 0..3 * PANEL_WIDTH {
                 let row = column % PRODUCT_BATCH_LENGTH;
                 let mut rows = [zero.as_chunks().0; PRODUCT_BATCH_LENGTH];
                 rows[row] = left.as_chunks().0;
-                let mut panels = vec![PanelGroup::default(); 2 * length / 4];
+                let mut panels = vec![PanelGroup::default(); 3 * length / 4];
                 let panel = &mut panels[column / PANEL_WIDTH * length / 4..];
                 for (group, &elements) in panel.iter_mut().zip(right.as_chunks().0) {
                     group.0[column % PANEL_WIDTH] = elements;
                 }
-                let mut products = [[1; PANEL_WIDTH]; 2 * PRODUCT_BATCH_LENGTH];
+                let mut products = [[1; PANEL_WIDTH]; 3 * PRODUCT_BATCH_LENGTH];
                 simd.multiply_panels(rows, &panels, &mut products);
-                let mut expected_products = [[0; 2 * PANEL_WIDTH]; PRODUCT_BATCH_LENGTH];
+                let mut expected_products = [[0; 3 * PANEL_WIDTH]; PRODUCT_BATCH_LENGTH];
                 expected_products[row][column] = expected;
                 assert_eq!(products.as_flattened(), expected_products.as_flattened(), "{simd:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn sign_bits_match_the_scalar_reference() {
+    for bytes in SmallRng::seed_from_u64(4).random_iter::<[i8; 64]>().take(100) {
+        let expected = compute_mask(&bytes, i8::is_negative);
+        for simd in Simd::list_supported() {
+            assert_eq!(simd.pack_sign_bits(bytes), expected, "{simd:?}");
         }
     }
 }
