@@ -25,6 +25,9 @@ pub const HEAD_NAME: &str = "head";
 pub const MARKER_SHARD_COUNT: u16 = 16;
 /// The number of stored objects, its members, over which a striped object is spread.
 pub const MEMBER_COUNT: usize = 8;
+/// The distance between the two-digit prefixes of consecutive members. A store divides keys into
+/// ranges, so the members must span all 256 prefixes to lie in different ones.
+const MEMBER_PREFIX_STRIDE: u8 = 31;
 
 /// Sorts before every character of a namespace name, so markers list in namespace order.
 const SEPARATOR: char = '!';
@@ -75,10 +78,11 @@ pub fn get_striped_flag_key(key: &str) -> String {
 }
 
 /// Returns the key of member `index` of the striped object `key`, or the prefix of such keys if `key`
-/// is a prefix. It lies `index` throttle partitions and `index` buckets after `key`.
+/// is a prefix. The members of an object differ in their first character.
 pub fn get_member_key(key: &str, index: usize) -> String {
     let partition = key.get(..2).and_then(|digits| u8::from_str_radix(digits, 16).ok());
-    format!("{:02x}m{index}/{key}", partition.unwrap_or(0).wrapping_add(index as u8))
+    let partition = partition.unwrap_or(0).wrapping_add(index as u8 * MEMBER_PREFIX_STRIDE);
+    format!("{partition:02x}m{index}/{key}")
 }
 
 /// Returns the arguments of [`get_member_key`].

@@ -68,7 +68,7 @@ async fn striped_object_of_any_length_is_spread_read_and_deleted() {
         store.upload_object(&key, length).await.unwrap();
         store.check_contents(&key, length).await;
         let members = store.list_member_keys();
-        let partitions = BTreeSet::from_iter(members.iter().map(|key| &key[1..2]));
+        let partitions = BTreeSet::from_iter(members.iter().map(|key| &key[..1]));
         let buckets =
             BTreeSet::from_iter(members.iter().map(|key| store.router.select_bucket(key)));
         assert_eq!((partitions.len(), buckets.len()), (member_count, member_count.min(6)));
