@@ -1,21 +1,23 @@
 //! Decodes a posting list one block at a time.
 
+#[cfg(target_arch = "x86_64")]
+use super::avx512::Avx512;
 use super::{
-    BLOCK_LENGTH, Block, END_ORDINAL, PREFETCH_DISTANCE, Packing, Postings, read_varint_posting,
+    BLOCK_LENGTH, Block, BlockValues, END_ORDINAL, PREFETCH_DISTANCE, Packing, Postings, read_varint_posting,
 };
 use crate::model::Result;
 use crate::segment::encoding::{Decoder, create_corruption_error};
 
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
-#[derive(Clone)]
-pub(crate) struct PostingCursor {
-    postings: Postings,
+#[repr(C, align(64))]
+pub(crate) struct PostingCursor<'a> {
+    ordinals: BlockValues,
+    frequencies: BlockValues,
+    postings: &'a Postings,
     /// The decoded block.
     block: Block,
     position: usize,
     length: usize,
-    ordinals: [u32; BLOCK_LENGTH],
-    frequencies: [u32; BLOCK_LENGTH],
     /// The packing of the block's frequencies, until [`Self::get_block`] unpacks them.
     frequency_packing: Option<Packing>,
 }
@@ -32,10 +34,10 @@ impl SuspendedCursor {
         &mut self,
         postings: &Postings,
         target: u32,
-        visit: impl FnOnce(&mut PostingCursor) -> Result<T>,
+        visit: impl FnOnce(&mut PostingCursor<'_>) -> Result<T>,
     ) -> Result<T> {
         let block = self.0.unwrap_or_else(|| postings.get_first_block());
-        let mut cursor = PostingCursor::create_undecoded(postings.clone(), block);
+        let mut cursor = PostingCursor::create_undecoded(postings, block);
         cursor.decode_block_of(target)?;
         cursor.seek(target)?;
         let result = visit(&mut cursor);
@@ -44,8 +46,8 @@ impl SuspendedCursor {
     }
 }
 
-impl PostingCursor {
-    pub(super) fn open(postings: Postings) -> Result<Self> {
+impl<'a> PostingCursor<'a> {
+    pub(super) fn open(postings: &'a Postings) -> Result<Self> {
         let block = postings.get_first_block();
         let mut cursor = Self::create_undecoded(postings, block);
         cursor.decode_block()?;
@@ -53,7 +55,7 @@ impl PostingCursor {
     }
 
     #[inline(always)]
-    fn create_undecoded(postings: Postings, block: Block) -> Self {
+    fn create_undecoded(postings: &'a Postings, block: Block) -> Self {
         Self {
             postings,
             block,
@@ -143,7 +145,7 @@ impl PostingCursor {
             return Ok(());
         }
         let bytes = Decoder::open_at(&self.postings.bytes, start)?.read_bytes(end - start)?;
-        let mut has_small_gaps = false;
+        let has_small_gaps;
         if let Some(entry) = self.postings.get_skip_entry(index) {
             self.postings.prefetch_range(start + PREFETCH_DISTANCE..end + PREFETCH_DISTANCE);
             if !entry.gaps.is_valid() || !entry.frequencies.is_valid() {
@@ -156,15 +158,27 @@ impl PostingCursor {
             entry.gaps.unpack_ordinals(bytes, previous_ordinal, &mut self.ordinals);
             self.frequency_packing = Some(entry.frequencies);
         } else {
-            let (mut decoder, mut ordinal) = (Decoder::new(bytes), previous_ordinal.unwrap_or(0));
-            for position in 0..self.length {
-                let posting = read_varint_posting(&mut decoder, ordinal)?;
-                ordinal = posting.ordinal;
-                (self.ordinals[position], self.frequencies[position]) =
-                    (ordinal, posting.frequency);
-            }
+            has_small_gaps = self.decode_varints(bytes, previous_ordinal.unwrap_or(0))?;
         }
         self.validate_ordinals(has_small_gaps)
+    }
+
+    /// Decodes the final block, and returns whether its gaps are known to be positive and small.
+    fn decode_varints(&mut self, bytes: &[u8], mut ordinal: u32) -> Result<bool> {
+        let Self { ordinals, frequencies, length, .. } = self;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(simd) = Avx512::detect()
+            && simd.decode_varints(bytes, *length, ordinal, [ordinals, frequencies])
+        {
+            return Ok(true);
+        }
+        let mut decoder = Decoder::new(bytes);
+        for position in 0..*length {
+            let posting = read_varint_posting(&mut decoder, ordinal)?;
+            ordinal = posting.ordinal;
+            (ordinals[position], frequencies[position]) = (ordinal, posting.frequency);
+        }
+        Ok(false)
     }
 
     #[inline]

@@ -1,6 +1,8 @@
 //! Posting lists: a skip table, bit-packed blocks of [`BLOCK_LENGTH`] postings, and a final
 //! partial block of varints.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod cursor;
 mod packing;
 mod writer;
@@ -26,6 +28,9 @@ pub(super) const END_ORDINAL: u32 = u32::MAX;
 /// The number of bytes by which prefetching precedes decoding. Most lists end before the hardware
 /// prefetcher starts.
 const PREFETCH_DISTANCE: usize = 768;
+
+/// A value for each posting of a block.
+type BlockValues = [u32; BLOCK_LENGTH];
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,8 +130,8 @@ impl Postings {
     }
 
     /// Returns a cursor at the first posting.
-    pub(crate) fn open_cursor(&self) -> Result<PostingCursor> {
-        PostingCursor::open(self.clone())
+    pub(crate) fn open_cursor(&self) -> Result<PostingCursor<'_>> {
+        PostingCursor::open(self)
     }
 
     /// Calls `visit` with each block's ordinals, in ascending order.

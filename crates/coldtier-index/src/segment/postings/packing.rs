@@ -6,7 +6,9 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 
-use super::BLOCK_LENGTH;
+#[cfg(target_arch = "x86_64")]
+use super::avx512::Avx512;
+use super::{BLOCK_LENGTH, BlockValues};
 use crate::segment::FormatVersion;
 
 /// The lowest code with patches. From it, a code has the bit width in its low 4 bits, and each
@@ -31,8 +33,6 @@ const SIZES: [u16; 256] = {
     sizes
 };
 
-type Values = [u32; BLOCK_LENGTH];
-
 /// The stored code of a bit width and a patch count.
 #[derive(Clone, Copy)]
 pub(super) struct Packing(pub(super) u8);
@@ -41,7 +41,7 @@ impl Packing {
     /// Appends `values` in their smallest packing. Version 1 has no patches.
     pub(super) fn write_values(
         output: &mut Vec<u8>,
-        values: &Values,
+        values: &BlockValues,
         version: FormatVersion,
     ) -> Self {
         let (packer, start) = (BitPacker4x::new(), output.len());
@@ -62,7 +62,7 @@ impl Packing {
     }
 
     /// Returns the smallest packing of `values`, given the one without patches.
-    fn add_patches(self, values: &Values) -> Self {
+    fn add_patches(self, values: &BlockValues) -> Self {
         let bit_widths = (self.0.saturating_sub(PATCH_BIT_WIDTH)..self.0).rev();
         let create_packing = |bit_width: u8| {
             let count: u32 = values.iter().map(|value| u32::from(value >> bit_width > 0)).sum();
@@ -103,10 +103,10 @@ impl Packing {
     }
 
     #[inline]
-    pub(super) fn unpack_values(self, bytes: &[u8], values: &mut Values) {
+    pub(super) fn unpack_values(self, bytes: &[u8], values: &mut BlockValues) {
         let (packed, patches) = bytes.split_at(self.get_packed_size());
         let bit_width = self.get_bit_width();
-        BitPacker4x::new().decompress(packed, values, bit_width);
+        unpack_bits(packed, bit_width, values);
         for &[index, high_bits] in patches.as_chunks().0 {
             values[usize::from(index) % BLOCK_LENGTH] |= u32::from(high_bits) << bit_width;
         }
@@ -118,15 +118,10 @@ impl Packing {
         self,
         bytes: &[u8],
         previous_ordinal: Option<u32>,
-        ordinals: &mut Values,
+        ordinals: &mut BlockValues,
     ) {
-        if self.get_patch_count() == 0 {
-            let packer = BitPacker4x::new();
-            packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, self.0);
-        } else {
-            self.unpack_values(bytes, ordinals);
-            accumulate_gaps(ordinals, previous_ordinal.unwrap_or(u32::MAX));
-        }
+        self.unpack_values(bytes, ordinals);
+        accumulate_gaps(ordinals, previous_ordinal.unwrap_or(u32::MAX));
     }
 
     /// Returns value `index`. [`BitPacker4x`] interleaves the 32-bit words of four bit streams, and
@@ -148,11 +143,23 @@ impl Packing {
     }
 }
 
+#[inline]
+fn unpack_bits(bytes: &[u8], bit_width: u8, values: &mut BlockValues) {
+    #[cfg(target_arch = "x86_64")]
+    if Avx512::detect().is_some_and(|simd| simd.unpack_values(bytes, bit_width, values)) {
+        return;
+    }
+    BitPacker4x::new().decompress(bytes, values, bit_width);
+}
+
 /// Replaces gaps minus 1 with the ordinals that follow `previous_ordinal`.
 #[cfg(target_arch = "x86_64")]
 #[inline]
-fn accumulate_gaps(values: &mut Values, previous_ordinal: u32) {
+fn accumulate_gaps(values: &mut BlockValues, previous_ordinal: u32) {
     use std::arch::x86_64::*;
+    if let Some(simd) = Avx512::detect() {
+        return simd.accumulate_gaps(values, previous_ordinal);
+    }
     // SAFETY: x86-64 includes SSE2, and each group has 16 bytes.
     unsafe {
         let mut base = _mm_set1_epi32(previous_ordinal.cast_signed());
@@ -167,7 +174,7 @@ fn accumulate_gaps(values: &mut Values, previous_ordinal: u32) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn accumulate_gaps(values: &mut Values, mut previous_ordinal: u32) {
+fn accumulate_gaps(values: &mut BlockValues, mut previous_ordinal: u32) {
     for value in values {
         previous_ordinal = previous_ordinal.wrapping_add(value.wrapping_add(1));
         *value = previous_ordinal;
