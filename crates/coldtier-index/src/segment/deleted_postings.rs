@@ -11,6 +11,9 @@ use crate::model::{AttributeId, Result};
 /// Only longer posting lists are cached, so the cache is under 2% of the size of the postings.
 const CACHED_POSTING_COUNT_MIN: u32 = 1024;
 
+/// A small segment also caches the terms that occur in one of this many rows, which are as few.
+const CACHED_TERM_SPACING_MAX: u32 = 48;
+
 /// One seek costs about as much as testing this many postings against a bit set.
 const SEEK_COST: usize = 32;
 
@@ -54,7 +57,9 @@ impl DeletedPostingCache {
         let (key, postings) = ((attribute_id, term.rank), &term.postings);
         let posting_count = postings.get_document_count();
         let is_seeking_faster = |row_count: usize| row_count * SEEK_COST < posting_count as usize;
-        let is_cacheable = posting_count >= CACHED_POSTING_COUNT_MIN;
+        let is_cacheable = posting_count
+            >= CACHED_POSTING_COUNT_MIN
+                .min(16.max(live.segment.get_row_count() / CACHED_TERM_SPACING_MAX));
         let cached = is_cacheable.then(|| self.counts.lock().get(&key).copied()).flatten();
         let count = match cached.map(|c| (c.count, &self.log[c.log_length as usize..])) {
             Some((count, [])) => return Ok(count),

@@ -8,14 +8,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use super::partial_scores::{PartialScores, WINDOW_ROW_COUNT};
 use super::weighted_sum::{BlockScorer, ClauseCursor, ScoreBounds, WeightedSum};
 use crate::model::Result;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
 use crate::vector::{Simd, compute_mask, iterate_set_bits};
-
-/// Rows per window. It bounds the partial scores at 512 KiB, whatever the segment's size.
-const WINDOW_ROW_COUNT: u32 = 1 << 16;
 
 /// Inflates the remaining weight by more than the rounding error of any sum.
 const ROUNDING_MARGIN: f64 = 1.0 + 1e-9;
@@ -101,10 +99,8 @@ struct Window<'a> {
     remaining_weights: &'a [f64],
     count: usize,
     threshold: f64,
-    /// Partial scores by offset in the window.
-    scores: Vec<f64>,
-    /// The offsets of the matching rows whose partial score exceeds `threshold`.
-    leaders: Vec<usize>,
+    /// The matching rows whose partial score exceeds `threshold`.
+    leaders: Vec<u32>,
     selection_buffer: Vec<f64>,
     block_scorer: BlockScorer<'a>,
 }
@@ -116,7 +112,6 @@ impl<'a> Window<'a> {
             remaining_weights,
             count,
             threshold: 0.0,
-            scores: Vec::new(),
             block_scorer: BlockScorer::new(Some(matches)),
             leaders: Vec::new(),
             selection_buffer: Vec::new(),
@@ -132,16 +127,16 @@ impl<'a> Window<'a> {
         threshold: f64,
     ) -> Result<Vec<(u32, f64)>> {
         self.threshold = threshold;
-        self.scores.clear();
-        self.scores.resize(ordinals.len().next_multiple_of(WORD_ROW_COUNT), 0.0);
         let mut index = 0;
-        while index < cursors.len()
-            && self.remaining_weights[index] >= self.threshold * SCAN_END_FRACTION
-        {
-            self.scan_clause(&mut cursors[index], index, ordinals.clone())?;
-            index += 1;
-        }
-        let mut candidates = self.take_candidates(ordinals.start, index);
+        let mut candidates = PartialScores::with_zeros(ordinals.clone(), |mut scores| {
+            while index < cursors.len()
+                && self.remaining_weights[index] >= self.threshold * SCAN_END_FRACTION
+            {
+                self.scan_clause(&mut cursors[index], index, ordinals.clone(), &mut scores)?;
+                index += 1;
+            }
+            Result::<_>::Ok(self.take_candidates(ordinals.start, index, &scores))
+        })?;
         while index < cursors.len() && !candidates.is_empty() {
             cursors[index].add_to_rows(&mut candidates)?;
             index += 1;
@@ -155,25 +150,19 @@ impl<'a> Window<'a> {
         cursor: &mut ClauseCursor<'_>,
         index: usize,
         ordinals: Range<u32>,
+        scores: &mut PartialScores<'_>,
     ) -> Result<()> {
-        let start = ordinals.start;
         let bounds =
             ScoreBounds { min_score: self.get_min_partial_score(index), threshold: self.threshold };
-        cursor.scan_rows(
-            ordinals,
-            &mut self.block_scorer,
-            &mut self.scores,
-            bounds,
-            |ordinal| {
-                if self.matches.contains(ordinal) {
-                    self.leaders.push((ordinal - start) as usize);
-                }
-            },
-        )?;
+        cursor.scan_rows(ordinals, &mut self.block_scorer, scores, bounds, |ordinal| {
+            if self.matches.contains(ordinal) {
+                self.leaders.push(ordinal);
+            }
+        })?;
         self.selection_buffer.clear();
-        self.selection_buffer.extend(self.leaders.iter().map(|&offset| self.scores[offset]));
+        self.selection_buffer.extend(self.leaders.iter().map(|&row| scores.get_score(row)));
         self.raise_threshold();
-        self.leaders.retain(|&offset| self.scores[offset] > self.threshold);
+        self.leaders.retain(|&row| scores.get_score(row) > self.threshold);
         Ok(())
     }
 
@@ -192,10 +181,16 @@ impl<'a> Window<'a> {
     }
 
     /// Returns the rows whose partial scores can reach the threshold.
-    fn take_candidates(&mut self, start: u32, index: usize) -> Vec<(u32, f64)> {
+    fn take_candidates(
+        &mut self,
+        start: u32,
+        index: usize,
+        scores: &PartialScores<'_>,
+    ) -> Vec<(u32, f64)> {
         let min_score = self.get_min_partial_score(index).max(f64::MIN_POSITIVE);
-        let mut candidates = Vec::new();
-        let groups = self.scores.as_chunks::<WORD_ROW_COUNT>().0.iter();
+        let mut candidates = Vec::with_capacity(512);
+        // `words` masks the stale scores beyond the end of the segment.
+        let groups = scores.as_slice().as_chunks::<WORD_ROW_COUNT>().0.iter();
         let words = &self.matches.get_words()[start as usize / WORD_ROW_COUNT..];
         Simd::detect().vectorize(
             #[inline(always)]

@@ -8,6 +8,7 @@
 
 mod bm25;
 mod max_score;
+mod partial_scores;
 mod weighted_sum;
 
 use futures::FutureExt;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::partial_scores::{PartialScores, WINDOW_ROW_COUNT};
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
 use crate::segment::{BLOCK_LENGTH, ColumnValues, Postings, SuspendedCursor};
@@ -153,7 +154,9 @@ impl WeightedSum {
                 postings: SuspendedCursor::default(),
             })
         });
-        cursors.collect()
+        let mut collected = Vec::with_capacity(self.clauses.len());
+        collected.extend(cursors);
+        collected
     }
 
     /// Returns the score of each of `ordinals`, which ascend.
@@ -161,12 +164,7 @@ impl WeightedSum {
         if let [first, .., last] = *ordinals
             && ordinals.len() * DENSE_SPACING_MAX > (last - first) as usize
         {
-            let start = first - first % WORD_ROW_COUNT as u32;
-            let scores = self.score_range(segment_index, start..last + 1)?;
-            return Ok(ordinals
-                .iter()
-                .map(|&ordinal| scores[(ordinal - start) as usize])
-                .collect());
+            return self.score_dense_rows(segment_index, ordinals);
         }
         let mut rows: Vec<_> = ordinals.iter().map(|&ordinal| (ordinal, 0.0)).collect();
         for mut cursor in self.open_cursors(segment_index) {
@@ -175,12 +173,19 @@ impl WeightedSum {
         Ok(rows.into_iter().map(|(_, score)| score).collect())
     }
 
-    /// Returns the score of each of `ordinals`, which start at a multiple of [`WORD_ROW_COUNT`].
-    fn score_range(&self, segment_index: usize, ordinals: Range<u32>) -> Result<Vec<f64>> {
-        let (mut totals, mut scorer) = (vec![0.0; ordinals.len()], BlockScorer::new(None));
-        for mut cursor in self.open_cursors(segment_index) {
-            let bounds = ScoreBounds { min_score: 0.0, threshold: f64::INFINITY };
-            cursor.scan_rows(ordinals.clone(), &mut scorer, &mut totals, bounds, |_| ())?;
+    fn score_dense_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+        let (mut totals, mut scorer) = (Vec::with_capacity(ordinals.len()), BlockScorer::new(None));
+        let mut cursors = self.open_cursors(segment_index);
+        let bounds = ScoreBounds { min_score: 0.0, threshold: f64::INFINITY };
+        for rows in ordinals.chunk_by(|a, b| a / WINDOW_ROW_COUNT == b / WINDOW_ROW_COUNT) {
+            let range = rows[0] - rows[0] % WORD_ROW_COUNT as u32..rows[rows.len() - 1] + 1;
+            PartialScores::with_zeros(range.clone(), |mut scores| {
+                for cursor in &mut cursors {
+                    cursor.scan_rows(range.clone(), &mut scorer, &mut scores, bounds, |_| ())?;
+                }
+                totals.extend(rows.iter().map(|&ordinal| scores.get_score(ordinal)));
+                Result::<_>::Ok(())
+            })?;
         }
         Ok(totals)
     }
@@ -220,11 +225,11 @@ impl ClauseCursor<'_> {
         &mut self,
         ordinals: Range<u32>,
         scorer: &mut BlockScorer<'_>,
-        partial_scores: &mut [f64],
+        partial_scores: &mut PartialScores<'_>,
         ScoreBounds { min_score, threshold }: ScoreBounds,
         mut visit_leader: impl FnMut(u32),
     ) -> Result<()> {
-        let (weight, start) = (self.weight, ordinals.start);
+        let weight = self.weight;
         let (postings, norms) = match self.source {
             Source::Term(postings, norms) => (postings, norms),
             Source::Rows(rows) => {
@@ -234,13 +239,7 @@ impl ClauseCursor<'_> {
                     block.clear();
                     block.extend(selected.by_ref().take(BLOCK_LENGTH));
                     let scores = &[weight; BLOCK_LENGTH][..block.len()];
-                    add_scores(
-                        partial_scores,
-                        start,
-                        (&block, scores),
-                        threshold,
-                        &mut visit_leader,
-                    );
+                    partial_scores.add_scores((&block, scores), threshold, &mut visit_leader);
                 }
                 return Ok(());
             }
@@ -253,11 +252,10 @@ impl ClauseCursor<'_> {
                     _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
                 };
                 let postings = (&block[..length], frequencies);
-                let is_competitive =
-                    |ordinal: u32| partial_scores[(ordinal - start) as usize] >= min_score;
+                let is_competitive = |ordinal: u32| partial_scores.get_score(ordinal) >= min_score;
                 let is_competitive = (min_score > 0.0).then_some(is_competitive);
                 let scored = scorer.score_postings(postings, weight, norms, is_competitive);
-                add_scores(partial_scores, start, scored, threshold, &mut visit_leader);
+                partial_scores.add_scores(scored, threshold, &mut visit_leader);
                 cursor.advance_by(length)?;
             }
             Ok(())
@@ -286,28 +284,5 @@ impl ClauseCursor<'_> {
             }
             Ok(())
         })
-    }
-}
-
-/// Adds `scores` to the `partial_scores` of `ordinals`, and calls `visit_leader` with each ordinal
-/// whose score thereby exceeds `threshold`. `partial_scores` begins at ordinal `start`.
-#[inline(never)]
-fn add_scores(
-    partial_scores: &mut [f64],
-    start: u32,
-    (ordinals, scores): (&[u32], &[f64]),
-    threshold: f64,
-    mut visit_leader: impl FnMut(u32),
-) {
-    for (&ordinal, score) in ordinals.iter().zip(scores) {
-        let partial_score = &mut partial_scores[(ordinal - start) as usize];
-        let previous = *partial_score;
-        *partial_score += score;
-        if *partial_score > threshold {
-            std::hint::cold_path();
-            if previous <= threshold {
-                visit_leader(ordinal);
-            }
-        }
     }
 }

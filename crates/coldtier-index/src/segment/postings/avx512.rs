@@ -28,9 +28,16 @@ impl Avx512 {
 
     /// Unpacks the output of `BitPacker4x`, or returns `false` if `bit_width` is too large.
     #[inline]
-    pub(super) fn unpack_values(self, bytes: &[u8], bit_width: u8, values: &mut BlockValues) -> bool {
+    pub(super) fn unpack_values(
+        self,
+        bytes: &[u8],
+        bit_width: u8,
+        values: &mut BlockValues,
+    ) -> bool {
         // SAFETY: `detect` found the target features.
-        (bit_width <= BIT_WIDTH_MAX).then(|| unsafe { unpack_values(bytes, bit_width, values) }).is_some()
+        (bit_width <= BIT_WIDTH_MAX)
+            .then(|| unsafe { unpack_values(bytes, bit_width, values) })
+            .is_some()
     }
 
     /// Replaces gaps minus 1 with the ordinals that follow `previous_ordinal`.
@@ -95,7 +102,8 @@ fn unpack_values(bytes: &[u8], bit_width: u8, values: &mut BlockValues) {
         let bit_offset = 4 * index * usize::from(bit_width);
         let words = load_padded(&bytes[bit_offset / 32 * 16..]);
         let offsets = _mm512_add_epi32(lane_offsets, _mm512_set1_epi32(bit_offset as i32 % 32));
-        let indexes = _mm512_or_si512(_mm512_slli_epi32::<2>(_mm512_srli_epi32::<5>(offsets)), streams);
+        let indexes =
+            _mm512_or_si512(_mm512_slli_epi32::<2>(_mm512_srli_epi32::<5>(offsets)), streams);
         let low = _mm512_permutexvar_epi32(indexes, words);
         let high = _mm512_permutexvar_epi32(_mm512_add_epi32(indexes, _mm512_set1_epi32(4)), words);
         store_lanes(output, _mm512_and_si512(_mm512_shrdv_epi32(low, high, offsets), mask));
@@ -108,7 +116,10 @@ fn accumulate_gaps(values: &mut BlockValues, previous_ordinal: u32) {
     for group in values.as_chunks_mut().0 {
         // SAFETY: `group` has 64 bytes, and the load needs no alignment.
         let gaps = unsafe { _mm512_loadu_si512(group.as_ptr().cast()) };
-        store_lanes(group, add_prefix_sums(&mut base, _mm512_add_epi32(gaps, _mm512_set1_epi32(1))));
+        store_lanes(
+            group,
+            add_prefix_sums(&mut base, _mm512_add_epi32(gaps, _mm512_set1_epi32(1))),
+        );
     }
 }
 
@@ -122,7 +133,8 @@ fn find_posting_starts(bytes: __m512i) -> u64 {
     const ODD_BITS: u64 = 0xaaaa_aaaa_aaaa_aaaa;
     let varint_starts = !(_mm512_movepi8_mask(bytes) << 1);
     let odd_varints = _pext_u64(_mm512_test_epi8_mask(bytes, _mm512_set1_epi8(1)), varint_starts);
-    let frequencies = (odd_varints << 1 | ODD_BITS).wrapping_sub(odd_varints) ^ ODD_BITS ^ odd_varints;
+    let frequencies =
+        (odd_varints << 1 | ODD_BITS).wrapping_sub(odd_varints) ^ ODD_BITS ^ odd_varints;
     _pdep_u64(!frequencies, varint_starts)
 }
 
@@ -151,7 +163,8 @@ fn decode_varints(
         // Each lane gets the 4 bytes from the start of its posting.
         let offsets = _mm512_maskz_compress_epi8(starts, load_padded(&BYTE_INDEXES));
         let offsets = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(offsets));
-        let indexes = _mm512_add_epi32(_mm512_mullo_epi32(offsets, splat(0x0101_0101)), splat(0x0302_0100));
+        let indexes =
+            _mm512_add_epi32(_mm512_mullo_epi32(offsets, splat(0x0101_0101)), splat(0x0302_0100));
         let words = _mm512_permutexvar_epi8(indexes, input);
 
         let has_second_byte = _mm512_test_epi32_mask(words, splat(0x80));
@@ -159,11 +172,20 @@ fn decode_varints(
         let gaps = _mm512_or_si512(
             _mm512_and_si512(_mm512_srli_epi32::<1>(words), splat(0x3f)),
             _mm512_or_si512(
-                _mm512_maskz_and_epi32(has_second_byte, _mm512_srli_epi32::<2>(words), splat(0x7f << 6)),
-                _mm512_maskz_and_epi32(has_third_byte, _mm512_srli_epi32::<3>(words), splat(0x7f << 13)),
+                _mm512_maskz_and_epi32(
+                    has_second_byte,
+                    _mm512_srli_epi32::<2>(words),
+                    splat(0x7f << 6),
+                ),
+                _mm512_maskz_and_epi32(
+                    has_third_byte,
+                    _mm512_srli_epi32::<3>(words),
+                    splat(0x7f << 13),
+                ),
             ),
         );
-        let rest = _mm512_mask_srli_epi32::<16>(_mm512_srli_epi32::<8>(words), has_second_byte, words);
+        let rest =
+            _mm512_mask_srli_epi32::<16>(_mm512_srli_epi32::<8>(words), has_second_byte, words);
         let rest = _mm512_mask_srli_epi32::<24>(rest, has_third_byte, words);
         let has_frequency = _mm512_test_epi32_mask(words, splat(1));
         let counts = _mm512_mask_and_epi32(splat(1), has_frequency, rest, splat(0xff));
@@ -179,4 +201,66 @@ fn decode_varints(
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use bitpacking::{BitPacker, BitPacker4x};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::segment::encoding::Decoder;
+    use crate::segment::postings::packing::accumulate_gaps_with_sse2;
+    use crate::segment::postings::{BLOCK_LENGTH, Posting, read_varint_posting};
+
+    /// Returns the postings that the scalar decoder reads, if the kernel must accept them.
+    fn decode_short_postings(bytes: &[u8], count: usize, mut ordinal: u32) -> Option<Vec<Posting>> {
+        let mut decoder = Decoder::new(bytes);
+        let read_posting = |index| {
+            let input = decoder.remaining;
+            let posting = read_varint_posting(&mut decoder, ordinal).ok()?;
+            let code_length = input.iter().position(|&byte| byte < 0x80)? + 1;
+            let is_short =
+                code_length <= 3 && input.len() - decoder.remaining.len() <= code_length + 1;
+            let has_gap = std::mem::replace(&mut ordinal, posting.ordinal) != posting.ordinal;
+            (is_short && (has_gap || index == 0)).then_some(posting)
+        };
+        (0..count).map(read_posting).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn packed_blocks_equal_those_of_sse(
+            bytes in vec(any::<u8>(), 4 * BLOCK_LENGTH),
+            bit_width in 0..=BIT_WIDTH_MAX,
+            previous_ordinal: u32,
+        ) {
+            let Some(simd) = Avx512::detect() else { return Ok(()) };
+            let bytes = &bytes[..usize::from(bit_width) * BLOCK_LENGTH / 8];
+            let [mut actual, mut expected] = [[u32::MAX; BLOCK_LENGTH]; 2];
+            prop_assert!(simd.unpack_values(bytes, bit_width, &mut actual));
+            BitPacker4x::new().decompress(bytes, &mut expected, bit_width);
+            prop_assert_eq!(actual, expected);
+            simd.accumulate_gaps(&mut actual, previous_ordinal);
+            accumulate_gaps_with_sse2(&mut expected, previous_ordinal);
+            prop_assert_eq!(actual, expected);
+        }
+
+        #[test]
+        fn varints_equal_the_scalar_ones_for_any_bytes(
+            bytes in (0..9).prop_flat_map(|exponent| {
+                vec(prop_oneof![1u32 << exponent => 2..0x80u8, 1 => any::<u8>()], 0..300)
+            }),
+            count in prop_oneof![1..20usize, 1..BLOCK_LENGTH],
+            previous_ordinal: u32,
+        ) {
+            let Some(simd) = Avx512::detect() else { return Ok(()) };
+            let mut outputs = [[0; BLOCK_LENGTH]; 2];
+            let is_decoded = simd.decode_varints(&bytes, count, previous_ordinal, outputs.each_mut());
+            let get_posting = |i| Posting { ordinal: outputs[0][i], frequency: outputs[1][i] };
+            let actual = is_decoded.then(|| (0..count).map(get_posting).collect());
+            prop_assert_eq!(actual, decode_short_postings(&bytes, count, previous_ordinal));
+        }
+    }
 }

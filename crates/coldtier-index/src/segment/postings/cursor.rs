@@ -3,7 +3,8 @@
 #[cfg(target_arch = "x86_64")]
 use super::avx512::Avx512;
 use super::{
-    BLOCK_LENGTH, Block, BlockValues, END_ORDINAL, PREFETCH_DISTANCE, Packing, Postings, read_varint_posting,
+    BLOCK_LENGTH, Block, BlockValues, END_ORDINAL, PREFETCH_DISTANCE, Packing, Postings,
+    read_varint_posting,
 };
 use crate::model::Result;
 use crate::segment::encoding::{Decoder, create_corruption_error};

@@ -156,10 +156,15 @@ fn unpack_bits(bytes: &[u8], bit_width: u8, values: &mut BlockValues) {
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn accumulate_gaps(values: &mut BlockValues, previous_ordinal: u32) {
-    use std::arch::x86_64::*;
-    if let Some(simd) = Avx512::detect() {
-        return simd.accumulate_gaps(values, previous_ordinal);
+    match Avx512::detect() {
+        Some(simd) => simd.accumulate_gaps(values, previous_ordinal),
+        None => accumulate_gaps_with_sse2(values, previous_ordinal),
     }
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(super) fn accumulate_gaps_with_sse2(values: &mut BlockValues, previous_ordinal: u32) {
+    use std::arch::x86_64::*;
     // SAFETY: x86-64 includes SSE2, and each group has 16 bytes.
     unsafe {
         let mut base = _mm_set1_epi32(previous_ordinal.cast_signed());

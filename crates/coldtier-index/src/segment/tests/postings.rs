@@ -81,7 +81,8 @@ proptest! {
 fn gaps_of_every_varint_length_are_decoded() {
     let create_posting = |bit: u32| Posting { ordinal: (1 << bit) + bit, frequency: 1 + bit % 2 };
     let expected: Vec<_> = (0..32).map(create_posting).collect();
-    let mut cursor = encode_postings(&expected, FormatVersion::LATEST, 0).open_cursor().unwrap();
+    let postings = encode_postings(&expected, FormatVersion::LATEST, 0);
+    let mut cursor = postings.open_cursor().unwrap();
     let (ordinals, frequencies): (Vec<_>, Vec<_>) =
         expected.iter().map(|posting| (posting.ordinal, posting.frequency)).unzip();
     assert_eq!(cursor.get_block(), (&ordinals[..], &frequencies[..]));
