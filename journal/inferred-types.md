@@ -10,11 +10,20 @@ was not in the schema, so a filter on it was a 400, depending on each tenant's d
 | Option | Assessment |
 |---|---|
 | Infer `float` for every number | Rounds 64-bit hashes, and changes the schema that existing clients see |
-| Change the type, and rebuild in the background | Integer and float keys differ, so filters get a 409 meanwhile, or sorting, grouping and ordered copies must compare both encodings |
-| **Give the attribute a new id, and rewrite its rows in the same commit** | Atomic, and the read path does not change. It has the cost of `patch_by_filter`, and its limit of 50,000 rows |
+| Change the type, and refuse filters with a 409 until a rebuild | One unremarkable write would take a namespace's filters down for minutes |
+| Give the attribute a new id, and rewrite its rows in the same commit | Built first. The read path does not change, but the write took 3.5 s for 49,875 rows of 768 dimensions, blocked the namespace's commits meanwhile, and failed above 50,000 rows, which is the mean namespace |
+| One key encoding for all numbers | Keys grow beyond 8 bytes, which the fast paths of scores and sums rely on |
+| **Change the type, and convert when reading** | Chosen. It replaced the rewrite |
 
-Only the last was built. With 768-dimension vectors and 80 ms storage latency, the widening write took 105 ms for 100 rows and 3.5 s for 49,875
-(one run, development build). Above the limit the write fails with its cause; the second option would remove that limit.
+A segment's root records the type of its integer keys. A filter's keys are converted to that type: a listed key directly, and a bound by a binary search,
+which needs only that the conversion is monotonic. Keys that order or group rows across segments, and returned values, are converted to the schema's type.
+Compaction then rebuilds the segment like any other outdated one. Until then, vector search does not use an ordered copy on that attribute.
+
+The first assessment, that sorting, grouping and ordered copies would each have to compare two encodings, overstated the work: ranks order the rows within a segment,
+so only the few keys that leave it are converted.
+
+The write must still prove that no live integer is rounded. It asks the index for values beyond 2^53 and reads only those rows. A flag in the root would save that round,
+but a deleted row would then block the write until compaction.
 
 The head records which integer types are inferred, so a declared `int` still refuses 1.5. Format version 1 has no such record, so its types count as declared.
 

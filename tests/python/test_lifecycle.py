@@ -71,6 +71,9 @@ def test_vector_column_is_replaced_while_the_old_one_serves(source: Namespace) -
     source.update_schema(schema={"embedding": column})
     assert find_nearest_ids(source, "embedding", generate_vector(0, 48)) == []
     source.write(upsert_rows=[{"id": 0, "vector": generate_vector(0, 128)}])
+    distance: Any = {"distance": ("embedding", "VectorDist", generate_vector(0, 48))}
+    rows = source.query(rank_by=("id", "asc"), top_k=1, compute_attributes=distance).rows
+    assert [row.to_dict() for row in rows or []] == [{"id": 0}]
 
     for start in range(0, ROW_COUNT, 500):
         ids = range(start, start + 500)
@@ -92,6 +95,8 @@ def test_vector_column_is_replaced_while_the_old_one_serves(source: Namespace) -
     assert (rows[0].id, rows[0]["text"], rows[0].vector) == (9, "chunk 9", None)
     with pytest.raises(turbopuffer.BadRequestError, match="is missing"):
         source.write(upsert_rows=[{"id": 1}])
+    source.write(upsert_rows=[{"id": 1}], extra_body={"allow_missing_vectors": True})
+    assert 1 not in find_nearest_ids(source, "embedding", generate_vector(1, 48))
 
 
 def list_directories_with(cluster: Cluster, content: bytes) -> set[str]:

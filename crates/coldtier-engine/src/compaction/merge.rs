@@ -91,7 +91,12 @@ impl Engine {
         let list_batch_indexes = |task_index| (task_index..batches.len()).step_by(task_count);
         let start_task = |task_index| {
             let batches = list_batch_indexes(task_index).map(|index| batches[index].clone());
-            let stage = stage_batches(executor.clone(), create_builder(), batches.collect());
+            let stage = stage_batches(
+                executor.clone(),
+                schema.clone(),
+                create_builder(),
+                batches.collect(),
+            );
             self.runtime.spawn_scoped(TaskClass::Normal, stage)
         };
         let tasks = Vec::from_iter((0..task_count.min(batches.len())).map(start_task));
@@ -173,15 +178,19 @@ fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
 /// Adds the rows of `batches` to `builder`, one batch at a time.
 async fn stage_batches(
     mut executor: Executor,
+    schema: Arc<Schema>,
     mut builder: SegmentBuilder,
     batches: Vec<Batch>,
 ) -> Result<SegmentBuilder> {
     for batch in batches {
+        let schema = schema.clone();
         let stage_rows = |reader| async move {
             let reads =
                 batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
             for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
-                builder.add(&row.decode_document(|_| true)?)?;
+                let mut document = row.decode_document(|_| true)?;
+                document.widen_integers(&schema);
+                builder.add(&document)?;
             }
             Ok(builder)
         };

@@ -175,54 +175,27 @@ impl Mutation for PreparedWrite {
         namespace.write_activity.lock().latest_kind = self.get_kind();
         engine.check_capacity(namespace, head, &self.get_new_segments())?;
 
-        let Some((mut widened_head, converted)) = self.widen_attributes(scope, head).await? else {
-            return self.apply_operations(scope, head).await;
-        };
-        let outcome = async {
-            check_generation(head, &converted)?;
-            self.apply_operations(scope, &mut widened_head).await
-        };
-        let outcome = (outcome.await)
-            .inspect_err(|_| engine.discard_segments(&namespace.name, converted.as_slice()))?;
-        *head = widened_head;
-        Ok(outcome)
+        self.check_widened_types(scope, head).await?;
+        self.apply_operations(scope, head).await
     }
 }
 
 impl PreparedWrite {
-    /// If the write widens a type, returns `head` with the values converted, and their segment.
-    async fn widen_attributes(
-        &self,
-        scope: &CommitScope<'_>,
-        head: &Head,
-    ) -> Result<Option<(Head, Option<HeadSegment>)>> {
+    async fn check_widened_types(&self, scope: &CommitScope<'_>, head: &Head) -> Result<()> {
         let CommitScope { engine, namespace, context, .. } = *scope;
-        let Some(contents) = &head.contents else { return Ok(None) };
-        let names = widen::list_widened_names(&contents.schema, &self.schema);
-        if names.is_empty() {
-            return Ok(None);
+        let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
+        for (name, scalar_type) in widen::list_widened_types(schema, &self.schema) {
+            let snapshot = create_snapshot(schema, segments);
+            let check = |reader| async move {
+                widen::check_stored_values(&snapshot, &reader, &name, scalar_type).await
+            };
+            let pool = Some(BlockingClass::BulkDisk);
+            engine
+                .create_executor(&namespace.name, segments, context, pool)
+                .run_plan(check)
+                .await?;
         }
-        let (snapshot, schema) =
-            (create_snapshot(&contents.schema, &contents.segments), self.schema.clone());
-        let (rows, documents) = engine
-            .create_executor(
-                &namespace.name,
-                &contents.segments,
-                context,
-                Some(BlockingClass::BulkDisk),
-            )
-            .run_plan(|reader| async move {
-                widen::convert_rows(&snapshot, &reader, &schema, &names).await
-            })
-            .await?;
-        let converted = engine.write_documents(namespace, self.schema.clone(), documents, context);
-        let converted = converted.await?.map(|converted| converted.segment);
-        let mut contents = contents.clone();
-        for (segment, ordinals) in contents.segments.iter_mut().zip(&rows) {
-            segment.delete_rows(ordinals);
-        }
-        contents.segments.extend(converted.clone());
-        Ok(Some((Head { log: head.log.clone(), contents: Some(contents) }, converted)))
+        Ok(())
     }
 
     async fn apply_operations(

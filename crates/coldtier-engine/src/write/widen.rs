@@ -1,60 +1,70 @@
-//! Converts the stored values of the attributes whose inferred type a write widens.
-//! See `journal/inferred-types.md`.
+//! Checks that the stored values of an attribute fit the type to which a write widens it. Nothing is
+//! rewritten: readers and compaction convert them. See `journal/inferred-types.md`.
 
-use coldtier_index::model::bind::widen_value;
+use coldtier_index::model::bind::find_inexact_integer;
 use coldtier_index::model::{
-    Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
+    Attribute, Comparison, Filter, IndexError, Predicate, Result, ScalarType, Schema, Value,
 };
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 
-use super::resolve::PATCH_BY_FILTER_ROW_COUNT_MAX;
-use super::rows::{RowSet, count_rows, find_rows, read_documents};
+use super::rows::find_rows;
 
-/// A widened attribute has the same name and a new id.
-pub(super) fn list_widened_names(base: &Schema, schema: &Schema) -> Vec<String> {
-    let is_widened = |name: &&String| {
-        schema.attributes.get(*name).is_some_and(|new| new.id != base.attributes[*name].id)
+/// Every integer up to this magnitude has an exact `f64`.
+const EXACT_FLOAT_MAX: i64 = 1 << f64::MANTISSA_DIGITS;
+
+/// Returns the name and the new scalar type of each attribute of `base` that `schema` widens.
+pub(super) fn list_widened_types(base: &Schema, schema: &Schema) -> Vec<(String, ScalarType)> {
+    let get_widened_type = |(name, old): (&String, &Attribute)| {
+        let new = schema.attributes.get(name).filter(|new| new.value_type != old.value_type)?;
+        Some((name.clone(), new.value_type.get_scalar_type()?))
     };
-    base.attributes.keys().filter(is_widened).cloned().collect()
+    base.attributes.iter().filter_map(get_widened_type).collect()
 }
 
-/// Returns the rows of `snapshot` that may have one of `names`, and their documents in `schema`.
-pub(super) async fn convert_rows(
+/// Fails if a live row has a value of attribute `name` that `scalar_type` cannot hold exactly.
+pub(super) async fn check_stored_values(
     snapshot: &Snapshot,
     reader: &Reader,
-    schema: &Schema,
-    names: &[String],
-) -> Result<(RowSet, Vec<Document>)> {
-    let create_error = |name: &String, cause: String| {
-        let [old, new] =
-            [&*snapshot.schema, schema].map(|schema| schema.attributes[name].value_type);
-        IndexError::InvalidRequest(format!(
-            "the inferred type of attribute {name:?} cannot widen from {old} to {new}: {cause}; \
-             use a new attribute that is declared as {new}"
-        ))
-    };
-    let filters = names.iter().map(|name| match snapshot.schema.attributes[name].filterable {
-        true => Filter::Attribute(name.clone(), Predicate::Compare(Comparison::Gt, Value::Null)),
-        false => Filter::And(Vec::new()),
-    });
-    let rows = find_rows(snapshot, reader, Some(&Filter::Or(filters.collect()))).await?;
-    let row_count = count_rows(&rows);
-    if row_count > PATCH_BY_FILTER_ROW_COUNT_MAX {
-        let cause = format!("{row_count} rows exceed the limit of {PATCH_BY_FILTER_ROW_COUNT_MAX}");
-        return Err(create_error(&names[0], cause));
-    }
-    let mut documents =
-        Vec::from_iter(read_documents(snapshot, reader, &rows).await?.into_values());
-    for name in names {
-        let (old, new) = (&snapshot.schema.attributes[name], &schema.attributes[name]);
-        for document in &mut documents {
-            let Some(value) = document.get_value(old.id) else { continue };
-            let widened = widen_value(value, new)
-                .map_err(|error| create_error(name, format!("id {}: {error}", document.id)))?;
-            document.set_value(old.id, Value::Null);
-            document.set_value(new.id, widened);
+    name: &str,
+    scalar_type: ScalarType,
+) -> Result<()> {
+    let attribute = &snapshot.schema.attributes[name];
+    let filter = create_candidate_filter(name, attribute, scalar_type);
+    for (live, rows) in
+        snapshot.segments.iter().zip(find_rows(snapshot, reader, Some(&filter)).await?)
+    {
+        let ordinals = Vec::from_iter(rows);
+        for ordinals in live.segment.split_scan(&ordinals) {
+            for row in live.segment.read_rows(reader, ordinals).await? {
+                let document = row.decode_document(|id| id == attribute.id)?;
+                let value = document.get_value(attribute.id).unwrap_or(&Value::Null);
+                if let Some(integer) = find_inexact_integer(value, scalar_type) {
+                    return Err(IndexError::InvalidRequest(format!(
+                        "the inferred type of attribute {name:?} cannot widen to {scalar_type}: \
+                         value {integer} of id {} would be rounded; change that row, or use a new \
+                         attribute",
+                        document.id
+                    )));
+                }
+            }
         }
     }
-    Ok((rows, documents))
+    Ok(())
+}
+
+/// Returns a filter that matches every row whose value may not fit `scalar_type`.
+fn create_candidate_filter(name: &str, attribute: &Attribute, scalar_type: ScalarType) -> Filter {
+    let compare = |comparison, bound| {
+        Filter::Attribute(name.into(), Predicate::AnyCompare(comparison, bound))
+    };
+    match (attribute.value_type.get_scalar_type(), scalar_type) {
+        _ if !attribute.filterable => Filter::And(Vec::new()),
+        (_, ScalarType::Uint) => compare(Comparison::Lt, Value::Int(0)),
+        (Some(ScalarType::Uint), _) => compare(Comparison::Gt, Value::Uint(EXACT_FLOAT_MAX as u64)),
+        _ => Filter::Or(vec![
+            compare(Comparison::Lt, Value::Int(-EXACT_FLOAT_MAX)),
+            compare(Comparison::Gt, Value::Int(EXACT_FLOAT_MAX)),
+        ]),
+    }
 }

@@ -53,7 +53,7 @@ impl Schema {
 pub struct Attribute {
     /// The id in stored data.
     pub id: AttributeId,
-    /// The type, which never changes for an `id`.
+    /// The type. It changes only when an inferred integer type is widened.
     pub value_type: ValueType,
     /// Enables comparison filters, ordering and grouping.
     pub filterable: bool,

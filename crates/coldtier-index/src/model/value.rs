@@ -3,7 +3,7 @@ use std::borrow::Cow;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 
-use super::AttributeId;
+use super::{AttributeId, ScalarType, Schema};
 
 /// A document id. All ids of a namespace have one variant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +74,20 @@ impl Value {
         }
     }
 
+    /// Converts integers that were stored before their attribute was widened to `scalar_type`. The
+    /// conversion keeps their order, and is exact for live rows.
+    pub fn widen_integers(&mut self, scalar_type: ScalarType) {
+        match (&mut *self, scalar_type) {
+            (Self::Int(value), ScalarType::Uint) => *self = Self::Uint((*value).max(0) as u64),
+            (Self::Int(value), ScalarType::Float) => *self = Self::Float(*value as f64),
+            (Self::Uint(value), ScalarType::Float) => *self = Self::Float(*value as f64),
+            (Self::Array(elements), ScalarType::Uint | ScalarType::Float) => {
+                elements.iter_mut().for_each(|element| element.widen_integers(scalar_type));
+            }
+            _ => {}
+        }
+    }
+
     /// Returns the size in bytes without encoding overhead.
     pub fn get_logical_size(&self) -> usize {
         match self {
@@ -123,6 +137,17 @@ impl Document {
             (Ok(index), value) => self.attributes[index].1 = value,
             (Err(_), Value::Null) => {}
             (Err(index), value) => self.attributes.insert(index, (attribute_id, value)),
+        }
+    }
+
+    /// Applies [`Value::widen_integers`] to each value, with its type in `schema`.
+    pub fn widen_integers(&mut self, schema: &Schema) {
+        for attribute in schema.attributes.values() {
+            if let Some(scalar_type) = attribute.value_type.get_scalar_type()
+                && let Ok(index) = self.find_attribute(attribute.id)
+            {
+                self.attributes[index].1.widen_integers(scalar_type);
+            }
         }
     }
 

@@ -34,6 +34,8 @@ pub struct WriteRequest {
     pub create_namespace: Option<bool>,
     /// Lists the affected ids in the result.
     pub return_affected_ids: bool,
+    /// Accepts upserts that have none of the vector columns.
+    pub allow_missing_vectors: bool,
     /// Whether the write may commit while compaction is behind, at a cost to cold queries.
     pub disable_backpressure: bool,
 }

@@ -116,11 +116,11 @@ impl Summand {
         let Aggregate::Sum(name) = aggregate else { return Ok(Self::One) };
         let attribute = context.find_attribute(name)?;
         let field = attribute.open_value_field(&live.segment, context.reader)?;
-        let scalar_type = attribute.get_scalar_type()?;
-        if scalar_type == ScalarType::Float {
-            return ValueColumn::read(field, scalar_type).await.map(Self::Float);
+        let key_type = attribute.get_key_type(&live.segment)?;
+        if attribute.get_scalar_type()? == ScalarType::Float {
+            return ValueColumn::read(field, key_type).await.map(Self::Float);
         }
-        ValueColumn::read(field, scalar_type).await.map(Self::Integer)
+        ValueColumn::read(field, key_type).await.map(Self::Integer)
     }
 
     fn compute_total(&self, rows: &[u32]) -> Result<Total> {
@@ -156,7 +156,7 @@ impl SegmentColumns {
         let keys = query.group_by.iter().map(|key| async move {
             let attribute = context.find_attribute(&key.attribute)?;
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            KeyColumn::read(attribute, field, live.segment.get_row_count()).await
+            KeyColumn::read(attribute, field, &live.segment).await
         });
         let aggregates = query.aggregates.iter();
         let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));

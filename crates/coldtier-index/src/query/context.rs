@@ -8,7 +8,7 @@ use crate::model::{
     ScalarType, Schema, Value, ValueType, VectorType,
 };
 use crate::plan::{Reader, try_join_all};
-use crate::segment::{Field, LiveSegment, Segment, Snapshot};
+use crate::segment::{Field, KeyConversion, LiveSegment, Segment, Snapshot};
 
 /// A snapshot and the reader of its segments.
 #[derive(Clone, Copy)]
@@ -139,6 +139,25 @@ impl<'a> AttributeRef<'a> {
             Some(attribute) => segment.open_value_field(reader, self.name, attribute),
             None => Ok(segment.open_id_field(reader)),
         }
+    }
+
+    /// Returns `None` unless the type was widened after `segment` was built.
+    pub(super) fn get_key_conversion(self, segment: &Segment) -> Option<KeyConversion> {
+        segment.get_key_conversion(self.definition?)
+    }
+
+    /// Returns the type of the keys of the value field in `segment`.
+    pub(super) fn get_key_type(self, segment: &Segment) -> Result<ScalarType> {
+        let conversion = self.get_key_conversion(segment);
+        conversion.map_or_else(|| self.get_scalar_type(), |conversion| Ok(conversion.stored_type))
+    }
+
+    /// Converts a value of a stored row to the attribute's type.
+    pub(super) fn widen_value(self, mut value: Value) -> Value {
+        if let Some(scalar_type) = self.value_type.get_scalar_type() {
+            value.widen_integers(scalar_type);
+        }
+        value
     }
 
     pub(super) fn open_text_field(

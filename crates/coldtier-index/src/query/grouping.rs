@@ -6,7 +6,7 @@ use super::context::AttributeRef;
 use super::row_set::RowSet;
 use super::values::KeyTuple;
 use crate::model::{Result, ValueType};
-use crate::segment::{ColumnValues, Dictionary, Field};
+use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, Segment};
 
 /// Rows are partitioned by a counting sort unless the key has this many times more values.
 const COUNTING_SORT_VALUES_PER_ROW_MAX: usize = 8;
@@ -16,6 +16,7 @@ const COUNTING_SORT_VALUES_PER_ROW_MAX: usize = 8;
 pub(super) struct KeyColumn {
     dictionary: Dictionary,
     elements: KeyElements,
+    conversion: Option<KeyConversion>,
 }
 
 enum KeyElements {
@@ -58,7 +59,7 @@ pub(super) fn for_each_group(
     };
     for (element, rows) in partitions {
         let rank = element.checked_sub(1);
-        prefix.push(rank.map(|rank| key.dictionary.get_key(rank)).transpose()?);
+        prefix.push(rank.map(|rank| key.get_key(rank)).transpose()?);
         group_count += for_each_group(later_keys, prefix, &rows, limit - group_count, visit)?;
         prefix.pop();
         if group_count == limit {
@@ -73,16 +74,23 @@ impl KeyColumn {
     pub(super) async fn read(
         attribute: AttributeRef<'_>,
         field: Field<'_>,
-        row_count: u32,
+        segment: &Segment,
     ) -> Result<Self> {
+        let (row_count, conversion) =
+            (segment.get_row_count(), attribute.get_key_conversion(segment));
         if matches!(attribute.value_type, ValueType::Array(_)) {
             let dictionary = field.read_dictionary().await?;
             let elements = KeyElements::Array { row_count, transposed: OnceLock::new() };
-            return Ok(Self { elements, dictionary });
+            return Ok(Self { elements, dictionary, conversion });
         }
         let column = field.get_column();
         let (dictionary, column) = futures::try_join!(field.read_dictionary(), column.read_all())?;
-        Ok(Self { dictionary, elements: KeyElements::Scalar(column) })
+        Ok(Self { dictionary, elements: KeyElements::Scalar(column), conversion })
+    }
+
+    fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+        let key = self.dictionary.get_key(rank)?;
+        self.conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
     }
 
     /// Returns the partitions of the `limit` smallest elements of `rows`, in ascending order.

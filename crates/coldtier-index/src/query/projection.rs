@@ -88,7 +88,7 @@ impl<'a> Projector<'a> {
                     && let Some(value) = decode_value()?
                 {
                     context.count_result_value(&value)?;
-                    attributes.push((attribute.name.into(), value));
+                    attributes.push((attribute.name.into(), attribute.widen_value(value)));
                 }
             }
             for (&(label, ref computation), values) in self.computed.iter().zip(&computed) {
@@ -102,8 +102,8 @@ impl<'a> Projector<'a> {
                         fragments.iter().map(Fragment::get_logical_size).sum(),
                     )?;
                     highlights.push((label.clone(), fragments));
-                } else {
-                    attributes.push((label.clone(), Value::Float(values[index])));
+                } else if let Some(value) = values[index] {
+                    attributes.push((label.clone(), Value::Float(value)));
                 }
             }
         }
@@ -128,16 +128,18 @@ impl<'a> Computation<'a> {
         }
     }
 
-    /// Returns the number of each hit; none for a highlight.
-    fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<f64>> {
+    /// Returns the number of each hit, or `None` if it lacks the vector. A highlight has none.
+    fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<Option<f64>>> {
         match *self {
             Self::Highlight(..) => Ok(Vec::new()),
-            Self::Score(ref scorer) => scorer.score_hits(hits),
+            Self::Score(ref scorer) => Ok(scorer.score_hits(hits)?.into_iter().map(Some).collect()),
             Self::Distance(attribute_id, vector_type, query) => {
                 let mut scorer = ExactScorer::new(vector_type, query);
-                rows.iter()
-                    .map(|row| scorer.compute_distance(row.get_vector_bytes(attribute_id)?))
-                    .collect()
+                let compute_distance = |row: &Row<'_>| {
+                    let vector = row.find_vector_bytes(attribute_id)?;
+                    vector.map(|vector| scorer.compute_distance(vector)).transpose()
+                };
+                rows.iter().map(compute_distance).collect()
             }
         }
     }

@@ -80,6 +80,7 @@ fn open_field<'a>(
     segment: &'a Segment,
     reader: &'a Reader,
 ) -> Option<(Field<'a>, ScalarType)> {
-    let scalar_type = get_lossless_key_type(attribute.value_type)?;
+    let scalar_type = get_lossless_key_type(attribute.value_type)
+        .filter(|_| attribute.get_key_conversion(segment).is_none())?;
     Some((attribute.open_value_field(segment, reader).ok()?, scalar_type))
 }

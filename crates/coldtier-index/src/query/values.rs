@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
-use crate::model::Result;
+use crate::model::{Result, Value};
 use crate::plan::try_join_all;
-use crate::segment::{Field, Row, encode_key};
+use crate::segment::{Field, KeyConversion, Row, encode_key};
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
@@ -40,11 +40,13 @@ pub(super) async fn read_key_tuples<'a>(
         read_by_segment(context, hits, move |segment, ordinals| async move {
             let field = attribute.open_value_field(segment, context.reader)?;
             if segment.request_cheaper_field(field, ordinals.len()) {
-                return read_keys(field, &ordinals).await;
+                return read_keys(field, &ordinals, attribute.get_key_conversion(segment)).await;
             }
             let decode_key = |row: &Row| {
                 let document = row.decode_document(|id| attribute.get_id() == Some(id))?;
-                Ok(attribute.visit_value(&document, encode_key))
+                Ok(encode_key(
+                    &attribute.widen_value(attribute.visit_value(&document, Value::clone)),
+                ))
             };
             segment.read_rows(context.reader, &ordinals).await?.iter().map(decode_key).collect()
         })
@@ -56,10 +58,18 @@ pub(super) async fn read_key_tuples<'a>(
     Ok(tuples)
 }
 
-async fn read_keys(field: Field<'_>, ordinals: &[u32]) -> Result<KeyTuple> {
+async fn read_keys(
+    field: Field<'_>,
+    ordinals: &[u32],
+    conversion: Option<KeyConversion>,
+) -> Result<KeyTuple> {
     let ranks = field.get_column().read_values(ordinals).await?;
     let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
-    let mut keys = field.read_keys(&present_ranks).await?.into_iter();
+    let mut keys = field.read_keys(&present_ranks).await?;
+    if let Some(conversion) = conversion {
+        keys = keys.iter().map(|key| conversion.widen_key(key)).collect::<Result<_>>()?;
+    }
+    let mut keys = keys.into_iter();
     Ok(ranks.iter().map(|rank| rank.and_then(|_| keys.next())).collect())
 }
 

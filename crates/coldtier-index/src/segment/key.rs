@@ -58,6 +58,52 @@ pub(crate) fn decode_key(scalar_type: ScalarType, key: &[u8]) -> Result<Value> {
     })
 }
 
+/// Converts between the integer keys of a field and those of its attribute, whose type was widened
+/// after the field was built. See `journal/inferred-types.md`.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyConversion {
+    pub(crate) stored_type: ScalarType,
+    pub(crate) widened_type: ScalarType,
+}
+
+impl KeyConversion {
+    pub(crate) fn widen_key(self, stored_key: &[u8]) -> Result<Vec<u8>> {
+        let mut value = decode_key(self.stored_type, stored_key)?;
+        value.widen_integers(self.widened_type);
+        Ok(encode_key(&value).unwrap_or_default())
+    }
+
+    /// Returns the stored key of the integer that equals `key`, if there is one.
+    pub(crate) fn narrow_key(self, key: &[u8]) -> Option<Vec<u8>> {
+        let integer = match (decode_key(self.widened_type, key).ok()?, self.stored_type) {
+            (Value::Float(value), ScalarType::Uint) => Value::Uint(value as u64),
+            (Value::Float(value), _) => Value::Int(value as i64),
+            (Value::Uint(value), _) => Value::Int(value.try_into().ok()?),
+            _ => return None,
+        };
+        encode_key(&integer).filter(|stored_key| self.widen_key(stored_key).is_ok_and(|k| k == key))
+    }
+
+    /// Returns the stored keys whose widened keys are in `range`.
+    pub(crate) fn narrow_range(self, range: &KeyRange) -> Result<KeyRange> {
+        let end = range.end.as_deref().map(|end| self.find_lower_bound(end)).transpose()?;
+        Ok(KeyRange { start: self.find_lower_bound(&range.start)?, end })
+    }
+
+    /// Returns the smallest key that follows all stored keys whose widened keys are below `bound`.
+    fn find_lower_bound(self, bound: &[u8]) -> Result<Vec<u8>> {
+        let (mut low, mut high) = (0_u128, 1 << u64::BITS);
+        while low < high {
+            let middle = low.midpoint(high);
+            match *self.widen_key(&(middle as u64).to_be_bytes())? < *bound {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        Ok(u64::try_from(low).map_or(vec![u8::MAX; 9], |word| word.to_be_bytes().to_vec()))
+    }
+}
+
 pub(super) fn decode_string(bytes: Vec<u8>) -> Result<String> {
     String::from_utf8(bytes)
         .map_err(|error| create_corruption_error(format!("stored string: {error}")))

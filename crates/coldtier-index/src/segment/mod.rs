@@ -42,7 +42,7 @@ pub(crate) use compression::SymbolTable;
 pub(crate) use dictionary::Dictionary;
 pub use field::Field;
 pub(crate) use field::FieldTotals;
-pub(crate) use key::{KeyRange, decode_key, encode_key, get_lossless_key_type};
+pub(crate) use key::{KeyConversion, KeyRange, decode_key, encode_key, get_lossless_key_type};
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
 pub(crate) use postings::{BLOCK_LENGTH, SuspendedCursor};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::FormatVersion;
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout};
-use super::key::{convert_to_id, decode_key, encode_id_key};
+use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
 use super::patterns::PatternLayout;
 use super::prefetch::request_uncached_range;
 use super::root::{AttributeLayout, Root};
@@ -145,6 +145,11 @@ impl Segment {
         Ok(self.open_field(reader, layout))
     }
 
+    /// Returns `None` if the keys of the value field of `attribute` have that attribute's type.
+    pub(crate) fn get_key_conversion(&self, attribute: &Attribute) -> Option<KeyConversion> {
+        self.root.attributes.get(&attribute.id)?.get_key_conversion(attribute)
+    }
+
     /// Returns the field of the tokens of a full-text attribute. `name` is for
     /// [`IndexError::IndexNotReady`].
     pub fn open_text_field<'a>(
@@ -256,11 +261,11 @@ impl Segment {
     }
 
     /// Splits ascending `ordinals` into batches that [`Self::read_rows`] reads in bounded memory.
-    pub(crate) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+    pub fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
         self.root.rows.split_scan(ordinals)
     }
 
-    /// Returns the document of each ordinal, without the attributes that `schema` lacks.
+    /// Returns the document of each ordinal, with the attributes and types of `schema`.
     pub async fn read_documents(
         &self,
         reader: &Reader,
@@ -270,7 +275,10 @@ impl Segment {
         let attribute_ids = collect_attribute_ids(schema);
         let is_selected = |id| attribute_ids.binary_search(&id).is_ok();
         let rows = self.read_rows(reader, ordinals).await?;
-        rows.iter().map(|row| row.decode_document(is_selected)).collect()
+        let mut documents: Vec<_> =
+            rows.iter().map(|row| row.decode_document(is_selected)).collect::<Result<_>>()?;
+        documents.iter_mut().for_each(|document| document.widen_integers(schema));
+        Ok(documents)
     }
 
     fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {

@@ -9,13 +9,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
+use super::key::KeyConversion;
 use super::patterns::PatternLayout;
 use super::row_block::RowLayout;
 use super::token_pairs::CommonTokens;
-use crate::model::{Attribute, AttributeId, FullTextOptions, Result, ScalarType};
+use crate::model::{Attribute, AttributeId, FullTextOptions, Result, ScalarType, Schema};
 
 /// The root is stored as the format version, a checksum and this structure in postcard encoding.
-/// From version 2 on, the [`AttributeExtensions`] of each attribute follow.
+/// From version 2 on, the [`AttributeExtensions`] of each attribute follow, and then the id and
+/// `integer_type` of each attribute that has one.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Root {
     #[serde(skip)]
@@ -36,6 +38,9 @@ pub(super) struct AttributeLayout {
     pub(super) vector: Option<VectorSection>,
     #[serde(skip)]
     pub(super) extensions: AttributeExtensions,
+    /// The type of the keys of `values`, if they are integers. The schema's type may be wider.
+    #[serde(skip)]
+    pub(super) integer_type: Option<ScalarType>,
 }
 
 /// The optional indexes that version 2 adds to an attribute. Version 1 implies the defaults.
@@ -67,14 +72,34 @@ impl AttributeLayout {
         built_options.has_same_tokens(options).then_some(field)
     }
 
+    /// Returns `None` if the keys of `values` have the type of `attribute`.
+    pub(super) fn get_key_conversion(&self, attribute: &Attribute) -> Option<KeyConversion> {
+        let (stored_type, widened_type) =
+            (self.integer_type?, attribute.value_type.get_scalar_type()?);
+        (stored_type != widened_type).then_some(KeyConversion { stored_type, widened_type })
+    }
+
     pub(super) fn is_built_for(&self, attribute: &Attribute) -> bool {
         let replaces_values = self.extensions.patterns.is_some() && !attribute.filterable;
         (self.values.is_some() || replaces_values || !needs_value_field(attribute))
+            && self.get_key_conversion(attribute).is_none()
             && attribute.full_text.iter().all(|options| self.get_text_field(options).is_some())
     }
 }
 
 impl Root {
+    pub(super) fn record_integer_types(&mut self, schema: &Schema) {
+        for attribute in schema.attributes.values() {
+            if let integer_type @ Some(ScalarType::Int | ScalarType::Uint) =
+                attribute.value_type.get_scalar_type()
+                && let Some(layout) = self.attributes.get_mut(&attribute.id)
+                && layout.values.is_some()
+            {
+                layout.integer_type = integer_type;
+            }
+        }
+    }
+
     pub(super) fn encode(&self) -> Bytes {
         let body = self.encode_body().expect("a Vec accepts any root");
         let checksum = xxh3_64(&body).to_le_bytes();
@@ -86,6 +111,9 @@ impl Root {
         if self.version >= FormatVersion::V2 {
             for attribute in self.attributes.values() {
                 body = postcard::to_extend(&attribute.extensions, body)?;
+            }
+            for entry in self.attributes.iter().filter_map(|(id, a)| Some((id, a.integer_type?))) {
+                body = postcard::to_extend(&entry, body)?;
             }
         }
         Ok(body)
@@ -115,6 +143,11 @@ impl Root {
         if version >= FormatVersion::V2 {
             for attribute in root.attributes.values_mut() {
                 (attribute.extensions, remaining) = postcard::take_from_bytes(remaining)?;
+            }
+            while !remaining.is_empty() {
+                let (id, integer_type);
+                ((id, integer_type), remaining) = postcard::take_from_bytes(remaining)?;
+                root.attributes.entry(id).or_default().integer_type = Some(integer_type);
             }
         }
         Ok(root)

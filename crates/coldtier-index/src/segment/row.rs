@@ -84,7 +84,7 @@ impl Row<'_> {
     }
 
     /// Like [`Self::get_vector_bytes`], for a row that may lack the vector.
-    pub(super) fn find_vector_bytes(&self, attribute_id: AttributeId) -> Result<Option<&[u8]>> {
+    pub(crate) fn find_vector_bytes(&self, attribute_id: AttributeId) -> Result<Option<&[u8]>> {
         Ok(match self.find_value(attribute_id)? {
             Some([tag::F32_VECTOR | tag::F16_VECTOR | tag::I8_VECTOR, elements @ ..]) => {
                 Some(elements)

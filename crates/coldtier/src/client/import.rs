@@ -38,6 +38,9 @@ pub(crate) struct ImportArgs {
     /// JSON per write request. Each request commits atomically, in file order.
     #[arg(long, default_value = "32MiB")]
     batch_size: ByteSize,
+    /// Accepts rows that have no vector, as after a vector column was added or dropped.
+    #[arg(long)]
+    allow_missing_vectors: bool,
     #[command(flatten)]
     columns: ColumnMapping,
     #[command(flatten)]
@@ -76,8 +79,11 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         sample.push(row);
     }
     let current_schema = fetch_schema(&client, &namespace).await?;
-    let options =
+    let mut options =
         build_write_options(schema, &current_schema, args.distance_metric, &mut columns, &sample)?;
+    if args.allow_missing_vectors {
+        options.push_str(r#""allow_missing_vectors":true,"#);
+    }
     let rows = sample.into_iter().chain(source.rows).map(move |row| {
         let row = row?;
         let number = row.number;

@@ -24,7 +24,7 @@ mod write;
 
 use std::fmt::Display;
 
-pub use number::widen_value;
+pub use number::find_inexact_integer;
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, check_patched_document};

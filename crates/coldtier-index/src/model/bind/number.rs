@@ -1,16 +1,14 @@
 //! Numbers that an integer type cannot hold.
 
-use super::value::coerce_attribute_value;
-use crate::model::{Attribute, Comparison, Result, ScalarType, Value};
+use crate::model::{Comparison, ScalarType, Value};
 
-/// Converts a stored integer, or an array of them, to the widened type of `attribute`.
-pub fn widen_value(value: &Value, attribute: &Attribute) -> Result<Value> {
-    let widened = coerce_attribute_value(value, attribute)?;
-    let mut pairs = value.get_elements().iter().zip(widened.get_elements());
-    match pairs.find(|(old, new)| compute_floor(old) != compute_floor(new)) {
-        Some((old, _)) => reject!("value {old} would be rounded"),
-        None => Ok(widened),
-    }
+/// Returns the first integer in `value` that the wider `scalar_type` cannot hold exactly.
+pub fn find_inexact_integer(value: &Value, scalar_type: ScalarType) -> Option<&Value> {
+    value.get_elements().iter().find(|&integer| {
+        let mut widened = integer.clone();
+        widened.widen_integers(scalar_type);
+        compute_floor(integer) != compute_floor(&widened)
+    })
 }
 
 /// If `operand` is a number outside the integer type `scalar_type`, returns a comparison with an

@@ -92,9 +92,9 @@ fn apply_change(
             if change.declared_type.is_some() {
                 reject!("the type cannot change from {} to {declared}", current.value_type);
             }
-            // Inference has widened the type. The write moves the stored values to the new id.
-            let widened = create_attribute(schema, name, change, declared, metric)?;
-            Attribute { filterable: current.filterable, ..widened }
+            // Inference has widened the type. Stored values are converted when they are read.
+            let widened = create_attribute(&mut Schema::default(), name, change, declared, metric)?;
+            Attribute { value_type: widened.value_type, ..current }
         }
         (Some(current), _) => current,
         (None, Some(declared)) => create_attribute(schema, name, change, declared, metric)?,

@@ -67,8 +67,13 @@ impl WriteBinder<'_> {
                 // One is enough, so that writers of either model work while a column is replaced.
                 let has_vector =
                     vector_columns.iter().any(|(_, id, _)| document.get_value(*id).is_some());
-                match vector_columns.first().filter(|_| !has_vector) {
-                    Some((name, ..)) => reject!("vector attribute {name:?} is missing"),
+                match vector_columns
+                    .first()
+                    .filter(|_| !has_vector && !request.allow_missing_vectors)
+                {
+                    Some((name, ..)) => reject!(
+                        "vector attribute {name:?} is missing, and allow_missing_vectors is not set"
+                    ),
                     None => Ok(document),
                 }
             })

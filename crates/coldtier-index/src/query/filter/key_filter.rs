@@ -16,8 +16,16 @@ impl CompiledFilter<'_> {
     ) -> FilterSummary {
         let indexes =
             context.iter_segments().filter_map(|segment| segment.get_vector_index(column_id));
-        let attribute_ids: Vec<_> =
+        let mut attribute_ids: Vec<_> =
             indexes.flat_map(VectorIndex::iterate_ordered_attributes).collect();
+        // The buckets of a widened attribute are bounded by keys of its earlier type.
+        for attribute in context.snapshot.schema.attributes.values() {
+            if attribute_ids.contains(&attribute.id)
+                && context.iter_segments().any(|s| s.get_key_conversion(attribute).is_some())
+            {
+                attribute_ids.retain(|&id| id != attribute.id);
+            }
+        }
         let largest = context.iter_segments().max_by_key(|segment| segment.get_row_count());
         FilterSummary {
             keys: self.create_key_filter(&attribute_ids),

@@ -158,6 +158,9 @@ impl<'a> CompiledFilter<'a> {
                 }
                 Self::Value(attribute, condition) => {
                     let field = attribute.open_value_field(segment, reader)?;
+                    let conversion = attribute.get_key_conversion(segment);
+                    let narrowed = conversion.map(|c| condition.narrow_keys(c)).transpose()?;
+                    let condition = narrowed.as_ref().unwrap_or(condition);
                     let rows = condition.read_rows(field, attribute.value_type, row_count);
                     rows.await.map(IndexResult::Exact)
                 }

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use super::pattern::Matcher;
 use crate::model::{Comparison, Result, Value, ValueType};
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange, encode_key};
+use crate::segment::{Field, KeyConversion, KeyRange, encode_key};
 use crate::vector::KeyCondition;
 
 /// A range is evaluated on the column unless its term blocks are this many times smaller, since
@@ -56,6 +56,17 @@ impl ValueCondition {
 
     pub(super) fn without_missing_values(self) -> Self {
         Self { matches_missing: false, ..self }
+    }
+
+    /// Returns the equivalent condition on the stored keys of a widened attribute.
+    pub(super) fn narrow_keys(&self, conversion: KeyConversion) -> Result<Self> {
+        let keys = match &self.keys {
+            KeySet::List(keys) => {
+                KeySet::List(keys.iter().filter_map(|key| conversion.narrow_key(key)).collect())
+            }
+            KeySet::Range(range, _) => KeySet::Range(conversion.narrow_range(range)?, None),
+        };
+        Ok(Self { keys, matches_missing: self.matches_missing })
     }
 
     pub(super) fn list_key_ranges(&self) -> KeyCondition {

@@ -87,7 +87,7 @@ impl Scorer {
         let attribute = context.find_attribute(name)?;
         let columns = context.join_segments(|live| async move {
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            ValueColumn::read(field, attribute.get_scalar_type()?).await
+            ValueColumn::read(field, attribute.get_key_type(&live.segment)?).await
         });
         Ok(Self::Attribute(columns.await?))
     }

@@ -216,6 +216,7 @@ impl SegmentBuilder {
             _ => rayon::join(write_rows, write_indexes),
         };
         let mut root = root?;
+        root.record_integer_types(&self.schema);
         for (attribute_id, mut section) in sections? {
             section.start += output.get_offset();
             root.attributes.entry(attribute_id).or_default().vector = Some(section);

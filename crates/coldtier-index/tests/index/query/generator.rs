@@ -83,7 +83,11 @@ impl Generator {
                 let extension = self.choose_item(&["rs", "md"]);
                 Value::String(format!("{directory}/{}.{extension}", number.abs()))
             }
-            "size" => Value::Int(number),
+            "size" => match self.schema.attributes["size"].value_type.get_scalar_type() {
+                Some(ScalarType::Uint) => Value::Uint(number.unsigned_abs()),
+                Some(ScalarType::Float) => Value::Float(number as f64 / 2.0),
+                _ => Value::Int(number),
+            },
             "weight" => Value::Float(number as f64 / 4.0),
             "public" => Value::Bool(number < 0),
             "modified" => Value::Datetime(number * 1000),

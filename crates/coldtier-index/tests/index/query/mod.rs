@@ -10,3 +10,4 @@ mod properties;
 mod reference;
 mod rounds;
 mod semantics;
+mod widened_types;

@@ -94,6 +94,7 @@ fn describe_write() -> Value {
         "distance_metric": refer_to("DistanceMetric"),
         "create_namespace": boolean,
         "return_affected_ids": boolean,
+        "allow_missing_vectors": boolean,
         "disable_backpressure": boolean,
         "copy_from_namespace": source,
         "branch_from_namespace": source,

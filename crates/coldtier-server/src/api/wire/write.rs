@@ -47,6 +47,7 @@ struct WriteBody {
     distance_metric: Option<DistanceMetric>,
     create_namespace: Option<bool>,
     return_affected_ids: Option<bool>,
+    allow_missing_vectors: Option<bool>,
     disable_backpressure: Option<bool>,
     branch_from_namespace: Option<Shorthand<String, CopySource>>,
     copy_from_namespace: Option<Shorthand<String, CopySource>>,
@@ -112,6 +113,7 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
             delete: parse_filter_field("delete_condition", body.delete_condition)?,
         },
         create_namespace: body.create_namespace,
+        allow_missing_vectors: body.allow_missing_vectors == Some(true),
         return_affected_ids: body.return_affected_ids == Some(true),
         disable_backpressure: body.disable_backpressure == Some(true),
     };

@@ -36,6 +36,31 @@ async fn widening_changes_neither_a_declared_type_nor_a_value() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn widening_has_no_row_limit_and_ignores_deleted_rows() {
+    let node = TestNode::start().await;
+    let mut numbers = Vec::from_iter(0..60_000_i64);
+    numbers.push(i64::MAX);
+    node.write(json!({"upsert_columns": {"id": numbers, "n": numbers}})).await;
+    node.write(json!({"deletes": [i64::MAX]})).await;
+    node.write(json!({
+        "upsert_rows": [{"id": 0, "n": 7.5}],
+        "patch_rows": [{"id": 8, "is_patched": true}],
+        "patch_condition": ["n", "Eq", 8],
+    }))
+    .await;
+    // The second pass follows the compaction of the first segment.
+    for _ in 0..2 {
+        node.assert_matches(json!([
+            [["And", [["n", "Gt", 6.5], ["n", "Lte", 8]]], [0, 7, 8]],
+            [["n", "In", [59_999, 2.5]], [59_999]],
+            [["is_patched", "Eq", true], [8]],
+        ]))
+        .await;
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn filters_compare_integers_with_any_number() {
     let node = TestNode::start().await;
     let columns = json!({"id": [0, 1, 2], "n": [-2, 1, null], "list": [[1], [2], []]});
