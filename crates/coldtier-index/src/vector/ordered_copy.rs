@@ -27,6 +27,9 @@ pub(super) const LOCATIONS_LENGTH: usize = 8 * BLOCK_ROW_COUNT;
 pub(super) const COUNTS_LENGTH: usize = 32;
 pub(super) const GROUP_COUNT: usize = 2 * COUNTS_LENGTH;
 
+/// Counts are in units of one row for each this many rows of a mean cluster.
+const CLUSTER_ROWS_PER_COUNT_UNIT: usize = 160;
+
 /// The root's description of the copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct CopyLayout {
@@ -54,7 +57,12 @@ pub(super) fn get_copy_block_length(bit_count: usize) -> usize {
     LOCATIONS_LENGTH + get_block_length(bit_count)
 }
 
-/// Returns the row count that a four-bit `code` represents: exactly up to 3, and at most 120.
+/// Returns the rows in one unit of the counts of `cluster_count` clusters with `row_count` rows.
+pub(super) fn compute_count_unit(row_count: usize, cluster_count: usize) -> usize {
+    row_count.div_ceil(CLUSTER_ROWS_PER_COUNT_UNIT * cluster_count.max(1))
+}
+
+/// Returns the unit count that a four-bit `code` represents: exactly up to 3, and at most 120.
 #[inline(always)]
 pub(super) fn decode_count(code: u8) -> u16 {
     let code = u16::from(code);
@@ -117,13 +125,16 @@ impl CopyLayout {
 
     /// Returns what the root tells about the matches of `filter`.
     pub(super) fn bound_matches(&self, filter: &KeyFilter) -> MatchBounds<'_> {
+        let counts = self.counts.as_chunks().0;
+        let row_count = self.cell_sizes.iter().sum::<u32>() as usize;
         let mut bounds = MatchBounds {
             cells: self.cover_cells(filter),
             possible_count: 0,
             certain_count: 0,
             certain_shares: [0; GROUP_COUNT],
             possible_shares: [0; GROUP_COUNT],
-            counts: self.counts.as_chunks().0,
+            counts,
+            count_unit: compute_count_unit(row_count, counts.len()) as f32,
         };
         let mut cells = bounds.cells.iter().zip(&self.cell_sizes);
         for (group_index, &cell_count) in self.group_sizes.iter().enumerate() {
@@ -186,6 +197,7 @@ pub(super) struct MatchBounds<'a> {
     certain_shares: [u16; GROUP_COUNT],
     possible_shares: [u16; GROUP_COUNT],
     counts: &'a [[u8; COUNTS_LENGTH]],
+    count_unit: f32,
 }
 
 impl MatchBounds<'_> {
@@ -204,7 +216,7 @@ impl MatchBounds<'_> {
         [&self.certain_shares, &self.possible_shares].map(|shares| {
             let products =
                 counts.iter().zip(shares).map(|(count, &share)| count.wrapping_mul(share));
-            f32::from(products.fold(0, u16::wrapping_add)) / f32::from(FULL_SHARE)
+            self.count_unit * f32::from(products.fold(0, u16::wrapping_add)) / f32::from(FULL_SHARE)
         })
     }
 }

@@ -54,7 +54,6 @@ pub(super) fn bucket_attributes(
         keys.sort_unstable();
         let keys = KeySample { attribute, keys };
         match keys.count_values() {
-            1 => {}
             ..=CATEGORY_COUNT_MAX => {
                 category = category.into_iter().chain([keys]).max_by_key(KeySample::rank_category);
             }
@@ -115,10 +114,11 @@ impl KeySample<'_> {
         self.attribute.value_type == ValueType::Scalar(scalar_type)
     }
 
-    /// Prefers strings, and then the attribute whose typical value selects the fewest rows.
-    fn rank_category(&self) -> (bool, Reverse<usize>) {
+    /// Prefers several values, strings, and then the attribute whose typical value selects the fewest
+    /// rows. Even a single value lets the root bound a filter on it.
+    fn rank_category(&self) -> ([bool; 2], Reverse<usize>) {
         let squares = self.keys.chunk_by(PartialEq::eq).map(|run| run.len().pow(2));
-        (self.has_type(ScalarType::String), Reverse(squares.sum()))
+        ([self.count_values() > 1, self.has_type(ScalarType::String)], Reverse(squares.sum()))
     }
 
     /// Prefers what filters select by prefix or range: strings that are declared for globs, strings

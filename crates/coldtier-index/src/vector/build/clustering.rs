@@ -1,9 +1,9 @@
 //! Hierarchical balanced k-means.
 //!
 //! A column that exceeds the memory limit is split into partitions by streaming passes. Each
-//! partition is then loaded, split recursively into clusters, and refined as a whole. Clusters are
-//! in depth-first order, with siblings along a short path, so a query's clusters form few ranges.
+//! partition is then loaded, split recursively into clusters, and refined as a whole.
 
+use super::cluster_order::order_clusters;
 use super::kmeans::{Centroids, refine_clusters, trim_clusters};
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
@@ -13,9 +13,10 @@ use crate::model::Result;
 
 /// The range of the mean cluster size. Small clusters need less depth, but a larger directory.
 const CLUSTER_SIZE_MIN: usize = 64;
-const CLUSTER_SIZE_MAX: usize = 128;
+const CLUSTER_SIZE_MAX: usize = 4096;
 
 /// Clusters grow beyond the minimum size to stay at this count, whose directory fits in the root.
+/// A request spans many clusters, so more of them would save few bytes. See `journal/cold-tail.md`.
 const PREFERRED_CLUSTER_COUNT: usize = 2400;
 
 /// A column of at most this many rows is one cluster.
@@ -40,7 +41,7 @@ const PARTITION_SAMPLE_COUNT: usize = 2048;
 /// The source indexes of the members of a cluster, in ascending order, and of its replicas.
 pub(super) type Cluster = (Vec<u32>, Vec<u32>);
 
-/// Groups `indexes` into non-empty clusters.
+/// Groups `indexes` into non-empty clusters, with near ones adjacent.
 pub(super) fn cluster_vectors(
     loader: &VectorLoader<'_>,
     indexes: Vec<u32>,
@@ -58,7 +59,9 @@ pub(super) fn cluster_vectors(
         true => assign_replicas(&clustering)?,
         false => vec![Vec::new(); clustering.clusters.len()],
     };
-    Ok(clustering.clusters.into_iter().zip(replicas).collect())
+    let order = order_clusters(&clustering.centroids.points);
+    let mut clusters = Vec::from_iter(clustering.clusters.into_iter().zip(replicas));
+    Ok(order.into_iter().map(|label| std::mem::take(&mut clusters[label as usize])).collect())
 }
 
 struct Splitter<'a> {

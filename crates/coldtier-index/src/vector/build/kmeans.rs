@@ -40,7 +40,7 @@ impl Centroids {
     }
 
     /// Computes the centroid of each of the non-empty `groups`.
-    fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
+    pub(super) fn compute(points: &Points, groups: &[Vec<u32>]) -> Self {
         let mut centroids = Self::with_capacity(points.get_dimension_count(), groups.len());
         for group in groups {
             centroids.add_mean(group.iter().map(|&index| (1.0, points.get_point(index))).collect());

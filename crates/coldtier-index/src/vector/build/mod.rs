@@ -1,6 +1,7 @@
 //! Builds the index of one column in bounded memory. The output depends only on the input.
 
 mod calibration;
+mod cluster_order;
 mod clustering;
 mod encoding;
 mod kmeans;
@@ -35,11 +36,12 @@ use crate::size_threshold::resolve_threshold;
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
 const UNCLUSTERED_COUNT_MAX: usize = 128;
 
-/// The largest directory in a root, which every commit rewrites: 380,000 rows of 768 dimensions.
+/// The largest directory in a root, which every commit rewrites: 3,000 clusters of 768 dimensions.
 const ROOT_DIRECTORY_LENGTH_MAX: usize = 448 << 10;
 
-/// The number of clusters that are encoded, in parallel, before they are written.
-const ENCODING_BATCH_LENGTH: usize = 128;
+/// The limits of the clusters that are encoded, in parallel, before they are written.
+const ENCODING_BATCH_LENGTH_MAX: usize = 128;
+const ENCODING_BATCH_ROW_COUNT_MAX: usize = 32 << 10;
 
 /// Shorter codes cost less than three requests, so they get no ordered copy.
 const COPIED_CODES_LENGTH_MIN: usize = 256 << 10;
@@ -189,7 +191,8 @@ impl VectorLayout {
         let contents: Vec<_> = positions.zip(&self.replicas).collect();
         let source_positions = invert_permutation(&self.order);
         let mut clusters = Vec::with_capacity(contents.len());
-        for batch in contents.chunks(ENCODING_BATCH_LENGTH) {
+        let batch_length = ENCODING_BATCH_ROW_COUNT_MAX * contents.len() / clustered.len().max(1);
+        for batch in contents.chunks(batch_length.clamp(1, ENCODING_BATCH_LENGTH_MAX)) {
             let results = loader.parallelism.map_items(batch, |(positions, replicas)| {
                 let members = &clustered[positions.start as usize..positions.end as usize];
                 let mut vectors = loader.load_rotated(&[members, replicas].concat(), &center)?;

@@ -10,8 +10,8 @@ use super::{IndexOutput, WrittenCluster};
 use crate::model::{AttributeId, Result};
 use crate::vector::codes::{copy_code, iterate_blocks};
 use crate::vector::ordered_copy::{
-    COUNTS_LENGTH, CopyAttribute, CopyLayout, GROUP_COUNT, LOCATIONS_LENGTH, decode_count,
-    get_copy_block_length,
+    COUNTS_LENGTH, CopyAttribute, CopyLayout, GROUP_COUNT, LOCATIONS_LENGTH, compute_count_unit,
+    decode_count, get_copy_block_length,
 };
 use crate::vector::simd::BLOCK_ROW_COUNT;
 
@@ -109,10 +109,13 @@ impl CopyOrder {
 
     /// Adds to the layout the rows of each of `clusters` in each group.
     pub(super) fn count_rows(&mut self, clusters: &[WrittenCluster]) {
-        let encode_count = |count: u16| {
-            (0..15)
-                .find(|&code| 2 * count <= decode_count(code) + decode_count(code + 1))
-                .unwrap_or(15)
+        let unit = compute_count_unit(self.cell_indexes.len(), clusters.len());
+        // Only an empty group gets code 0, for which a search skips the cluster.
+        let encode_count = |count: usize| {
+            let is_nearest = |&code: &u8| {
+                2 * count <= unit * usize::from(decode_count(code) + decode_count(code + 1))
+            };
+            (u8::from(count > 0)..15).find(is_nearest).unwrap_or(15)
         };
         let groups = self.layout.group_sizes.iter().enumerate();
         let groups: Vec<_> =
