@@ -9,11 +9,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use coldtier_runtime::TaskClass;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::Cluster;
 use crate::context::Context;
@@ -21,6 +21,10 @@ use crate::map::{Incarnation, Member};
 use crate::peer::Message;
 use crate::state::Phase;
 use crate::timing::{ANNOUNCEMENT_RETRY_DELAY, PROBE_TIMEOUT};
+
+/// The questions in flight to one forwarder. Each needs a connection of the thread that renews the
+/// lease.
+const QUESTION_COUNT_MAX: usize = 32;
 
 type IsAwaited = Arc<dyn Fn() -> bool + Send + Sync>;
 
@@ -32,12 +36,23 @@ pub(crate) struct ForwardedWrites {
     /// Those for which this node, as the owner, waits for announcements.
     subscriptions: Mutex<BTreeMap<u128, mpsc::UnboundedSender<u64>>>,
     subscription_added: Notify,
+    question_permits: Mutex<BTreeMap<Incarnation, Weak<Semaphore>>>,
 }
 
 impl ForwardedWrites {
     pub(crate) fn is_awaited(&self, commit_id: u128) -> bool {
         let is_awaited = self.sent.lock().get(&commit_id).cloned();
         is_awaited.is_some_and(|is_awaited| is_awaited())
+    }
+
+    fn get_question_permits(&self, forwarder: Incarnation) -> Arc<Semaphore> {
+        let mut table = self.question_permits.lock();
+        table.retain(|_, permits| permits.strong_count() > 0);
+        table.get(&forwarder).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let permits = Arc::new(Semaphore::new(QUESTION_COUNT_MAX));
+            table.insert(forwarder, Arc::downgrade(&permits));
+            permits
+        })
     }
 
     /// Completes when the announcement `number` has been passed to a subscriber.
@@ -118,16 +133,19 @@ impl Cluster {
         WriteRegistration { context: self.context.clone(), commit_id }
     }
 
-    /// Returns whether `forwarder` shows within half a second that the write was still awaited
+    /// Returns whether `forwarder` shows within a second that the write was still awaited
     /// after this call began.
     pub async fn confirm_write(&self, forwarder: Incarnation, commit_id: u128) -> bool {
         let (context, map) = (&self.context, self.get_map());
         let Some(member) = map.find_member(forwarder) else { return false };
+        let deadline = context.runtime.now() + PROBE_TIMEOUT;
         if !member.is_draining {
-            return context.exchange_message(member, &Message::ConfirmWrite { commit_id }).await;
+            let permits = context.forwarded_writes.get_question_permits(forwarder);
+            let permit = context.runtime.run_until(deadline, permits.acquire()).await;
+            return permit.is_ok()
+                && context.exchange_message(member, &Message::ConfirmWrite { commit_id }).await;
         }
         let announcements = context.forwarded_writes.wait_for_announcements(commit_id);
-        let deadline = context.runtime.now() + PROBE_TIMEOUT;
         context.runtime.run_until(deadline, announcements).await.is_ok()
     }
 }

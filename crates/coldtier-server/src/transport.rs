@@ -16,6 +16,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::TcpStream;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
@@ -34,9 +35,6 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 /// Shorter than the listener's idle timeout, so that a request never races with a close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Bounds the descriptors and buffers that a burst leaves behind, on both nodes.
-const POOL_IDLE_CONNECTIONS_PER_PEER: usize = 32;
 
 type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
 type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
@@ -77,6 +75,10 @@ impl HttpTransport {
 
 /// The client uses `tls` only for `https` URIs, and retries only requests of which it has written
 /// no byte.
+///
+/// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
+/// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
+/// its idle timeout, and a close is a reset. See `journal/admission.md`.
 fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClient {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
@@ -92,7 +94,8 @@ fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClie
         hedge_connect(move || connector.clone().oneshot(uri.clone()))
     });
     let connector = Connector::new(connector.map_err(BoxError::from).map_response(
-        move |stream: TokioIo<_>| {
+        move |stream: TokioIo<TcpStream>| {
+            stream.inner().set_zero_linger().ok();
             TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
         },
     ));
@@ -100,7 +103,6 @@ fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClie
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
-        .pool_max_idle_per_host(POOL_IDLE_CONNECTIONS_PER_PEER)
         .build(HttpsConnector::from((connector, tls)))
 }
 
@@ -163,4 +165,42 @@ fn describe_error(mut error: &dyn Error) -> String {
         error = source;
     }
     error.to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::future::try_join_all;
+    use hyper::server::conn::http1;
+    use tokio::net::TcpListener;
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_of_a_burst_stay_open() {
+        const REQUEST_COUNT: usize = 100;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let barrier = Arc::new(Barrier::new(REQUEST_COUNT));
+        let service = hyper::service::service_fn(move |_| {
+            let barrier = barrier.clone();
+            async move {
+                barrier.wait().await;
+                Ok::<_, Infallible>(Response::new(String::new()))
+            }
+        });
+        tokio::spawn(async move {
+            loop {
+                let stream = TokioIo::new(listener.accept().await.unwrap().0);
+                tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
+            }
+        });
+        let transport = HttpTransport::new(None, 8 * REQUEST_COUNT);
+        let requests = (0..REQUEST_COUNT).map(|_| transport.send(&address, Request::default()));
+        try_join_all(requests).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(transport.counter.count_connections(), REQUEST_COUNT);
+    }
 }
