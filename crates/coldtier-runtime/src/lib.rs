@@ -20,7 +20,9 @@ use std::time::Duration;
 use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
-pub use admission::{Admission, FairQueue, LoadConfig, Overloaded, Permit, RequestKind, Ticket};
+pub use admission::{
+    Admission, ClientRead, FairQueue, LoadConfig, Overloaded, Permit, RequestKind, Ticket,
+};
 pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;
@@ -47,6 +49,9 @@ pub enum BlockingClass {
     Foreground,
     /// Long computation that a request waits for, such as a bulk write. It yields to queries.
     Bulk,
+    /// The flush of a tail, which file saves soon wait for. It yields to queries, but does not queue
+    /// behind bulk writes or merges.
+    Flush,
     /// The foreground functions of heavy tenants, at low priority and on more threads than
     /// there are cores.
     Throttled,
@@ -140,6 +145,11 @@ impl Runtime {
     /// Completes at `deadline`.
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep(deadline - self.now())
+    }
+
+    /// Completes after the other tasks that are ready have run.
+    pub fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
+        self.0.yield_to_ready_tasks()
     }
 
     /// Runs `future` and drops it at `deadline`. A future that is ready at once starts no timer.

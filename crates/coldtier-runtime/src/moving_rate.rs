@@ -19,6 +19,15 @@ impl<const SECONDS: u32> MovingRate<SECONDS> {
         self.raise_rate(self.get_rate(now) + amount / f64::from(SECONDS), now);
     }
 
+    /// Records an amount of 1 at `now` and returns `true`, if the rate is below `rate_max`.
+    pub fn try_increment(&mut self, rate_max: f64, now: Instant) -> bool {
+        let is_allowed = self.get_rate(now) < rate_max;
+        if is_allowed {
+            self.add_amount(1.0, now);
+        }
+        is_allowed
+    }
+
     /// Sets the rate at `now` to `rate`, unless it is higher.
     pub fn raise_rate(&mut self, rate: f64, now: Instant) {
         self.rate = self.get_rate(now).max(rate);

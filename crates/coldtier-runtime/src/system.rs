@@ -23,6 +23,9 @@ const BACKGROUND_NICE_VALUE: i32 = 10;
 /// Each thread of a build holds a few MiB of working memory.
 const BUILD_THREAD_COUNT_MAX: usize = 12;
 
+/// A flush has too few rows for more threads, and few run at once.
+const FLUSH_THREAD_COUNT_MAX: usize = 4;
+
 /// One thread sends about 1 GB a second.
 const UPLOAD_THREAD_COUNT_MAX: usize = 2;
 
@@ -38,6 +41,7 @@ pub struct SystemPlatform {
     bulk_executor: OwnedExecutor,
     foreground_pool: ThreadPool,
     bulk_pool: ThreadPool,
+    flush_pool: ThreadPool,
     throttled_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
@@ -94,6 +98,11 @@ impl SystemPlatform {
             foreground_pool: configure_pool("foreground").build().map_err(io::Error::other)?,
             background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
             bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
+            flush_pool: configure_pool("flush")
+                .num_threads(thread_count.min(FLUSH_THREAD_COUNT_MAX))
+                .start_handler(|_| lower_thread_priority(BULK_NICE_VALUE))
+                .build()
+                .map_err(io::Error::other)?,
             long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
             throttled_pool: configure_pool("throttled")
                 .num_threads(thread_count * THROTTLED_THREADS_PER_CORE)
@@ -178,6 +187,7 @@ impl Platform for SystemPlatform {
         match class {
             BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
+            BlockingClass::Flush => self.flush_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
             BlockingClass::Throttled => self.throttled_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),

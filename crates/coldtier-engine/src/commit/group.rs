@@ -20,6 +20,9 @@ const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 /// A group that has been applied for this long defers its other mutations to the next one.
 const APPLY_TIME_MAX: Duration = Duration::from_millis(250);
 
+/// Small writes are applied on a request thread, which runs other tasks at this interval.
+const YIELD_INTERVAL: Duration = Duration::from_millis(2);
+
 /// The result of each mutation of a group, up to the first deferred one.
 type GroupResults = Vec<CommitResult<Committed>>;
 
@@ -102,6 +105,7 @@ impl Engine {
         self.refuse_inadmissible(group);
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
+        let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
         let mut head = base.head.clone();
         let mut outcomes = Vec::with_capacity(group.len());
         for pending in group.iter() {
@@ -114,6 +118,10 @@ impl Engine {
             outcomes.push(outcome);
             if self.runtime.now() >= apply_deadline {
                 break;
+            }
+            if self.runtime.now() >= yield_at {
+                self.runtime.yield_to_ready_tasks().await;
+                yield_at = self.runtime.now() + YIELD_INTERVAL;
             }
         }
 

@@ -53,8 +53,7 @@ impl Compactor {
         live_bytes: u64,
     ) -> (SemaphorePermit<'_>, BlockingClass) {
         let (permits, permit_count, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
-            // File saves wait for the flush of a full tail.
-            (&self.small_permits, 1, BlockingClass::Bulk)
+            (&self.small_permits, 1, BlockingClass::Flush)
         } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
             let memory_mib = BUFFER_MIB + (live_bytes / MIB / 3).min(CLUSTERING_MIB_MAX);
             (

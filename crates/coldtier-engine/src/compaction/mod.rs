@@ -18,11 +18,11 @@ use coldtier_storage::RequestClass;
 
 pub(crate) use self::compactor::Compactor;
 use self::policy::{WriteKind, count_live_bytes};
+use crate::Engine;
 use crate::commit::{CommitError, CommitResult, CommitScope};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName};
 
 /// A merge may take this long, and another second for each MiB.
 const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(60);
@@ -62,15 +62,6 @@ impl Engine {
             return Err(CommitError::Backpressure);
         }
         Ok(())
-    }
-
-    /// Reports whether edits have outrun the merges of namespace `name`, which slows its queries.
-    pub fn is_merge_overdue(&self, name: &NamespaceName) -> bool {
-        let namespace = self.registry.open_namespace(name);
-        let write_kind = namespace.write_activity.lock().latest_kind;
-        let stored = namespace.get_cached_head().stored;
-        (stored.head.contents.as_ref())
-            .is_some_and(|contents| policy::is_merge_overdue(contents, write_kind, &self.config))
     }
 
     /// Drops the empty segments of `head` and merges its tail, as part of a commit.

@@ -90,16 +90,6 @@ pub(crate) fn compute_object_limit(
     if write_kind == WriteKind::Unthrottled { limit * DISABLED_BACKPRESSURE_FACTOR } else { limit }
 }
 
-/// Reports whether there are more objects than eager merges leave. A bulk load keeps more on purpose.
-pub(crate) fn is_merge_overdue(
-    contents: &Contents,
-    write_kind: WriteKind,
-    config: &EngineConfig,
-) -> bool {
-    write_kind == WriteKind::Edit
-        && contents.count_objects() > compute_object_limit(contents, write_kind, config) / 2
-}
-
 /// Selects the inputs of a background compaction while the namespace takes writes.
 pub(crate) fn select_active_inputs<'a>(
     contents: &'a Contents,

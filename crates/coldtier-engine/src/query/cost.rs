@@ -21,7 +21,14 @@ const PATTERN_COMPILATION_COST: f64 = 300_000.0;
 pub(crate) fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
     let mut estimate = Estimate::default();
     request.queries.iter().for_each(|query| estimate.add_query(query));
-    estimate.fixed + estimate.per_row * row_count as f64 > INLINE_COST_MAX
+    estimate.is_expensive(row_count)
+}
+
+/// Likewise for finding the rows that match `filter`.
+pub(crate) fn is_filter_expensive(filter: &Filter, row_count: u64) -> bool {
+    let mut estimate = Estimate::default();
+    estimate.add_filter(filter);
+    estimate.is_expensive(row_count)
 }
 
 #[derive(Default)]
@@ -32,6 +39,10 @@ struct Estimate {
 }
 
 impl Estimate {
+    fn is_expensive(&self, row_count: u64) -> bool {
+        self.fixed + self.per_row * row_count as f64 > INLINE_COST_MAX
+    }
+
     fn add_operator(&mut self, per_row: f64) {
         self.fixed += OPERATOR_COST;
         self.per_row += per_row;

@@ -1,6 +1,6 @@
 //! The query path: load a head, then run the query's plan on its snapshot.
 
-mod cost;
+pub(crate) mod cost;
 pub(crate) mod executor;
 mod explain;
 mod recall;

@@ -258,9 +258,14 @@ impl PreparedWrite {
         let CommitScope { engine, namespace, context, .. } = *scope;
         let snapshot = create_snapshot(&self.schema, segments);
         let operations = self.operations.clone();
-        let is_edit = self.get_kind() == WriteKind::Edit;
-        let pool = if is_edit { BlockingClass::Foreground } else { BlockingClass::BulkDisk };
-        let mut executor = engine.create_executor(&namespace.name, segments, context, Some(pool));
+        // On a busy node, each handoff to a pool would delay the group by several queries.
+        let pool = match self.get_kind() {
+            WriteKind::Edit => operations
+                .is_expensive(segments.iter().map(HeadSegment::count_rows).sum())
+                .then_some(BlockingClass::Foreground),
+            _ => Some(BlockingClass::BulkDisk),
+        };
+        let mut executor = engine.create_executor(&namespace.name, segments, context, pool);
         engine.record_segment_use(namespace, segments, &executor);
         let resolution = executor
             .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })

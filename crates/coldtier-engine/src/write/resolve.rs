@@ -16,11 +16,14 @@ use super::rows::{
     read_documents, read_ids,
 };
 use crate::WriteOutcome;
+use crate::query::cost::is_filter_expensive;
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
 pub(super) const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;
 /// Each row gets a copy of the patch. Together they are no larger than the largest write body.
 const PATCH_BY_FILTER_BYTES_MAX: usize = 256 << 20;
+/// Looking up this many ids takes about as long as a short query.
+const INLINE_ID_COUNT_MAX: usize = 64;
 
 /// The operations of a write.
 pub(super) struct RowOperations {
@@ -48,6 +51,16 @@ impl RowOperations {
             return_affected_ids: request.return_affected_ids,
             disable_backpressure: request.disable_backpressure,
         }
+    }
+
+    /// Reports whether the resolution should run on a pool, in a namespace of `row_count` rows.
+    pub(super) fn is_expensive(&self, row_count: u64) -> bool {
+        let is_expensive =
+            |filter| self.return_affected_ids || is_filter_expensive(filter, row_count);
+        self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some()
+            || self.list_ids().any(|(_, needs_document)| needs_document)
+            || self.bound.patch_by_filter.is_some()
+            || self.bound.delete_by_filter.as_ref().is_some_and(is_expensive)
     }
 
     /// Lists the ids of the upserts, patches and deletes, in this order, each with whether its

@@ -58,19 +58,6 @@ async fn writer_is_refused_when_compaction_is_behind() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn merges_are_overdue_above_half_of_the_object_limit_except_in_a_bulk_load() {
-    let config =
-        EngineConfig { compaction_concurrency: 0, segment_count_max: 4, ..create_config() };
-    let node = TestNode::start_owner().await.start_peer(config).activate().await;
-    for (start, expected) in [(0, false), (300, false), (600, true)] {
-        node.write_rows(create_upsert(start..start + 300)).await.unwrap();
-        assert!(!node.engine.is_merge_overdue(&node.name));
-        node.write_rows(create_delete(start..start + 1)).await.unwrap();
-        assert_eq!(node.engine.is_merge_overdue(&node.name), expected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn disabled_backpressure_raises_the_object_limit() {
     let config =
         EngineConfig { compaction_concurrency: 0, segment_count_max: 2, ..create_config() };

@@ -4,6 +4,7 @@
 //! it. Each resource has a [`FairQueue`], which refuses a new request that waits too long.
 
 mod queue;
+mod read_limit;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use crate::system::THROTTLED_THREADS_PER_CORE;
 use crate::{Instant, MovingRate, Runtime};
 pub use queue::{FairQueue, Permit};
+use read_limit::ReadLimit;
 pub use ticket::{Overloaded, Ticket};
 
 /// The memory of queries is at least half of the 512 MiB that a node may use beside its caches. A
@@ -31,9 +33,9 @@ const RETRY_RATE_MAX: f64 = 500.0;
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
 
-/// While reads are refused, the tenants that send most of them get this share of the cores for their
-/// writes. Commits and compaction add several times as much, which cannot be refused afterwards.
-const OVERLOAD_WRITE_SHARE: f64 = 0.05;
+/// While reads are refused, the tenants that send most of them get this many small writes for each
+/// CPU second of reads. With its commit and its merges, a write takes about 4 ms.
+const OVERLOAD_WRITES_PER_READ_SECOND: f64 = 40.0;
 
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -84,8 +86,10 @@ pub struct Admission {
     write_functions: Arc<FairQueue>,
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
+    read_limit: Mutex<ReadLimit>,
     loads: Mutex<LoadTable>,
     retry_rate: Mutex<MovingRate<1>>,
+    overload_write_rate: Mutex<MovingRate<1>>,
     ticket_count: AtomicU64,
 }
 
@@ -111,8 +115,10 @@ impl Admission {
             read_functions: create_queue("a query thread", THROTTLED_THREADS_PER_CORE as u64),
             write_functions: create_queue("a write thread", 2),
             query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
+            read_limit: Mutex::new(ReadLimit::new(config.core_count)),
             loads: Mutex::default(),
             retry_rate: Mutex::default(),
+            overload_write_rate: Mutex::default(),
             ticket_count: AtomicU64::new(0),
         })
     }
@@ -128,14 +134,20 @@ impl Admission {
         Arc::new(Ticket::new(self.clone(), number, tenant, kind, self.runtime.now() + timeout))
     }
 
+    /// Admits a client's read before it is routed.
+    pub fn admit_client_read(&self, tenant: u64) -> Result<ClientRead<'_>, Overloaded> {
+        let (mut limit, now) = (self.read_limit.lock(), self.runtime.now());
+        let is_counted = limit.is_active(now);
+        if is_counted && !limit.add_read(tenant, now) {
+            return Err(Overloaded { resource_name: "routing" });
+        }
+        Ok(ClientRead { admission: self, tenant, is_counted, is_refused: false })
+    }
+
     /// Returns whether the client of a refused request should retry it.
     pub fn allow_retry(&self) -> bool {
-        let (mut rate, now) = (self.retry_rate.lock(), self.runtime.now());
-        let is_allowed = rate.get_rate(now) < RETRY_RATE_MAX * self.config.core_count as f64;
-        if is_allowed {
-            rate.add_amount(1.0, now);
-        }
-        is_allowed
+        let rate_max = RETRY_RATE_MAX * self.config.core_count as f64;
+        self.retry_rate.lock().try_increment(rate_max, self.runtime.now())
     }
 
     /// Returns the settings.
@@ -159,10 +171,12 @@ impl Admission {
         self.read_polls.get_delay(tenant, now).max(self.read_functions.get_delay(tenant, now))
     }
 
-    /// Returns whether reads are being refused, and those of `tenant` are a large part of the load.
-    pub fn is_overloaded_by(&self, tenant: u64) -> bool {
-        self.read_polls.is_refusing(self.runtime.now())
-            && self.get_read_load(tenant) > self.config.get_heavy_load() / 2.0
+    /// Returns whether reads are being refused for lack of a thread.
+    pub fn is_refusing_reads(&self) -> bool {
+        let now = self.runtime.now();
+        self.read_polls.is_refusing(now)
+            || self.read_functions.is_refusing(now)
+            || self.read_limit.lock().is_active(now)
     }
 
     /// Returns the memory that queries have reserved.
@@ -172,17 +186,16 @@ impl Admission {
 
     /// Returns whether the node refuses reads, and `tenant` is among those that send most of them.
     pub fn is_overload_source(&self, tenant: u64) -> bool {
-        self.read_polls.is_refusing(self.runtime.now()) && {
+        self.is_refusing_reads() && {
             let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
             2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
         }
     }
 
-    /// Returns whether `tenant` is among those that overload the node, and has used their share.
-    fn exceeds_write_share(&self, tenant: u64) -> bool {
-        self.is_overload_source(tenant)
-            && self.get_load(RequestKind::Write, tenant) + self.sum_loads(RequestKind::Write).0
-                > OVERLOAD_WRITE_SHARE * self.config.core_count as f64
+    /// Counts a small write of a tenant that overloads the node, unless it exceeds their share.
+    fn take_write_share(&self) -> bool {
+        let rate_max = OVERLOAD_WRITES_PER_READ_SECOND * self.sum_read_loads();
+        self.overload_write_rate.lock().try_increment(rate_max, self.runtime.now())
     }
 
     /// Returns the total load of `kind`, and the number of its tenants.
@@ -212,6 +225,33 @@ impl Admission {
         load.add_amount(duration.as_secs_f64(), now);
         if kind == RequestKind::Read && load.get_rate(now) <= self.config.get_heavy_load() {
             table.light_read_load.add_amount(duration.as_secs_f64(), now);
+        }
+    }
+}
+
+/// A client's read in flight, until it is dropped.
+pub struct ClientRead<'a> {
+    admission: &'a Admission,
+    tenant: u64,
+    is_counted: bool,
+    is_refused: bool,
+}
+
+impl ClientRead<'_> {
+    /// Records that this node or a peer has refused the read.
+    pub fn record_refusal(mut self) {
+        let now = self.admission.runtime.now();
+        if self.admission.read_polls.is_refusing(now) {
+            self.admission.read_limit.lock().activate_limit(now);
+        }
+        self.is_refused = true;
+    }
+}
+
+impl Drop for ClientRead<'_> {
+    fn drop(&mut self) {
+        if self.is_counted {
+            self.admission.read_limit.lock().remove_read(self.tenant, self.is_refused);
         }
     }
 }

@@ -50,6 +50,8 @@ struct State {
     measured_from: Instant,
     standing_since: Option<Instant>,
     refused_at: Option<Instant>,
+    /// Whether a request was refused since the queue was last empty.
+    has_refused: bool,
 }
 
 #[derive(Default)]
@@ -107,6 +109,7 @@ impl FairQueue {
             measured_from: Instant::default(),
             standing_since: None,
             refused_at: None,
+            has_refused: false,
         };
         Arc::new(Self { resource_name, state: Mutex::new(state) })
     }
@@ -117,9 +120,11 @@ impl FairQueue {
         state.capacity - state.free_amount
     }
 
-    /// Returns whether a request was refused within the time that another may wait.
+    /// Returns whether a request was refused within the time that another may wait, or during the
+    /// current backlog. A queue that tries the long timeout again refuses nothing for a while.
     pub(super) fn is_refusing(&self, now: Instant) -> bool {
-        self.state.lock().refused_at.is_some_and(|time| now < time + QUEUE_TIMEOUT)
+        let state = self.state.lock();
+        state.has_refused || state.refused_at.is_some_and(|time| now < time + QUEUE_TIMEOUT)
     }
 
     /// Returns for how long the first waiter of `tenant` has waited.
@@ -186,7 +191,9 @@ impl State {
         } else if tenant.held_amount == 0 {
             self.tenants.remove(&id);
         }
-        self.standing_since.take_if(|_| self.ranking.is_empty());
+        if self.ranking.is_empty() {
+            (self.standing_since, self.has_refused) = (None, false);
+        }
     }
 
     /// Returns the time in which the waiters of tenant `id` will be served at the recent rate.
@@ -296,7 +303,7 @@ impl Permit {
                 || refused_at.is_some_and(|time| now < time + burst_timeout);
         }
         let (mut state, now) = (self.queue.state.lock(), runtime.now());
-        state.refused_at = Some(now);
+        (state.refused_at, state.has_refused) = (Some(now), true);
         if !is_standing {
             state.standing_since.get_or_insert(now);
         }

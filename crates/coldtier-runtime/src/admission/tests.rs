@@ -85,22 +85,54 @@ async fn retries_are_allowed_up_to_a_rate() {
 async fn writes_are_limited_only_while_their_tenant_overloads_the_node() {
     let admission = start_virtual_node();
     admission.charge_time(RequestKind::Read, 0, Duration::from_secs(1));
-    let list_admitted = || {
+    let count_admitted = |is_bulk| {
         [0, 1].map(|tenant| {
-            admission.charge_time(RequestKind::Write, tenant, Duration::from_secs(1));
-            admission
-                .issue_ticket(tenant, RequestKind::Write, Duration::ZERO)
-                .check_write_share()
-                .is_ok()
+            let ticket = admission.issue_ticket(tenant, RequestKind::Write, Duration::ZERO);
+            (0..100).filter(|_| ticket.admit_write(is_bulk).is_ok()).count()
         })
     };
-    assert_eq!(list_admitted(), [true, true]);
+    assert_eq!([false, true].map(count_admitted), [[100, 100], [100, 100]]);
     send_requests(&admission, &admission.read_polls, 0, (400, Duration::ZERO)).await;
-    assert_eq!(list_admitted(), [false, true]);
+    // The read load has decayed to 0.47 cores.
+    assert_eq!([false, true].map(count_admitted), [[19, 100], [0, 100]]);
     assert_eq!([0, 1].map(|tenant| admission.is_overload_source(tenant)), [true, false]);
     sleep(Duration::from_secs(1)).await;
     assert!(!admission.is_overload_source(0));
-    assert_eq!(list_admitted(), [true, true]);
+    assert_eq!([false, true].map(count_admitted), [[100, 100], [100, 100]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_lasts_while_its_queue_tries_the_long_timeout_again() {
+    let admission = start_virtual_node();
+    let overload = send_requests(&admission, &admission.read_polls, 0, (8000, 2 * MILLISECOND));
+    let check_state = async {
+        sleep(Duration::from_secs(5)).await;
+        for _ in 0..100 {
+            assert!(admission.is_refusing_reads());
+            sleep(100 * MILLISECOND).await;
+        }
+    };
+    tokio::join!(overload, check_state);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_reads_are_limited_fairly_and_only_during_an_overload() {
+    let admission = start_virtual_node();
+    let admit_reads =
+        |tenant| Vec::from_iter((0..100).map_while(|_| admission.admit_client_read(tenant).ok()));
+    // A node with idle request threads can afford to forward reads that a peer refuses.
+    admit_reads(0).into_iter().for_each(ClientRead::record_refusal);
+    assert_eq!(admit_reads(0).len(), 100);
+
+    send_requests(&admission, &admission.read_polls, 0, (400, Duration::ZERO)).await;
+    admit_reads(0).into_iter().for_each(ClientRead::record_refusal);
+    assert_eq!([0, 1, 2].map(admit_reads).each_ref().map(Vec::len), [16, 8, 4]);
+    // Answers raise the limit, and refusals lower it.
+    assert_eq!([(); 3].map(|()| admit_reads(0).len()), [17, 18, 18]);
+    admit_reads(0).into_iter().for_each(ClientRead::record_refusal);
+    assert_eq!(admit_reads(0).len(), 16);
+    sleep(250 * MILLISECOND).await;
+    assert_eq!(admit_reads(0).len(), 100);
 }
 
 /// Returns the tickets of `tenant` that get `byte_count` without waiting.

@@ -31,7 +31,7 @@ tokio::task_local! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the node is overloaded: the queue for {resource_name} is too long")]
 pub struct Overloaded {
-    resource_name: &'static str,
+    pub(super) resource_name: &'static str,
 }
 
 /// The deadline and the resources of one request on one node.
@@ -84,10 +84,15 @@ impl Ticket {
         self.deadline
     }
 
-    /// Refuses a write that would take the cores of an overloaded node from its reads.
-    pub fn check_write_share(&self) -> Result<(), Overloaded> {
-        if self.kind == RequestKind::Write && self.admission.exceeds_write_share(self.tenant) {
-            return Err(Overloaded { resource_name: self.admission.read_polls.resource_name });
+    /// Refuses a write that would take the cores from the reads with which its tenant overloads the
+    /// node: any bulk write, and small ones beyond their share.
+    pub fn admit_write(&self, is_bulk: bool) -> Result<(), Overloaded> {
+        let Self { admission, tenant, .. } = self;
+        if self.kind == RequestKind::Read || !admission.is_overload_source(*tenant) {
+            return Ok(());
+        }
+        if is_bulk || !admission.take_write_share() {
+            return Err(Overloaded { resource_name: admission.read_polls.resource_name });
         }
         Ok(())
     }
@@ -145,7 +150,7 @@ impl Ticket {
         let mut should_yield = is_read && (self.is_heavy() || self.admission.is_light_load_high());
         loop {
             if should_yield {
-                runtime.0.yield_to_ready_tasks().await;
+                runtime.yield_to_ready_tasks().await;
             }
             let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
             if let Poll::Ready(output) = self.measure_function(poll) {

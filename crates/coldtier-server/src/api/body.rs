@@ -125,6 +125,7 @@ impl BodyReader {
         route: &Route,
         ticket: &Ticket,
     ) -> Result<BufferedBody> {
+        ticket.admit_write(body.size_hint().lower() > SMALL_BODY_BYTES as u64)?;
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
         }

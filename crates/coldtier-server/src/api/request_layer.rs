@@ -44,6 +44,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let label = route.as_ref().map_or("unknown", Route::get_label);
     let is_read = route.as_ref().is_ok_and(|route| !route.is_write());
     let tenant = route.as_ref().ok().and_then(Route::get_namespace);
+    let is_client_read = is_read && !is_forwarded && tenant.is_some();
     let tenant = tenant.map_or(0, NamespaceName::compute_tenant);
 
     let (mut parts, mut body) = request.into_parts();
@@ -54,8 +55,19 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     // A key above its limit uses neither the node's retry budget nor its error budget.
     let is_rate_limited =
         result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::RateLimited);
+    let result = result.and_then(|body| {
+        Ok((body, is_client_read.then(|| api.admission.admit_client_read(tenant)).transpose()?))
+    });
     let mut response = match result {
-        Ok(BufferedBody { bytes, _reservation }) => next(parts, bytes).await,
+        Ok((BufferedBody { bytes, _reservation }, client_read)) => {
+            let response = next(parts, bytes).await;
+            if let Some(read) = client_read
+                && response.status() == StatusCode::TOO_MANY_REQUESTS
+            {
+                read.record_refusal();
+            }
+            response
+        }
         Err(error) => error.into_response(),
     };
     let status = response.status();
@@ -139,7 +151,6 @@ async fn admit_request(
         if route.is_write() { RequestKind::Write } else { RequestKind::Read },
         forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
     );
-    ticket.check_write_share()?;
     let buffered = api.bodies.receive_body(body, stage, &route, &ticket).await?;
     parts.extensions.insert(ticket);
     parts.extensions.insert(route);

@@ -20,7 +20,8 @@ impl Routing {
     pub(crate) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
         let tenant = name.compute_tenant();
         self.admission.get_read_delay(tenant) > BACKLOG_DELAY
-            || self.admission.is_overloaded_by(tenant)
+            || self.admission.is_refusing_reads()
+                && self.get_read_load(name) > self.admission.get_config().get_heavy_load() / 2.0
     }
 
     /// Returns whether the reads of namespace `name` use many cores, or would if they got them.

@@ -29,13 +29,6 @@ pub(super) async fn write_namespace(
         let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
         let reservation =
             bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket).await?;
-        // A large body may have been admitted before the overload began.
-        scope.ticket.check_write_share()?;
-        if scope.api.admission.is_overload_source(name.compute_tenant())
-            && engine.is_merge_overdue(name)
-        {
-            return Err(EngineError::CompactionBehind(name.clone()).into());
-        }
         match scope.parse_body(parse_write).await? {
             ParsedWrite::Rows(request, summary) => {
                 let conditional_rows = count_conditional_rows(&request);

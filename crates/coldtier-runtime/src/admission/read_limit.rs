@@ -1,0 +1,74 @@
+//! Bounds the reads in flight of an overloaded node's own clients.
+//!
+//! Queues refuse a read only on its server, after it was routed and perhaps forwarded to several.
+//! That costs up to half as much as answering it, so the excess must be refused where it arrives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The least limit for each core, which keeps the servers busy while replies are in transit.
+const LIMIT_PER_CORE_MIN: f64 = 32.0;
+
+/// Each answer raises the limit by this much, and each 429 lowers it by 1. So the servers refuse
+/// this many reads for each answer.
+const LIMIT_INCREMENT: f64 = 1.0 / 16.0;
+
+/// The limit ends after this time without a refusal.
+const LIMIT_DURATION: Duration = Duration::from_millis(250);
+
+/// An adaptive limit that tenants share. Each may have as many reads in flight as stay free.
+pub(super) struct ReadLimit {
+    limit_min: f64,
+    limit: f64,
+    expires_at: Instant,
+    /// Only reads that arrived under a limit are counted.
+    read_count: usize,
+    read_counts_by_tenant: BTreeMap<u64, usize>,
+}
+
+impl ReadLimit {
+    pub(super) fn new(core_count: usize) -> Self {
+        let limit_min = LIMIT_PER_CORE_MIN * core_count as f64;
+        Self {
+            limit_min,
+            limit: limit_min,
+            expires_at: Instant::default(),
+            read_count: 0,
+            read_counts_by_tenant: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn is_active(&self, now: Instant) -> bool {
+        now < self.expires_at
+    }
+
+    pub(super) fn activate_limit(&mut self, now: Instant) {
+        if !self.is_active(now) {
+            self.limit = self.limit_min;
+        }
+        self.expires_at = now + LIMIT_DURATION;
+    }
+
+    /// Counts a read of `tenant`, or returns `false` if it exceeds the limit.
+    pub(super) fn add_read(&mut self, tenant: u64, now: Instant) -> bool {
+        let own_count = self.read_counts_by_tenant.get(&tenant).copied().unwrap_or(0);
+        if (self.read_count + own_count) as f64 >= self.limit {
+            self.activate_limit(now);
+            return false;
+        }
+        self.read_count += 1;
+        self.read_counts_by_tenant.insert(tenant, own_count + 1);
+        true
+    }
+
+    pub(super) fn remove_read(&mut self, tenant: u64, is_refused: bool) {
+        self.read_count -= 1;
+        if let Some(own_count @ 2..) = self.read_counts_by_tenant.remove(&tenant) {
+            self.read_counts_by_tenant.insert(tenant, own_count - 1);
+        }
+        let change = if is_refused { -1.0 } else { LIMIT_INCREMENT };
+        self.limit = self.limit_min.max(self.limit + change);
+    }
+}
