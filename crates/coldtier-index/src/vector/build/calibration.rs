@@ -4,6 +4,8 @@
 //! 3.2 times its depth. A sum of unrelated rows is, like prose, far from every row, and prose needed
 //! 0.7 to 1.5 times its depth. See `journal/vector-index.md`.
 
+use std::iter::repeat_n;
+
 use super::loader::{Parallelism, VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
@@ -42,6 +44,8 @@ struct SampleQuery {
     /// The positions of the vectors that sum to the query, which do not count as its neighbors.
     term_positions: Vec<u32>,
     vector: Vec<f32>,
+    /// The number of nearest neighbors that the calibration uses.
+    neighbor_count: usize,
     /// Keys that include those of the nearest neighbors so far.
     neighbor_keys: Vec<u64>,
 }
@@ -49,11 +53,18 @@ struct SampleQuery {
 impl SampleQuery {
     /// Keeps the nearest neighbors, and returns the smallest removed key.
     fn trim_neighbors(&mut self) -> Option<u64> {
-        self.neighbor_keys.get(NEIGHBOR_COUNT_MAX)?;
-        let key = *self.neighbor_keys.select_nth_unstable(NEIGHBOR_COUNT_MAX).1;
-        self.neighbor_keys.truncate(NEIGHBOR_COUNT_MAX);
+        self.neighbor_keys.get(self.neighbor_count)?;
+        let key = *self.neighbor_keys.select_nth_unstable(self.neighbor_count).1;
+        self.neighbor_keys.truncate(self.neighbor_count);
         Some(key)
     }
+}
+
+/// The result of a [`Calibrator`].
+pub(super) struct Calibration {
+    pub(super) depths: ProbeDepths,
+    pub(super) model: Option<NeighborModel>,
+    pub(super) replica_temperature: Option<f32>,
 }
 
 /// Finds the true neighbors of sample queries, and how deep a search must probe to reach them.
@@ -79,7 +90,10 @@ impl Calibrator {
         let positions = select_sample(&all_positions, sum_count * TERMS_PER_QUERY);
         let (size, mut queries) = (loader.bit_count, Vec::with_capacity(query_count));
         let create_query = |&query_index: &usize| -> Result<_> {
-            let term_count = if query_index < sum_count { TERMS_PER_QUERY } else { 1 };
+            let (term_count, neighbor_count) = match query_index < sum_count {
+                true => (TERMS_PER_QUERY, NEIGHBOR_COUNT_MAX),
+                false => (1, FITTED_NEIGHBOR_COUNT),
+            };
             let get_position = |term| match query_index.checked_sub(sum_count) {
                 None => positions[term * sum_count + query_index],
                 Some(row_index) => positions[row_index * TERMS_PER_QUERY],
@@ -91,7 +105,8 @@ impl Calibrator {
                 // This weight keeps the expected distance from the center.
                 add_scaled(&mut vector, (term_count as f32).sqrt().recip(), term);
             }
-            let query = SampleQuery { term_positions, vector, neighbor_keys: Vec::new() };
+            let query =
+                SampleQuery { term_positions, vector, neighbor_count, neighbor_keys: Vec::new() };
             Ok((query, Points::from_vectors(&terms, size)))
         };
         let mut points = Points::with_capacity(size, query_count);
@@ -104,7 +119,7 @@ impl Calibrator {
             }
             queries.push(query);
         }
-        let key_bounds = estimate_key_bounds(&points, &sample, clustered.len());
+        let key_bounds = estimate_key_bounds(&queries, &points, &sample, clustered.len());
         Ok(Self {
             queries,
             bit_count: size,
@@ -151,39 +166,52 @@ impl Calibrator {
             if key < *bound && !query.term_positions.contains(&(key as u32)) {
                 query.neighbor_keys.push(key);
             }
-            if query.neighbor_keys.len() == 2 * NEIGHBOR_COUNT_MAX {
+            if query.neighbor_keys.len() == 2 * query.neighbor_count {
                 *bound = query.trim_neighbors().unwrap_or(*bound);
             }
         }
     }
 
-    /// Returns the depths and the model, once every vector was added. `replica_clusters` is empty, or
-    /// has for each position a further cluster in which a search finds it, or `u32::MAX`.
+    /// Fits the model once every vector was added. `replica_clusters` is empty, or has for each
+    /// position a further cluster in which a search finds it, or `u32::MAX`.
     pub(super) fn fit_model(
         &self,
         directory: &Directory<'_>,
         cluster_sizes: &[u32],
         replica_clusters: &[u32],
         parallelism: Parallelism,
-    ) -> (ProbeDepths, Option<NeighborModel>) {
+    ) -> Calibration {
+        let create_unfitted =
+            |depths| Calibration { depths, model: None, replica_temperature: None };
         if self.queries.is_empty() {
-            return (ProbeDepths::UNLIMITED, None);
+            return create_unfitted(ProbeDepths::UNLIMITED);
         }
-        let measure_query =
-            |query: &_| locate_neighbors(query, directory, cluster_sizes, replica_clusters);
-        let (depths_by_query, histograms): (Vec<_>, Vec<_>) =
-            parallelism.map_items(&self.queries, measure_query).into_iter().unzip();
+        let clusters = cluster_sizes.iter().zip(0..);
+        let position_clusters =
+            Vec::from_iter(clusters.flat_map(|(&size, index)| repeat_n(index, size as usize)));
+        let measure_query = |query: &_| {
+            locate_neighbors(query, directory, cluster_sizes, &position_clusters, replica_clusters)
+        };
+        let (depths_by_query, own_histograms, replica_histograms): (Vec<_>, Vec<_>, Vec<_>) =
+            parallelism.map_items(&self.queries, measure_query).into_iter().collect();
         let depths = compute_depths(&depths_by_query[..QUERY_COUNT]);
-        let (sums, rows) = histograms.split_at(QUERY_COUNT);
         if !depths.has_structure(cluster_sizes.iter().sum()) {
-            return (depths, None);
+            return create_unfitted(depths);
         }
-        let temperature = (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
-            .max(ROW_TEMPERATURE_FACTOR * fit_temperature(rows));
+        let fit_histograms = |histograms: &[ScoreHistogram]| {
+            let (sums, rows) = histograms.split_at(QUERY_COUNT);
+            (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
+                .max(ROW_TEMPERATURE_FACTOR * fit_temperature(rows))
+        };
         let vectors = self.queries.iter().map(|query| &query.vector);
         let mut norms: Vec<_> = vectors.map(|x| Simd::detect().compute_dot_product(x, x)).collect();
         let query_norm = norms.select_nth_unstable_by(QUERY_COUNT, f32::total_cmp).1.sqrt();
-        (depths, Some(NeighborModel { temperature, query_norm }))
+        Calibration {
+            depths,
+            model: Some(NeighborModel { temperature: fit_histograms(&own_histograms), query_norm }),
+            replica_temperature: (!replica_clusters.is_empty())
+                .then(|| fit_histograms(&replica_histograms)),
+        }
     }
 }
 
@@ -201,50 +229,63 @@ fn compute_depths(depths_by_query: &[Vec<u32>]) -> ProbeDepths {
 }
 
 /// Returns, for each neighbor of `query` from the nearest on, the number of rows in the clusters
-/// that rank no lower than its own; and the histogram of the first [`FITTED_NEIGHBOR_COUNT`].
+/// that rank no lower than its own; and the histograms of the first [`FITTED_NEIGHBOR_COUNT`],
+/// without and with replicas.
 fn locate_neighbors(
     query: &SampleQuery,
     directory: &Directory<'_>,
     cluster_sizes: &[u32],
+    position_clusters: &[u32],
     replica_clusters: &[u32],
-) -> (Vec<u32>, ScoreHistogram) {
+) -> (Vec<u32>, ScoreHistogram, ScoreHistogram) {
     let mut keys = query.neighbor_keys.clone();
-    keys.sort_unstable();
-    keys.truncate(NEIGHBOR_COUNT_MAX);
+    // Only these prefixes are used, so the order within them does not matter.
+    const { assert!(FITTED_NEIGHBOR_COUNT == NEIGHBOR_COUNTS[0]) };
+    let mut prefix = &mut keys[..];
+    for count in NEIGHBOR_COUNTS.into_iter().rev() {
+        if count < prefix.len() {
+            prefix = prefix.select_nth_unstable(count).0;
+        }
+    }
+    keys.truncate(query.neighbor_count);
     let scores = directory.score_clusters(&directory.create_tables(&query.vector));
-    let find_nearer_cluster = |&key: &u64| {
-        let own = directory.find_cluster(key as u32);
-        let replica = replica_clusters.get(key as u32 as usize).map(|&index| index as usize);
-        replica
-            .filter(|&index| scores.get(index).is_some_and(|&score| score < scores[own]))
-            .unwrap_or(own)
-    };
-    let clusters: Vec<_> = keys.iter().map(find_nearer_cluster).collect();
-    let mut neighbor_counts = vec![0; cluster_sizes.len()];
-    clusters.iter().take(FITTED_NEIGHBOR_COUNT).for_each(|&index| neighbor_counts[index] += 1);
-
-    let mut cluster_depths = vec![0; cluster_sizes.len()];
+    let mut locations = vec![(0, 0); cluster_sizes.len()];
     let (mut depth, mut histogram) = (0, ScoreHistogram::default());
     for (index, score) in ClusterRanking::new(&scores) {
-        let index = index as usize;
-        depth += cluster_sizes[index];
-        cluster_depths[index] = depth;
-        let row_count = cluster_sizes[index] as f32 + directory.weigh_replicas(index as u32);
-        histogram.add_cluster(score, row_count, neighbor_counts[index]);
+        let size = cluster_sizes[index as usize];
+        depth += size;
+        let bucket = histogram.add_cluster(score, size as f32 + directory.weigh_replicas(index));
+        locations[index as usize] = (depth, bucket);
     }
-    (clusters.into_iter().map(|index| cluster_depths[index]).collect(), histogram)
+    let locate_key = |key: u64| locations[position_clusters[key as u32 as usize] as usize];
+    let mut replica_histogram = histogram.clone();
+    for &key in keys.iter().take(FITTED_NEIGHBOR_COUNT) {
+        let (_, bucket) = locate_key(key);
+        let replica = replica_clusters
+            .get(key as u32 as usize)
+            .and_then(|&index| locations.get(index as usize));
+        histogram.add_neighbor(bucket);
+        replica_histogram.add_neighbor(replica.map_or(bucket, |&(_, other)| bucket.min(other)));
+    }
+    (keys.into_iter().map(|key| locate_key(key).0).collect(), histogram, replica_histogram)
 }
 
 /// Bounds each query's neighbors among `row_count` rows by a quantile of its distances to `sample`,
 /// with a margin of four standard deviations. Otherwise the first rows would all be matches.
-fn estimate_key_bounds(queries: &Points, sample: &Points, row_count: usize) -> Vec<u64> {
-    let (indexes, mut bounds) = (sample.list_indexes(), Vec::new());
-    let expected_rank = (indexes.len() * NEIGHBOR_COUNT_MAX).div_ceil(row_count.max(1));
-    let rank = expected_rank + 4 * (expected_rank.isqrt() + 1) + TERMS_PER_QUERY;
-    PointMatrix::new(sample, &indexes).visit_distances(
-        queries,
-        &queries.list_indexes(),
+fn estimate_key_bounds(
+    queries: &[SampleQuery],
+    points: &Points,
+    sample: &Points,
+    row_count: usize,
+) -> Vec<u64> {
+    let mut bounds = Vec::with_capacity(queries.len());
+    PointMatrix::new(sample, &sample.list_indexes()).visit_distances(
+        points,
+        &points.list_indexes(),
         |distances| {
+            let neighbor_count = queries[bounds.len()].neighbor_count;
+            let expected_rank = (distances.len() * neighbor_count).div_ceil(row_count);
+            let rank = expected_rank + 4 * (expected_rank.isqrt() + 1) + TERMS_PER_QUERY;
             let mut keys =
                 Vec::from_iter(distances.iter().map(|&distance| pack_key(distance, u32::MAX)));
             bounds.push(*keys.select_nth_unstable(rank).1);

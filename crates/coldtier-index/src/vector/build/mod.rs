@@ -18,7 +18,7 @@ mod temperature;
 use std::io::Write;
 use std::ops::Range;
 
-use self::calibration::Calibrator;
+use self::calibration::{Calibration, Calibrator};
 use self::encoding::{Encoder, encode_vectors};
 use self::loader::VectorLoader;
 use self::ordered_copy::CopyOrder;
@@ -223,25 +223,21 @@ impl VectorLayout {
 
         let (directory, block_count, replica_block_count) = directory.finish(&encoder.projection);
         let view = Directory::new(&directory, self.cluster_sizes.len(), encoder.size);
-        let fit_model = |replica_clusters: &[u32]| {
-            calibrator.fit_model(&view, &self.cluster_sizes, replica_clusters, loader.parallelism)
-        };
-        let (depths, neighbor_model) = fit_model(&[]);
-        let mut extensions = HeaderExtensions {
+        let mut replica_clusters = Vec::new();
+        for (replicas, cluster_index) in self.replicas.iter().zip(0..) {
+            for &index in replicas {
+                replica_clusters.resize(clustered.len(), u32::MAX);
+                replica_clusters[source_positions[index as usize] as usize] = cluster_index;
+            }
+        }
+        let Calibration { depths, model: neighbor_model, replica_temperature } =
+            calibrator.fit_model(&view, &self.cluster_sizes, &replica_clusters, loader.parallelism);
+        let extensions = HeaderExtensions {
             has_packed_axes: encoder.size.has_packed_axes,
             replica_block_count,
+            replica_temperature,
             ..Default::default()
         };
-        if replica_block_count > 0 {
-            let mut replica_clusters = vec![u32::MAX; clustered.len()];
-            for (replicas, cluster_index) in self.replicas.iter().zip(0..) {
-                for &index in replicas {
-                    replica_clusters[source_positions[index as usize] as usize] = cluster_index;
-                }
-            }
-            extensions.replica_temperature =
-                fit_model(&replica_clusters).1.map(|model| model.temperature);
-        }
         let header = Header {
             vector_type: self.vector_type,
             clustered_count,
