@@ -268,13 +268,13 @@ fn build_table(values: [f32; 4], factor: f32) -> [u8; 16] {
     std::array::from_fn(|nibble| round_to_byte(sums[nibble] * factor))
 }
 
-/// Quantizes `vector` to elements in `-127..=127`, and returns the value of one unit.
-pub(super) fn quantize_to_bytes(vector: &[f32], output: &mut [i8]) -> f32 {
+/// Quantizes `vector` to elements in `-element_max..=element_max`, and returns the value of one unit.
+pub(super) fn quantize_to_bytes(vector: &[f32], element_max: i8, output: &mut [i8]) -> f32 {
     Simd::detect().vectorize(
         #[inline(always)]
         || {
             let magnitude_max = vector.iter().fold(0, |max, x| x.abs().to_bits().max(max));
-            let step = (f32::from_bits(magnitude_max) / 127.0).max(1e-30);
+            let step = (f32::from_bits(magnitude_max) / f32::from(element_max)).max(1e-30);
             let factor = step.recip();
             for (element, value) in output.iter_mut().zip(vector) {
                 *element = round_to_byte(value * factor).cast_signed();

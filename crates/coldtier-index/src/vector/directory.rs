@@ -195,11 +195,6 @@ impl<'a> Directory<'a> {
         })
     }
 
-    /// Returns the index of the cluster that holds `position`.
-    pub(super) fn find_cluster(&self, position: u32) -> usize {
-        self.boundaries[1..].partition_point(|boundary| u32::from_le_bytes(boundary[0]) <= position)
-    }
-
     fn get_first_replica_block(&self, cluster_index: u32) -> u32 {
         self.replica_boundaries.get(cluster_index as usize).map_or(0, |&x| u32::from_le_bytes(x))
     }

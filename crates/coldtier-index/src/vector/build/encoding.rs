@@ -129,7 +129,7 @@ pub(super) fn encode_vectors(
         .take(row_count)
         .for_each(|vector| add_scaled(&mut mean, weight, vector));
     let mut elements = vec![0; dimension_count];
-    let step = quantize_to_bytes(&mean, &mut elements);
+    let step = quantize_to_bytes(&mean, i8::MAX, &mut elements);
     let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
 
     vectors

@@ -1,7 +1,7 @@
 //! Vectors at one byte per element: a quarter of the memory, and integer dot products.
 
 use crate::vector::codes::quantize_to_bytes;
-use crate::vector::simd::Simd;
+use crate::vector::simd::{PRODUCT_ELEMENT_MAX, Simd};
 use crate::vector::space::add_scaled_rows;
 
 /// The points that one pass adds to a sum. Their cache misses overlap.
@@ -37,7 +37,8 @@ pub(super) fn sum_points(terms: &[(f32, Point<'_>)], dimension_count: usize) -> 
     sum
 }
 
-/// A sequence of points whose length is a multiple of 64.
+/// A sequence of points whose length is a multiple of 64. No element exceeds
+/// [`PRODUCT_ELEMENT_MAX`].
 pub(super) struct Points {
     chunks_per_point: usize,
     elements: Vec<[i8; 64]>,
@@ -78,7 +79,7 @@ impl Points {
         let start = self.elements.len();
         self.elements.resize(start + self.chunks_per_point, [0; 64]);
         let elements = &mut self.elements[start..];
-        let step = quantize_to_bytes(vector, elements.as_flattened_mut());
+        let step = quantize_to_bytes(vector, PRODUCT_ELEMENT_MAX, elements.as_flattened_mut());
         self.steps_and_squared_norms.push((step, compute_squared_norm(elements, step)));
     }
 

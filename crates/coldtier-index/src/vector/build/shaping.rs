@@ -10,7 +10,7 @@ use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
 use crate::vector::codes::ShapedCode;
-use crate::vector::simd::{Simd, round_to_byte, round_to_i16};
+use crate::vector::simd::{PRODUCT_ELEMENT_MAX, Simd, round_to_byte, round_to_i16};
 use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the covariance is estimated; a multiple of 64.
@@ -37,7 +37,8 @@ const BATCH_LENGTH: usize = 128;
 const LANE_COUNT: usize = 64;
 
 /// The units per standard deviation of an element of the sample.
-const SAMPLE_RESOLUTION: f32 = 24.0;
+const SAMPLE_RESOLUTION: f32 = 10.0;
+const ELEMENT_MAX: f32 = PRODUCT_ELEMENT_MAX as f32;
 
 /// The pivots that are eliminated in one pass over a matrix. Their rows fit the first-level cache.
 const PIVOT_BLOCK_LENGTH: usize = 8;
@@ -86,7 +87,7 @@ impl NoiseShaper {
         let compute_step = |(row, weight): (&[f32], &f32)| {
             let magnitude_max = row.iter().map(|x| x.abs().to_bits()).max().unwrap_or(0);
             let norm = (size as f32 * simd.compute_dot_product(row, row)).sqrt();
-            (f32::from_bits(magnitude_max) / 127.0)
+            (f32::from_bits(magnitude_max) / ELEMENT_MAX)
                 .max(norm / ROW_NORM_MAX)
                 .max(weight / DIAGONAL_MAX)
         };
@@ -246,7 +247,7 @@ pub(super) fn compute_direction_weight(variance: f32) -> f32 {
     variance / (variance + WEIGHT_SATURATION) + WEIGHT_FLOOR
 }
 
-/// Rounds the result of `convert`, which is in `-127.0..=127.0`, for each of `values`.
+/// Rounds the result of `convert`, which is within [`ELEMENT_MAX`], for each of `values`.
 fn convert_to_bytes(values: &[f32], convert: impl Fn(f32) -> f32 + Copy) -> Vec<[i8; 64]> {
     let mut bytes = vec![[0; 64]; values.len() / 64];
     Simd::detect().vectorize(
@@ -272,7 +273,8 @@ pub(super) fn compute_covariance(
         for (lane, vector) in loader.load_rotated(indexes, center)?.chunks_exact(size).enumerate() {
             let norm = Simd::detect().compute_dot_product(vector, vector).sqrt().max(1e-18);
             let factor = SAMPLE_RESOLUTION * (size as f32).sqrt() / norm;
-            let elements = convert_to_bytes(vector, move |x| (x * factor).clamp(-127.0, 127.0));
+            let elements =
+                convert_to_bytes(vector, move |x| (x * factor).clamp(-ELEMENT_MAX, ELEMENT_MAX));
             columns
                 .iter_mut()
                 .zip(elements.as_flattened())

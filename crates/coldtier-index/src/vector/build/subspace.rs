@@ -15,7 +15,7 @@ use crate::vector::codes::ShapedCode;
 use crate::vector::projection::pack_axis;
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
-use crate::vector::space::add_scaled;
+use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the components are estimated; a multiple of 64.
 const SAMPLE_COUNT: usize = 16384;
@@ -33,6 +33,9 @@ const VARIANCE_FLOOR: f32 = 0.02;
 /// Components of nearly equal variance, which converge slowly, are interchangeable.
 const ITERATION_COUNT: usize = 12;
 
+/// This many components share each read of as many rows of the covariance.
+const TILE_LENGTH: usize = 8;
+
 /// A principal component.
 struct Component {
     direction: Vec<f32>,
@@ -45,8 +48,10 @@ pub(super) struct SubspaceEncoder {
     axes: Points,
     /// Empty unless the axes are stored packed.
     packed_axes: Vec<u8>,
-    /// The rows of the pseudoinverse of `axes`, and then `axes`.
+    /// The directions of the components. Scaling a vector's products with them by `inverse_gains`
+    /// and rotating those applies the pseudoinverse of `axes`.
     matrix: PointMatrix,
+    inverse_gains: Vec<f32>,
     shaper: NoiseShaper,
 }
 
@@ -80,14 +85,13 @@ impl SubspaceEncoder {
         let scale =
             dimension_count as f32 / components.iter().map(compute_squared_gain).sum::<f32>();
         let compute_gain = |component: &Component| (scale * compute_squared_gain(component)).sqrt();
-        let [inverse, mut axes] = [-1, 1].map(|exponent| {
-            let mut rows = vec![0.0; bit_count * dimension_count];
-            for (row, component) in rows.chunks_exact_mut(dimension_count).zip(components) {
-                add_scaled(row, compute_gain(component).powi(exponent), &component.direction);
-            }
-            rotate_columns(&mut rows, dimension_count);
-            rows
-        });
+        let mut axes = vec![0.0; bit_count * dimension_count];
+        let mut columns = Points::with_capacity(dimension_count, components.len());
+        for (row, component) in axes.chunks_exact_mut(dimension_count).zip(components) {
+            add_scaled(row, compute_gain(component), &component.direction);
+            columns.add_vector(&component.direction);
+        }
+        rotate_columns(&mut axes, dimension_count);
         let mut weights = vec![0.0; bit_count * bit_count];
         for (index, component) in components.iter().enumerate() {
             let row = &mut weights[index * bit_count..][..bit_count];
@@ -96,13 +100,16 @@ impl SubspaceEncoder {
             rotate_vector(row, &mut vec![0.0; bit_count]);
         }
         rotate_columns(&mut weights, bit_count);
-        let columns = Points::from_vectors(&[&inverse[..], &axes].concat(), dimension_count);
         let packed_axes = axes.chunks_exact_mut(dimension_count).filter(|_| has_packed_axes);
         Self {
             bit_count,
             packed_axes: packed_axes.flat_map(pack_axis).collect(),
             axes: Points::from_vectors(&axes, dimension_count),
             matrix: PointMatrix::new(&columns, &columns.list_indexes()),
+            inverse_gains: components
+                .iter()
+                .map(|component| compute_gain(component).recip())
+                .collect(),
             shaper: NoiseShaper::from_weights(weights, bit_count),
         }
     }
@@ -124,14 +131,18 @@ impl SubspaceEncoder {
     pub(super) fn encode_residuals(&self, residuals: &[f32]) -> Vec<ShapedCode> {
         let points = Points::from_vectors(residuals, self.axes.get_dimension_count());
         let (mut coordinates, mut retained_shares) = (Vec::new(), Vec::new());
+        let mut scratch = vec![0.0; self.bit_count];
         self.matrix.visit_dot_products(
             &points,
             &points.list_indexes(),
             #[inline(always)]
             |point, products| {
-                let (inverse, forward) = products.split_at(products.len() / 2);
-                coordinates.extend_from_slice(inverse);
-                let retained_norm = Simd::detect().compute_dot_product(inverse, forward);
+                let start = coordinates.len();
+                coordinates
+                    .extend(products.iter().zip(&self.inverse_gains).map(|(x, gain)| x * gain));
+                coordinates.resize(start + self.bit_count, 0.0);
+                rotate_vector(&mut coordinates[start..], &mut scratch);
+                let retained_norm = Simd::detect().compute_dot_product(products, products);
                 retained_shares.push(retained_norm / point.squared_norm.max(f32::MIN_POSITIVE));
             },
         );
@@ -165,17 +176,22 @@ fn compute_components(
         direction: (0..size).map(|dimension| f32::from(dimension == index)).collect(),
         variance: 0.0,
     }));
-    let multiply_component = |Component { direction: previous, .. }: &Component| {
-        let rows = covariance.chunks_exact(size);
-        let mut direction: Vec<_> =
-            rows.map(|row| simd.compute_dot_product(row, previous)).collect();
-        add_scaled(&mut direction, VARIANCE_FLOOR, previous);
-        direction
+    let multiply_components = |components: &&[Component]| {
+        let mut products = vec![vec![0.0; size]; components.len()];
+        // The matrix is symmetric, so a product is a weighted sum of its rows.
+        for (tile_index, rows) in covariance.chunks(TILE_LENGTH * size).enumerate() {
+            for (product, Component { direction, .. }) in products.iter_mut().zip(*components) {
+                let factors = direction[tile_index * TILE_LENGTH..].iter().copied();
+                add_scaled_rows(product, &Vec::from_iter(factors.zip(rows.chunks(size))));
+            }
+        }
+        products
     };
     for _ in 0..ITERATION_COUNT {
-        for (index, mut direction) in
-            parallelism.map_items(&components, multiply_component).into_iter().enumerate()
-        {
+        let tasks = Vec::from_iter(components.chunks(TILE_LENGTH));
+        let products = parallelism.map_items(&tasks, multiply_components);
+        for (index, mut direction) in products.into_iter().flatten().enumerate() {
+            add_scaled(&mut direction, VARIANCE_FLOOR, &components[index].direction);
             for earlier in &components[..index] {
                 let product = simd.compute_dot_product(&direction, &earlier.direction);
                 add_scaled(&mut direction, -product, &earlier.direction);

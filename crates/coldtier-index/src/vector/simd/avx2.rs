@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
-    ScoreCoefficients, TableGroup, compute_terms, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PRODUCT_ELEMENT_MAX,
+    PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -114,21 +114,41 @@ pub(super) fn multiply_panels(
     panels: &[PanelGroup],
     products: &mut [[i32; PANEL_WIDTH]],
 ) {
+    // The instruction multiplies unsigned by signed bytes: x * y = (x + bias) * y - bias * y.
+    const { assert!(8 * 2 * (PRODUCT_ELEMENT_MAX as i32).pow(2) <= i16::MAX as i32) };
+    let (bias, ones) = (_mm256_set1_epi8(PRODUCT_ELEMENT_MAX), _mm256_set1_epi16(1));
+    let mut initial_sums = [_mm256_setzero_si256(); PRODUCT_BATCH_LENGTH];
+    for (sums, row) in initial_sums.iter_mut().zip(rows) {
+        for chunk in row.as_flattened().as_chunks::<32>().0 {
+            let pairs = _mm256_maddubs_epi16(bias, load_register(chunk));
+            *sums = _mm256_sub_epi32(*sums, _mm256_madd_epi16(pairs, ones));
+        }
+        *sums = _mm256_add_epi32(*sums, _mm256_permute2x128_si256::<1>(*sums, *sums));
+        *sums = _mm256_add_epi32(*sums, _mm256_shuffle_epi32::<0b01_00_11_10>(*sums));
+        *sums = _mm256_add_epi32(*sums, _mm256_shuffle_epi32::<0b10_11_00_01>(*sums));
+    }
     let rows = rows.map(|row| row.as_flattened().as_chunks::<4>().0);
     let (group_count, panel_count) = (rows[0].len(), products.len() / PRODUCT_BATCH_LENGTH);
     assert!(rows.iter().all(|row| row.len() == group_count));
     for (panel_index, panel) in panels.chunks_exact(group_count).enumerate() {
         for half in 0..2 {
-            let mut sums = [_mm256_setzero_si256(); PRODUCT_BATCH_LENGTH];
-            for (index, group) in panel.iter().enumerate() {
-                let columns = load_register(&group.0.as_chunks::<8>().0[half]);
-                let magnitudes = _mm256_abs_epi8(columns);
+            let mut sums = initial_sums;
+            for (index, groups) in panel.as_chunks::<4>().0.iter().enumerate() {
+                let mut columns = [bias; 4];
+                for (columns, group) in columns.iter_mut().zip(groups) {
+                    *columns =
+                        _mm256_add_epi8(load_register(&group.0.as_chunks::<8>().0[half]), bias);
+                }
                 for (sums, row) in sums.iter_mut().zip(&rows) {
-                    // SAFETY: `index` is less than `group_count`, the length of every row.
-                    let word = unsafe { row.as_ptr().add(index).cast::<i32>().read_unaligned() };
-                    let factors = _mm256_sign_epi8(_mm256_set1_epi32(word), columns);
-                    let pairs = _mm256_maddubs_epi16(magnitudes, factors);
-                    *sums = _mm256_add_epi32(*sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                    let mut pairs = _mm256_setzero_si256();
+                    for (offset, columns) in columns.into_iter().enumerate() {
+                        let address = row.as_ptr().wrapping_add(4 * index + offset);
+                        // SAFETY: the index is less than `group_count`, the length of every row.
+                        let word =
+                            _mm256_set1_epi32(unsafe { address.cast::<i32>().read_unaligned() });
+                        pairs = _mm256_add_epi16(pairs, _mm256_maddubs_epi16(columns, word));
+                    }
+                    *sums = _mm256_add_epi32(*sums, _mm256_madd_epi16(pairs, ones));
                 }
             }
             for (row_index, sums) in sums.into_iter().enumerate() {

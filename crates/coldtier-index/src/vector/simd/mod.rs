@@ -22,6 +22,10 @@ pub(super) const BLOCK_ROW_COUNT: usize = 16;
 pub(super) const PRODUCT_BATCH_LENGTH: usize = 8;
 pub(super) const PANEL_WIDTH: usize = 16;
 
+/// The largest magnitude of an element in a matrix product. AVX2 then sums eight products in 16
+/// bits, which doubles its rate. See `journal/bulk-ingest.md`.
+pub(super) const PRODUCT_ELEMENT_MAX: i8 = 45;
+
 /// Four consecutive elements of each column of a panel.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
@@ -149,7 +153,7 @@ impl Simd {
 
     /// Computes [`Self::compute_byte_dot_product`] of each of `rows` and each column of the
     /// consecutive `panels`, into the row-major `products`. A column is a lane, so there is no
-    /// horizontal sum.
+    /// horizontal sum. No element may exceed [`PRODUCT_ELEMENT_MAX`].
     #[inline]
     pub(super) fn multiply_panels(
         self,

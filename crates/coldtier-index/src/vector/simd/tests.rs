@@ -55,23 +55,37 @@ fn byte_dot_product_matches_the_scalar_reference() {
         for simd in Simd::list_supported() {
             let product = simd.compute_byte_dot_product(left.as_chunks().0, right.as_chunks().0);
             assert_eq!(product, expected, "{simd:?}");
-            // All rows but one, and all columns of three panels but one, are zero.
-            let zero = vec![0; length];
-            for column in 0..3 * PANEL_WIDTH {
-                let row = column % PRODUCT_BATCH_LENGTH;
-                let mut rows = [zero.as_chunks().0; PRODUCT_BATCH_LENGTH];
-                rows[row] = left.as_chunks().0;
-                let mut panels = vec![PanelGroup::default(); 3 * length / 4];
-                let panel = &mut panels[column / PANEL_WIDTH * length / 4..];
-                for (group, &elements) in panel.iter_mut().zip(right.as_chunks().0) {
-                    group.0[column % PANEL_WIDTH] = elements;
-                }
-                let mut products = [[1; PANEL_WIDTH]; 3 * PRODUCT_BATCH_LENGTH];
-                simd.multiply_panels(rows, &panels, &mut products);
-                let mut expected_products = [[0; 3 * PANEL_WIDTH]; PRODUCT_BATCH_LENGTH];
-                expected_products[row][column] = expected;
-                assert_eq!(products.as_flattened(), expected_products.as_flattened(), "{simd:?}");
+        }
+    }
+}
+
+#[test]
+fn matrix_product_matches_the_scalar_reference() {
+    let (mut random, max) = (SmallRng::seed_from_u64(5), PRODUCT_ELEMENT_MAX);
+    for (length, elements) in
+        [(64, -max..=max), (768, -max..=max), (768, -max..=-max), (10_752, max..=max)]
+    {
+        let mut generate_vector =
+            |_| Vec::from_iter((0..length).map(|_| random.random_range(elements.clone())));
+        let rows: [_; PRODUCT_BATCH_LENGTH] = std::array::from_fn(&mut generate_vector);
+        let columns: [_; 3 * PANEL_WIDTH] = std::array::from_fn(generate_vector);
+        let multiply = |row: &[i8], column: &[i8]| {
+            (0..length).map(|i| i32::from(row[i]) * i32::from(column[i])).sum::<i32>()
+        };
+        let expected =
+            rows.each_ref().map(|row| columns.each_ref().map(|column| multiply(row, column)));
+        for simd in Simd::list_supported() {
+            let mut panels = vec![PanelGroup::default(); 3 * length / 4];
+            for (panel, columns) in panels.chunks_mut(length / 4).zip(columns.as_chunks().0) {
+                simd.pack_panel(columns.each_ref().map(|column| column.as_chunks().0), panel);
             }
+            let mut products = [[1; PANEL_WIDTH]; 3 * PRODUCT_BATCH_LENGTH];
+            simd.multiply_panels(
+                rows.each_ref().map(|row| row.as_chunks().0),
+                &panels,
+                &mut products,
+            );
+            assert_eq!(products.as_flattened(), expected.as_flattened(), "{simd:?}");
         }
     }
 }
