@@ -76,7 +76,7 @@ impl<'a> Splitter<'a> {
         let Self { loader, center, .. } = *self;
         let size_max = PARTITION_SIZE_MAX.min(PARTITION_LENGTH_MAX / loader.bit_count);
         if indexes.len() <= size_max {
-            return self.cluster_partition(indexes);
+            return self.cluster_partition(indexes, level);
         }
 
         let sample = loader.load_points(&select_sample(indexes, PARTITION_SAMPLE_COUNT), center)?;
@@ -95,29 +95,29 @@ impl<'a> Splitter<'a> {
             parts.map(|part| part.map(|part| (part.clusters, part.centroids))).collect()
         };
         let tasks = Vec::from_iter(partitions.chunks(task_length));
-        let (mut clusters, mut centroids) =
-            (Vec::new(), Centroids::with_capacity(loader.bit_count, 0));
-        for parts in loader.parallelism.map_items(&tasks, cluster_partitions) {
-            for (part_clusters, part_centroids) in parts? {
-                clusters.extend(part_clusters);
-                centroids.append(part_centroids);
-            }
-        }
+        let parts = loader.parallelism.map_items(&tasks, cluster_partitions).into_iter();
+        let (clusters, centroids): (Vec<_>, Vec<_>) =
+            parts.collect::<Result<Vec<_>>>()?.into_iter().flatten().unzip();
+        let (clusters, centroids) =
+            (clusters.concat(), Centroids::concatenate(loader.bit_count, &centroids));
         Ok(Clustering { loader, center, clusters, centroids, partition: None })
     }
 
-    fn cluster_partition(&self, indexes: &[u32]) -> Result<Clustering<'a>> {
+    fn cluster_partition(&self, indexes: &[u32], level: usize) -> Result<Clustering<'a>> {
         let Self { loader, center, cluster_size } = *self;
         let points = loader.load_points(indexes, center)?;
         let mut groups = self.split_points(&points, &points.list_indexes(), 0);
-        refine_clusters(
+        let centroids = refine_clusters(
             &points,
             &mut groups,
             cluster_size / 3,
             2 * cluster_size,
             loader.parallelism,
         );
-        trim_clusters(&points, &mut groups, loader.parallelism);
+        // The refinement across partitions would undo the trimming.
+        if level == 0 {
+            trim_clusters(&points, &mut groups, &centroids, loader.parallelism);
+        }
         groups.iter_mut().for_each(|group| group.sort_unstable());
         let list_members =
             |group: &Vec<u32>| group.iter().map(|&index| indexes[index as usize]).collect();
@@ -125,7 +125,7 @@ impl<'a> Splitter<'a> {
             loader,
             center,
             clusters: groups.iter().map(list_members).collect(),
-            centroids: Centroids::compute_in_parallel(&points, &groups, loader.parallelism),
+            centroids,
             partition: Some((points, groups)),
         })
     }

@@ -32,7 +32,7 @@ pub(super) struct Centroids {
 }
 
 impl Centroids {
-    pub(super) fn with_capacity(dimension_count: usize, count: usize) -> Self {
+    fn with_capacity(dimension_count: usize, count: usize) -> Self {
         Self {
             points: Points::with_capacity(dimension_count, count),
             penalties: Vec::with_capacity(count),
@@ -48,10 +48,13 @@ impl Centroids {
         centroids
     }
 
-    /// Appends the weighted mean of `terms`. A negative weight removes a point.
-    pub(super) fn add_mean(&mut self, mut terms: Vec<(f32, Point<'_>)>) {
-        let factor = terms.iter().map(|(weight, _)| weight).sum::<f32>().recip();
-        terms.iter_mut().for_each(|(weight, _)| *weight *= factor);
+    /// Appends the weighted mean of `terms`, unless their weights, which are integers, sum to 0.
+    fn add_mean(&mut self, mut terms: Vec<(f32, Point<'_>)>) {
+        let total_weight: f32 = terms.iter().map(|(weight, _)| weight).sum();
+        if total_weight == 0.0 {
+            return;
+        }
+        terms.iter_mut().for_each(|(weight, _)| *weight /= total_weight);
         let mean = sum_points(&terms, self.points.get_dimension_count());
         let mean_squared_norm: f32 =
             terms.iter().map(|(weight, point)| weight * point.squared_norm).sum();
@@ -60,30 +63,37 @@ impl Centroids {
         self.penalties.push(VARIANCE_WEIGHT * variance);
     }
 
-    /// Returns the mean point and the mean squared norm of group `label`, for [`Self::add_mean`].
-    pub(super) fn get_mean(&self, label: u32) -> Point<'_> {
+    /// Returns centroid `label` after `change`, or none if that empties its group. `moved_points`
+    /// are those of [`ClusterChange::indexes`].
+    pub(super) fn apply_change<'a>(
+        &'a self,
+        label: u32,
+        change: &ClusterChange,
+        moved_points: impl Iterator<Item = Point<'a>>,
+    ) -> Self {
         let mut mean = self.points.get_point(label);
         mean.squared_norm += self.penalties[label as usize] / VARIANCE_WEIGHT;
-        mean
+        let mut terms = vec![(change.old_size as f32, mean)];
+        terms.extend(change.weights.iter().copied().zip(moved_points));
+        let mut centroid = Self::with_capacity(self.points.get_dimension_count(), 1);
+        centroid.add_mean(terms);
+        centroid
     }
 
     /// Like [`Self::compute`], for many groups.
-    pub(super) fn compute_in_parallel(
-        points: &Points,
-        groups: &[Vec<u32>],
-        parallelism: Parallelism,
-    ) -> Self {
+    fn compute_in_parallel(points: &Points, groups: &[Vec<u32>], parallelism: Parallelism) -> Self {
         let tasks: Vec<_> = groups.chunks(TASK_CLUSTER_COUNT).collect();
-        let mut centroids = Self::with_capacity(points.get_dimension_count(), groups.len());
-        for part in parallelism.map_items(&tasks, |groups| Self::compute(points, groups)) {
-            centroids.append(part);
-        }
-        centroids
+        let parts = parallelism.map_items(&tasks, |groups| Self::compute(points, groups));
+        Self::concatenate(points.get_dimension_count(), &parts)
     }
 
-    pub(super) fn append(&mut self, other: Self) {
-        self.points.append(&other.points);
-        self.penalties.extend(other.penalties);
+    pub(super) fn concatenate(dimension_count: usize, parts: &[Self]) -> Self {
+        let mut centroids = Self::with_capacity(dimension_count, parts.len());
+        for part in parts {
+            centroids.points.append(&part.points);
+            centroids.penalties.extend(&part.penalties);
+        }
+        centroids
     }
 
     /// Runs k-means on a sample of `indexes`. The result has at most `centroid_count` centroids.
@@ -202,18 +212,20 @@ impl Centroids {
 }
 
 /// Moves points to nearer clusters across the boundaries of the hierarchy. Clusters under
-/// `size_min` are dissolved at the start, and no cluster grows beyond `size_max`.
+/// `size_min` are dissolved at the start, and no cluster grows beyond `size_max`. Returns the
+/// centroids.
 pub(super) fn refine_clusters(
     points: &Points,
     clusters: &mut Vec<Vec<u32>>,
     size_min: usize,
     size_max: usize,
     parallelism: Parallelism,
-) {
+) -> Centroids {
+    let mut centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
     for iteration in 0..REFINEMENT_ITERATION_COUNT {
-        let centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
+        let labels = centroids.points.list_indexes();
         let all_neighbors = centroids.list_neighbors(parallelism);
-        let targets = parallelism.map_items(&centroids.points.list_indexes(), |&label| {
+        let targets = parallelism.map_items(&labels, |&label| {
             let mut neighbors = all_neighbors[label as usize].clone();
             neighbors.retain(|&other| {
                 let size = clusters[other as usize].len();
@@ -225,35 +237,68 @@ pub(super) fn refine_clusters(
             centroids.find_nearest(points, &clusters[label as usize], &neighbors)
         });
 
-        *clusters = move_points(clusters, targets, size_max);
-        clusters.retain(|cluster| !cluster.is_empty());
+        let changes = move_points(clusters, targets, size_max);
+        let parts = parallelism.map_items(&labels, |&label| {
+            let change = &changes[label as usize];
+            centroids.apply_change(
+                label,
+                change,
+                change.indexes.iter().map(|&index| points.get_point(index)),
+            )
+        });
+        centroids = Centroids::concatenate(points.get_dimension_count(), &parts);
     }
+    centroids
 }
 
-/// Returns the clusters after each point has moved to its target, unless that is full.
+/// The points that have joined or left a cluster.
+#[derive(Default)]
+pub(super) struct ClusterChange {
+    old_size: usize,
+    pub(super) indexes: Vec<u32>,
+    /// For each of `indexes`, 1 if it has joined and otherwise -1.
+    weights: Vec<f32>,
+}
+
+/// Moves each point to its target, unless that is full, and removes the empty clusters. Returns the
+/// change of each former cluster.
 pub(super) fn move_points(
-    clusters: &[Vec<u32>],
+    clusters: &mut Vec<Vec<u32>>,
     targets: Vec<Vec<u32>>,
     size_max: usize,
-) -> Vec<Vec<u32>> {
+) -> Vec<ClusterChange> {
     let mut sizes: Vec<usize> = clusters.iter().map(Vec::len).collect();
-    let mut refined = vec![Vec::new(); clusters.len()];
+    let mut changes = Vec::from_iter(
+        sizes.iter().map(|&old_size| ClusterChange { old_size, ..Default::default() }),
+    );
+    let mut refined = Vec::from_iter(sizes.iter().map(|&size| Vec::with_capacity(size)));
     for (label, (cluster, targets)) in clusters.iter().zip(targets).enumerate() {
         for (&index, target) in cluster.iter().zip(targets) {
             let target = if sizes[target as usize] < size_max { target as usize } else { label };
-            sizes[label] -= 1;
-            sizes[target] += 1;
             refined[target].push(index);
+            if target != label {
+                (sizes[label], sizes[target]) = (sizes[label] - 1, sizes[target] + 1);
+                for (changed, weight) in [(label, -1.0), (target, 1.0)] {
+                    changes[changed].indexes.push(index);
+                    changes[changed].weights.push(weight);
+                }
+            }
         }
     }
-    refined
+    refined.retain(|cluster| !cluster.is_empty());
+    *clusters = refined;
+    changes
 }
 
 /// Moves points that are about as near to another cluster out of a cluster's partial block of
 /// codes, whose padding is otherwise a tenth of the bytes that a search reads.
-pub(super) fn trim_clusters(points: &Points, clusters: &mut [Vec<u32>], parallelism: Parallelism) {
+pub(super) fn trim_clusters(
+    points: &Points,
+    clusters: &mut [Vec<u32>],
+    centroids: &Centroids,
+    parallelism: Parallelism,
+) {
     let simd = Simd::detect();
-    let centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
     for (label, mut neighbors) in (0..).zip(centroids.list_neighbors(parallelism)) {
         let cluster = &clusters[label as usize];
         let excess_count = cluster.len() % BLOCK_ROW_COUNT;

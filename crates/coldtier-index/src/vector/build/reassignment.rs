@@ -1,6 +1,6 @@
 //! Passes that compare every vector of a column with the centroids near its own.
 
-use super::kmeans::{Centroids, TASK_CLUSTER_COUNT, move_points};
+use super::kmeans::{Centroids, ClusterChange, TASK_CLUSTER_COUNT, move_points};
 use super::loader::VectorLoader;
 use super::matrix::PointMatrix;
 use super::points::Points;
@@ -35,11 +35,9 @@ impl Clustering<'_> {
         let size_max = SIZE_RATIO_MAX * vector_count / self.clusters.len();
         for _ in 0..ITERATION_COUNT {
             let targets = self.visit_clusters(CANDIDATE_COUNT, Centroids::find_nearest)?;
-            let mut clusters = move_points(&self.clusters, targets, size_max);
-            clusters.iter_mut().for_each(|members| members.sort_unstable());
-            self.centroids = self.update_centroids(&clusters)?;
-            clusters.retain(|members| !members.is_empty());
-            self.clusters = clusters;
+            let changes = move_points(&mut self.clusters, targets, size_max);
+            self.clusters.iter_mut().for_each(|members| members.sort_unstable());
+            self.centroids = self.update_centroids(&changes)?;
         }
         Ok(())
     }
@@ -70,33 +68,17 @@ impl Clustering<'_> {
         results.into_iter().flatten().collect()
     }
 
-    /// Returns the centroids of the non-empty `new_clusters`. It loads only the vectors that moved.
-    fn update_centroids(&self, new_clusters: &[Vec<u32>]) -> Result<Centroids> {
-        let loader = self.loader;
-        let load_difference = |members: &[u32], excluded: &[u32]| {
-            let is_included = |index: &u32| excluded.binary_search(index).is_err();
-            loader.load_points(
-                &Vec::from_iter(members.iter().copied().filter(is_included)),
-                self.center,
-            )
-        };
-        let update_centroid = |&label: &u32| -> Result<Centroids> {
-            let (old, new) = (&self.clusters[label as usize], &new_clusters[label as usize]);
-            let mut centroid = Centroids::with_capacity(loader.bit_count, 1);
-            if !new.is_empty() {
-                let (added, removed) = (load_difference(new, old)?, load_difference(old, new)?);
-                let mut terms = vec![(old.len() as f32, self.centroids.get_mean(label))];
-                terms.extend(added.iterate_points().map(|point| (1.0, point)));
-                terms.extend(removed.iterate_points().map(|point| (-1.0, point)));
-                centroid.add_mean(terms);
-            }
-            Ok(centroid)
-        };
-        let labels = self.centroids.points.list_indexes();
-        let mut centroids = Centroids::with_capacity(loader.bit_count, labels.len());
-        for centroid in loader.parallelism.map_items(&labels, update_centroid) {
-            centroids.append(centroid?);
-        }
-        Ok(centroids)
+    /// Returns the centroids after `changes`. It loads only the vectors that moved.
+    fn update_centroids(&self, changes: &[ClusterChange]) -> Result<Centroids> {
+        let Self { loader, centroids, .. } = self;
+        let parts = loader.parallelism.map_items(&centroids.points.list_indexes(), |&label| {
+            let change = &changes[label as usize];
+            let points = loader.load_points(&change.indexes, self.center)?;
+            Ok(centroids.apply_change(label, change, points.iterate_points()))
+        });
+        Ok(Centroids::concatenate(
+            loader.bit_count,
+            &parts.into_iter().collect::<Result<Vec<_>>>()?,
+        ))
     }
 }

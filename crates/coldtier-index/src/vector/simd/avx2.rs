@@ -105,7 +105,32 @@ pub(super) fn compute_byte_dot_product(left: &[[i8; 64]], right: &[[i8; 64]]) ->
 
 #[target_feature(enable = "avx2")]
 pub(super) fn pack_panel(columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
-    portable::pack_panel(columns, panel);
+    for (tile_index, groups) in panel.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        for (quarter, columns) in columns.as_chunks::<4>().0.iter().enumerate() {
+            let mut words = [_mm256_setzero_si256(); 4];
+            for (words, column) in words.iter_mut().zip(columns) {
+                *words = load_register(&column.as_flattened().as_chunks::<32>().0[tile_index]);
+            }
+            // Two perfect shuffles transpose the 4 by 4 words in each half of the registers.
+            for _ in 0..2 {
+                let [a, b, c, d] = words;
+                words = [
+                    _mm256_unpacklo_epi32(a, c),
+                    _mm256_unpackhi_epi32(a, c),
+                    _mm256_unpacklo_epi32(b, d),
+                    _mm256_unpackhi_epi32(b, d),
+                ];
+            }
+            let (low_groups, high_groups) = groups.split_at_mut(4);
+            for ((low, high), words) in low_groups.iter_mut().zip(high_groups).zip(words) {
+                let (low, high) = (&mut low.0[4 * quarter..][..4], &mut high.0[4 * quarter..][..4]);
+                // SAFETY: `low` and `high` have 16 bytes each, and the stores need no alignment.
+                unsafe {
+                    _mm256_storeu2_m128i(high.as_mut_ptr().cast(), low.as_mut_ptr().cast(), words)
+                };
+            }
+        }
+    }
 }
 
 #[target_feature(enable = "avx2")]
