@@ -54,6 +54,9 @@ pub struct CorpusArgs {
     /// Rows in each namespace of the uniform corpus, or their mean in the fleet corpus [default: 50000].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rows: Option<u32>,
+    /// Rows in the first namespace of the uniform corpus [default: --rows].
+    #[arg(long, value_parser = value_parser!(u32).range(1..), conflicts_with = "corpus_dir")]
+    pub first_rows: Option<u32>,
     /// Distinct contents, and so sizes, of the fleet corpus [default: 24].
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     pub sources: Option<u16>,
@@ -126,6 +129,10 @@ impl Corpus {
             );
         }
         ensure!(sources.is_none() || corpus == Shape::Fleet, "--sources needs --corpus fleet");
+        ensure!(
+            arguments.first_rows.is_none() || corpus == Shape::Uniform,
+            "--first-rows needs --corpus uniform"
+        );
         let default_count =
             if corpus == Shape::Fleet { FLEET_NAMESPACES_PER_NODE * node_count } else { 8 };
         let namespaces = namespaces.map_or(default_count, |count| count as usize);
@@ -139,7 +146,12 @@ impl Corpus {
                 let rows = u32::try_from(source.get_row_count())?;
                 (format!("directory{rows}"), vec![rows])
             }
-            (None, Shape::Uniform) => (format!("uniform{rows}"), vec![rows; namespaces]),
+            (None, Shape::Uniform) => {
+                let mut sizes = vec![rows; namespaces];
+                sizes[0] = arguments.first_rows.unwrap_or(rows);
+                let suffix = arguments.first_rows.map(|count| format!("first{count}"));
+                (format!("uniform{rows}{}", suffix.unwrap_or_default()), sizes)
+            }
             (None, Shape::Scaled) => {
                 (format!("scaled{scale}"), sizes::generate_scaled_sizes(scale, &mut random))
             }

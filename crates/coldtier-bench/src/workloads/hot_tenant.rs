@@ -16,7 +16,7 @@ use crate::cli::parse_write_ratio;
 use crate::client::RequestError;
 use crate::corpus::{Corpus, CorpusArgs, QueryKind, Shape};
 use crate::loader::{delete_corpus, write_corpus};
-use crate::summary::{QuerySummary, WriteSummary};
+use crate::summary::{QuerySummary, WriteSummary, summarize_send_delays};
 use crate::table;
 use crate::traffic::{Traffic, TrafficArgs};
 
@@ -155,6 +155,7 @@ async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<
             sources: None,
             single_owner: false,
             rows: Some(BULK_ROW_COUNT),
+            first_rows: None,
             scale: None,
             seed: arguments.corpus.seed.wrapping_add(1),
             shard: arguments.corpus.shard,
@@ -224,6 +225,7 @@ fn report_phases(run: &mut Run, records: &[PhaseRecord], warmup: Duration) -> Me
         others.retain(|query| query.namespace_index != TENANT_INDEX);
         writes.retain(|write| write.namespace_index != TENANT_INDEX);
         tenant.retain(|query| query.namespace_index == TENANT_INDEX);
+        let send_delay = summarize_send_delays(&others);
         let (others, tenant) = (QuerySummary::new(&others), QuerySummary::new(&tenant));
         let writes = WriteSummary::new(&writes);
         table::print_queries(format_args!("{phase:?}: others"), &others);
@@ -245,11 +247,14 @@ fn report_phases(run: &mut Run, records: &[PhaseRecord], warmup: Duration) -> Me
             _ => format!("{query_rate:.0} queries/s"),
         };
         run.headline_details.push(format!(
-            "{phase:?}: others' p99 {p99_ms:.1} ms; tenant {activity}; {busy_core_count:.1} cores"
+            "{phase:?}: others' p99 {p99_ms:.1} ms; tenant {activity}; {busy_core_count:.1} cores; \
+             send delay p99 {:.1} ms",
+            send_delay.p99_ms
         ));
         reports.push(json!({
             "record": record,
             "other_queries": others,
+            "send_delay": send_delay,
             "other_writes": writes,
             "tenant_queries": tenant,
             "tenant_query_rate": query_rate,

@@ -156,3 +156,10 @@ fn single_owner_gives_distinct_names_in_one_slot() {
     let slots = BTreeSet::from_iter(names.iter().map(|name| compute_slot(name)));
     assert_eq!((names.len(), slots.len()), (3, 1));
 }
+
+#[test]
+fn first_rows_changes_one_size_and_the_names() {
+    let corpus = open_corpus("--namespaces 3 --rows 10 --first-rows 500");
+    assert_eq!(corpus.get_row_counts(), [500, 10, 10]);
+    assert_ne!(corpus.get_name(0), open_corpus("--namespaces 3 --rows 10").get_name(0));
+}
