@@ -17,6 +17,7 @@ mod lease;
 mod map;
 mod peer;
 mod readiness;
+mod slot_pin;
 mod state;
 mod successor;
 mod tasks;

@@ -75,12 +75,14 @@ pub(crate) struct Status {
     pub(crate) active_epoch: u64,
     /// The newest format version that the node reads.
     pub(crate) format_version: u8,
+    /// The slot that a rebalancing leaves with the node.
+    pub(crate) pinned_slot_index: Option<usize>,
 }
 
 impl Status {
     fn decode(reply: &[u8]) -> Option<Self> {
-        // The reply of release 0.1 ends before `format_version`.
-        postcard::from_bytes(&[reply, &[FIRST_FORMAT_VERSION]].concat()).ok()
+        // The reply of release 0.1 ends before `format_version`. A zero byte encodes `None`.
+        postcard::from_bytes(&[reply, &[FIRST_FORMAT_VERSION, 0]].concat()).ok()
     }
 
     pub(crate) fn is_healthy(&self) -> bool {

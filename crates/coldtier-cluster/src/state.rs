@@ -8,6 +8,7 @@ use coldtier_storage::ETag;
 
 use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::slot_pin::SlotPin;
 use crate::timing::{
     LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD, TAKEOVER_BACKOFF,
 };
@@ -43,6 +44,7 @@ pub(crate) struct State {
     pub(crate) previous_map: Option<Arc<RoutingMap>>,
     pub(crate) etag: Option<ETag>,
     pub(crate) leases: LeaseTable,
+    pub(crate) slot_pin: SlotPin,
     /// A peer has reported this epoch, so the map is read without waiting for the next poll.
     pub(crate) requested_epoch: u64,
     /// When the last successful map read was sent; before the first one, when the node started.
@@ -77,6 +79,7 @@ impl State {
             previous_map: None,
             etag: None,
             leases: LeaseTable::default(),
+            slot_pin: SlotPin::default(),
             requested_epoch: 0,
             confirmed_at: now,
             read_error: None,

@@ -26,12 +26,13 @@ pub(crate) enum Change {
 
 impl RoutingMap {
     /// Returns the version that follows from `changes`, or `None` if nothing changes. Slots of
-    /// removed and draining members always move; other slots move only if `is_movable`.
+    /// removed and draining members always move; other slots move only if `is_movable` accepts
+    /// their index and state.
     pub(crate) fn apply_changes(
         &self,
         editor: Incarnation,
         changes: &[Change],
-        is_movable: impl Fn(&Slot) -> bool,
+        is_movable: impl Fn(usize, &Slot) -> bool,
     ) -> Option<Self> {
         let mut edit = Edit { editor, changes: Vec::new(), moves: Vec::new() };
         for change in changes.iter().filter(|change| self.permits_change(change)) {

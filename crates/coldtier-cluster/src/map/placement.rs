@@ -110,13 +110,15 @@ fn compute_affinity(name_hash: u64, slot_index: usize) -> i64 {
 /// Returns the slot indexes that move, each with its new owner.
 pub(super) fn compute_moves(
     map: &RoutingMap,
-    is_movable: impl Fn(&Slot) -> bool,
+    is_movable: impl Fn(usize, &Slot) -> bool,
 ) -> Vec<(usize, Incarnation)> {
     let Some(mut placement) = Placement::new(map) else { return Vec::new() };
     let mut candidates = BinaryHeap::new();
     for (slot_index, slot) in map.slots.iter().enumerate() {
         let source = placement.find_owner_index(slot);
-        if source.is_none_or(|source| placement.quotas.has_surplus(source) && is_movable(slot)) {
+        if source.is_none_or(|source| {
+            placement.quotas.has_surplus(source) && is_movable(slot_index, slot)
+        }) {
             candidates.extend(placement.find_best_move(slot_index, source));
         }
     }

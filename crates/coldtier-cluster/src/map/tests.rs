@@ -21,7 +21,7 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
 }
 
 pub(crate) fn apply_changes(map: &RoutingMap, changes: &[Change]) -> RoutingMap {
-    map.apply_changes(EDITOR, changes, |_| true).unwrap_or_else(|| map.clone())
+    map.apply_changes(EDITOR, changes, |_, _| true).unwrap_or_else(|| map.clone())
 }
 
 /// Creates a map that grew by batches of doubling size.
@@ -78,7 +78,7 @@ fn restart_keeps_the_slots_under_new_tenures() {
 fn rebalancing_leaves_unmovable_slots_in_place() {
     let old_map = create_map(64, 2);
     let map =
-        old_map.apply_changes(EDITOR, &[Change::Join(create_member(2, 0))], |_| false).unwrap();
+        old_map.apply_changes(EDITOR, &[Change::Join(create_member(2, 0))], |_, _| false).unwrap();
     assert_eq!(map.slots, old_map.slots);
     assert!(!map.is_balanced());
     assert!(apply_changes(&map, &[]).is_balanced());
@@ -179,7 +179,7 @@ fn format_version_rises_with_the_last_member_and_then_excludes_older_nodes() {
     let removals = Vec::from_iter(map.members.iter().map(|m| Change::Remove(m.incarnation)));
     for map in [apply_changes(&map, &removals), map] {
         let joins = [create_join(0, 1, Some(1)), create_join(3, 0, None)];
-        assert_eq!(map.apply_changes(EDITOR, &joins, |_| true), None);
+        assert_eq!(map.apply_changes(EDITOR, &joins, |_, _| true), None);
     }
 }
 

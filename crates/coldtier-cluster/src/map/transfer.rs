@@ -19,13 +19,13 @@ impl RoutingMap {
     /// Returns the slots that `joiner` would take from members that stay.
     pub(crate) fn predict_join(&self, joiner: &Member) -> Vec<SlotTransfer> {
         let changes = [Change::Join(joiner.clone())];
-        let next = self.apply_changes(joiner.incarnation, &changes, |_| true);
+        let next = self.apply_changes(joiner.incarnation, &changes, |_, _| true);
         next.map_or_else(Vec::new, |next| next.group_slots(joiner.incarnation, self, &next))
     }
 
     /// Returns the slots of `drainer` by their next owner.
     pub(crate) fn predict_drain(&self, drainer: Incarnation) -> Vec<SlotTransfer> {
-        let next = self.apply_changes(drainer, &[Change::Drain(drainer)], |_| false);
+        let next = self.apply_changes(drainer, &[Change::Drain(drainer)], |_, _| false);
         next.map_or_else(Vec::new, |next| self.group_slots(drainer, &next, &next))
     }
 

@@ -169,30 +169,36 @@ impl Coordinator {
         let context = &self.context;
         let (mut probed, mut statuses) = (BTreeSet::new(), BTreeMap::new());
         for _ in 0..OWNER_PROBE_ROUND_COUNT {
-            let may_move =
-                |slot: &Slot| !probed.contains(&slot.owner) || is_active(slot, &statuses);
+            let may_move = |index, slot: &Slot| {
+                !probed.contains(&slot.owner) || is_movable(index, slot, &statuses)
+            };
             let Some(next) = map.apply_changes(context.get_incarnation(), changes, may_move) else {
                 break;
             };
-            let moved: Vec<_> = map.list_changed_slots(&next).map(|(slot, _)| slot).collect();
-            let owners = (moved.iter().filter(|slot| probed.insert(slot.owner)))
-                .filter_map(|slot| next.find_member(slot.owner?))
+            let moved: Vec<_> = (map.slots.iter().enumerate())
+                .filter(|&(index, slot)| *slot != next.slots[index])
+                .collect();
+            let owners = (moved.iter().filter(|(_, slot)| probed.insert(slot.owner)))
+                .filter_map(|(_, slot)| next.find_member(slot.owner?))
                 .collect();
             statuses.extend(context.collect_statuses(map, owners, usize::MAX, VETO_TIMEOUT).await);
-            let is_owned = |slot: &&Slot| slot.owner.is_some_and(|owner| next.has_member(owner));
-            if moved.into_iter().filter(is_owned).all(|slot| is_active(slot, &statuses)) {
+            let is_owned = |slot: &Slot| slot.owner.is_some_and(|owner| next.has_member(owner));
+            if moved
+                .into_iter()
+                .all(|(index, slot)| !is_owned(slot) || is_movable(index, slot, &statuses))
+            {
                 break;
             }
         }
         statuses
     }
 
-    /// Applies `changes`, and rebalances with the tenures that `statuses` show to be active.
+    /// Applies `changes`, and rebalances with the tenures that `statuses` show to be movable.
     async fn commit_changes(&self, changes: &[Change], statuses: &BTreeMap<Incarnation, Status>) {
         let editor = self.context.get_incarnation();
-        let is_active = |slot: &Slot| is_active(slot, statuses);
+        let may_move = |index, slot: &Slot| is_movable(index, slot, statuses);
         let edit = |map: &RoutingMap| {
-            map.has_member(editor).then(|| map.apply_changes(editor, changes, is_active)).flatten()
+            map.has_member(editor).then(|| map.apply_changes(editor, changes, may_move)).flatten()
         };
         if let Some(replaced_map) = self.context.edit_map(edit).await {
             notify_affected_members(&self.context, &replaced_map).await;
@@ -200,9 +206,12 @@ impl Coordinator {
     }
 }
 
-fn is_active(slot: &Slot, statuses: &BTreeMap<Incarnation, Status>) -> bool {
+/// Returns whether the slot's tenure is active and not pinned.
+fn is_movable(index: usize, slot: &Slot, statuses: &BTreeMap<Incarnation, Status>) -> bool {
     let status = slot.owner.and_then(|owner| statuses.get(&owner));
-    status.is_some_and(|status| slot.epoch <= status.active_epoch)
+    status.is_some_and(|status| {
+        slot.epoch <= status.active_epoch && status.pinned_slot_index != Some(index)
+    })
 }
 
 /// Saves the members whose slots or membership changed since `old_map` the wait for a poll.

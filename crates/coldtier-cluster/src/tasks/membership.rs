@@ -63,7 +63,7 @@ async fn attempt_join(context: &Context, map: &RoutingMap, identity: Member) -> 
     let changes = [change];
     let edit = |current: &RoutingMap| {
         let is_unchanged = current.epoch == map.epoch;
-        is_unchanged.then(|| current.apply_changes(editor, &changes, |_| false)).flatten()
+        is_unchanged.then(|| current.apply_changes(editor, &changes, |_, _| false)).flatten()
     };
     context.edit_map(edit).await;
     true

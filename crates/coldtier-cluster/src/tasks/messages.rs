@@ -51,6 +51,7 @@ impl Context {
         let state = self.state.read();
         let now = self.runtime.now();
         Status {
+            pinned_slot_index: state.slot_pin.get_slot_index(now),
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,
             active_epoch: if state.leases.is_fully_active(now) { state.map.epoch } else { 0 },

@@ -32,7 +32,9 @@ pub(super) async fn advance_takeover(context: &Context) {
         let changes = [Change::RequestTakeover(incarnation)];
         let edit = |current: &RoutingMap| {
             let is_unchanged = current.epoch == map.epoch;
-            is_unchanged.then(|| current.apply_changes(incarnation, &changes, |_| false)).flatten()
+            is_unchanged
+                .then(|| current.apply_changes(incarnation, &changes, |_, _| false))
+                .flatten()
         };
         context.edit_map(edit).await;
     }
@@ -51,7 +53,7 @@ async fn complete_takeover(context: &Context, map: &RoutingMap) {
     changes.extend(silent.map(|member| Change::Remove(member.incarnation)));
     let edit = |current: &RoutingMap| {
         let is_valid = current.takeover == map.takeover && !current.is_retired(&identity);
-        is_valid.then(|| current.apply_changes(incarnation, &changes, |_| false)).flatten()
+        is_valid.then(|| current.apply_changes(incarnation, &changes, |_, _| false)).flatten()
     };
     if let Some(replaced_map) = context.edit_map(edit).await {
         tracing::warn!(removed_count = others.len() - statuses.len(), "completed a takeover");

@@ -23,7 +23,7 @@ pub(super) const PEER_PATH: &str = "/internal/namespaces";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
-    /// Asks for the active namespaces of some slots. The reply is a `Vec<ActiveNamespace>`.
+    /// Asks for the active namespaces of slots that may move. The reply is a `Vec<ActiveNamespace>`.
     ListNamespaces { slot_indexes: BTreeSet<usize> },
     /// Announces that `namespaces` move to the receiver within `timeout`. The reply is `()`, and is sent
     /// when they are cached.
@@ -47,7 +47,10 @@ pub(super) async fn handle_peer_message(
 ) -> Result<Response, ApiError> {
     let message = decode_message(&receive_peer_request(&routing.cluster, request).await?)?;
     let reply = match message {
-        PeerMessage::ListNamespaces { slot_indexes } => {
+        PeerMessage::ListNamespaces { mut slot_indexes } => {
+            if let Some(index) = routing.cluster.get_pinned_slot_index() {
+                slot_indexes.remove(&index);
+            }
             let namespaces = routing.engine.list_active_namespaces();
             encode_message(&routing.select_namespaces(&namespaces, &slot_indexes))
         }
