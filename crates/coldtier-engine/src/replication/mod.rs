@@ -115,6 +115,12 @@ impl Engine {
         Ok(self.create_update(name, &*self.get_current_head(name).await?, known))
     }
 
+    /// Returns a `confirmed_sequence` for the [`Consistency`](crate::Consistency) of reads that
+    /// arrived before this call. Without a lease, it reads storage.
+    pub async fn confirm_head(self: &Arc<Self>, name: &NamespaceName) -> Result<u64> {
+        Ok(self.get_current_head(name).await?.head.log.sequence)
+    }
+
     /// Returns the update from `known` to a head that includes every write acknowledged so far under
     /// the tenure that this node activated at `activated_at`, or under an earlier one.
     pub fn export_tenure_head(

@@ -83,17 +83,17 @@ struct Entry {
 }
 
 impl Entry {
-    /// Starts loading the next `step_bytes` of `object`, and returns whether all of it is loaded.
-    fn advance_load(&mut self, object: &SegmentObject, step_bytes: u64) -> bool {
+    /// Starts loading the next `step_bytes` of `object`, and returns the bytes that are missing.
+    fn advance_load(&mut self, object: &SegmentObject, step_bytes: u64) -> u64 {
         while self.loaded_bytes < object.length {
             // This repeats a failed prefetch, and does nothing after a successful one.
             self.cached.prefetch(&object.list_first_ranges(self.loaded_bytes + step_bytes));
             if self.cached.is_prefetching() {
-                return false;
+                break;
             }
             self.loaded_bytes += step_bytes;
         }
-        true
+        object.length.saturating_sub(self.loaded_bytes)
     }
 }
 
@@ -131,10 +131,10 @@ impl WorkingSet<'_> {
     }
 
     /// Starts loading the objects of the cached head, and evicts those that it has replaced. Returns
-    /// whether all are loaded, except for `received_names`, which are in memory already.
-    pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> bool {
+    /// the bytes that are still missing. The objects `received_names` are in memory already.
+    pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> u64 {
         let stored = self.namespace.get_cached_head().stored;
-        let (mut is_loaded, now) = (true, self.engine.runtime.now());
+        let (mut missing_bytes, now) = (0, self.engine.runtime.now());
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
             let step_bytes = self.step_bytes.min(object.length);
             let entry = self.open_entry(&object);
@@ -142,7 +142,7 @@ impl WorkingSet<'_> {
             if received_names.contains(&object.name) {
                 entry.loaded_bytes = object.length;
             }
-            is_loaded &= entry.advance_load(&object, step_bytes);
+            missing_bytes += entry.advance_load(&object, step_bytes);
         }
         self.entries.retain(|&name, entry| {
             let is_retained = now < entry.expires_at;
@@ -158,13 +158,13 @@ impl WorkingSet<'_> {
             }
             is_retained
         });
-        is_loaded
+        missing_bytes
     }
 
     /// Continues to load the staged `object`, and returns whether it is loaded.
     pub fn load_staged_object(&mut self, object: &SegmentObject) -> bool {
         let entry = self.open_entry(object);
-        entry.is_staged = entry.advance_load(object, STAGING_STEP_BYTES);
+        entry.is_staged = entry.advance_load(object, STAGING_STEP_BYTES) == 0;
         entry.is_staged
     }
 

@@ -63,3 +63,23 @@ async fn new_owner_inherits_only_until_its_first_commit() {
     second.engine.drop_caches().await;
     assert!(!can_inherit());
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaced_object_leaves_the_memory_of_a_replica_after_one_second() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..2000)).await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let replica = owner.start_peer_with_disk(directory.path());
+    replica.engine.preload_namespace(&replica.name).await.unwrap();
+    let mut working_set = replica.engine.create_working_set(&replica.name);
+    assert_eq!(working_set.load_head_objects(&[]), 0);
+    let loaded_bytes = replica.engine.get_cached_bytes();
+
+    owner.write_rows(create_delete(0..2000)).await.unwrap();
+    replica.assert_ids([]).await;
+    for (delay_seconds, is_cached) in [(0, true), (2, false)] {
+        sleep_seconds(delay_seconds).await;
+        working_set.load_head_objects(&[]);
+        assert_eq!(replica.engine.get_cached_bytes() > loaded_bytes / 2, is_cached);
+    }
+}

@@ -22,23 +22,34 @@ use crate::routing::{PeerMessage, Routing};
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const STAGING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// After this long without a reply, the waiting queries read the head from storage.
+/// A query that has waited this long for the owner also reads the head from storage.
+const STORAGE_HEDGE_DELAY: Duration = Duration::from_millis(150);
+
+/// After this long without a reply, a check has failed.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// A check is sent a second time after this delay, since one lost packet would otherwise stall all
-/// of the replica's queries for a retransmission timeout of 200 ms.
+/// of the replica's queries for a retransmission timeout of 200 ms. The duration of the previous
+/// check is added twice, so that a busy owner does not get every check twice.
 const CHECK_HEDGE_DELAY: Duration = Duration::from_millis(30);
 
 /// A replica outlasts this long without an owner, which covers a failover.
 const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 
+/// A loaded replica keeps its queries while it lacks up to this many bytes. They arrive within a few
+/// storage round trips, and the other replicas usually lack them too, so the owner would get the
+/// whole load. See `journal/failover.md`.
+pub(super) const MISSING_BYTES_MAX: u64 = 32 << 20;
+
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckOutcome {
-    /// The head of this sequence is current, and its objects are cached.
+    /// The head of this sequence is current.
     Confirmed(u64),
-    /// The current head has an object that is not cached yet, so another node is faster.
+    /// Much of the current head is not cached yet, so another node is faster.
     Behind,
+    /// The owner did not answer, so a strong query reads the head from storage.
+    Failed,
 }
 
 /// Receives the outcome of a check. It is dropped if the check fails.
@@ -73,23 +84,32 @@ pub(crate) struct HeadCheckReply {
 struct FollowerState<'a> {
     working_set: WorkingSet<'a>,
     staged_objects: Vec<SegmentObject>,
+    check_duration: Duration,
     is_loaded: bool,
     is_removed: bool,
 }
 
 impl Routing {
-    /// If this node is a loaded replica of `name`, joins the next check. Its outcome is absent if
-    /// the owner did not answer.
-    pub(crate) fn join_head_check(
-        &self,
-        name: &NamespaceName,
-    ) -> Option<oneshot::Receiver<CheckOutcome>> {
-        let followers = self.replicas.followers.lock();
-        let (follower, (sender, receiver)) = (followers.get(name)?, oneshot::channel());
-        match follower {
-            Follower::Loading => None,
-            Follower::Serving(waiters) => waiters.send(sender).ok().map(|()| receiver),
-            Follower::Detached => Some(receiver),
+    /// Waits for the next check of namespace `name`, if this node is a loaded replica of it.
+    pub(crate) async fn wait_for_head_check(&self, name: &NamespaceName) -> CheckOutcome {
+        let receiver = match self.replicas.followers.lock().get(name) {
+            None | Some(Follower::Loading) => return CheckOutcome::Behind,
+            Some(Follower::Detached) => return CheckOutcome::Failed,
+            Some(Follower::Serving(waiters)) => {
+                let (sender, receiver) = oneshot::channel();
+                if waiters.send(sender).is_err() {
+                    return CheckOutcome::Behind;
+                }
+                receiver
+            }
+        };
+        let read_head = |()| self.engine.confirm_head(name).boxed();
+        tokio::select! {
+            biased;
+            outcome = receiver => outcome.unwrap_or(CheckOutcome::Failed),
+            Ok(sequence) = self.runtime.sleep(STORAGE_HEDGE_DELAY).then(read_head) => {
+                CheckOutcome::Confirmed(sequence)
+            }
         }
     }
 
@@ -126,6 +146,7 @@ impl Routing {
                 .create_working_set(name)
                 .pace_loading(self.admission.get_config().core_count),
             staged_objects: Vec::new(),
+            check_duration: Duration::ZERO,
             is_loaded: false,
             is_removed: false,
         };
@@ -181,13 +202,16 @@ impl Routing {
         let known = request.get_known_version().add_objects(state.working_set.list_staged_names());
         let message =
             PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, report });
-        let deadline = self.runtime.now() + CHECK_TIMEOUT;
+        let sent_at = self.runtime.now();
+        let deadline = sent_at + CHECK_TIMEOUT;
+        let hedge_delay = CHECK_HEDGE_DELAY + 2 * state.check_duration;
         let send_check = || self.send_message::<HeadCheckReply>(owner, &message, deadline);
         let reply = tokio::select! {
             biased;
             reply = send_check() => reply,
-            Some(reply) = self.runtime.sleep(CHECK_HEDGE_DELAY).then(|()| send_check()) => Some(reply),
+            Some(reply) = self.runtime.sleep(hedge_delay).then(|()| send_check()) => Some(reply),
         };
+        state.check_duration = self.runtime.now() - sent_at;
         let Some(reply) = reply else {
             // If this node was paused, the owner has not failed but has gone on committing.
             let was_paused = self.cluster.admit_write() == Err(WriteRefusal::RecentlyPaused);
@@ -204,7 +228,9 @@ impl Routing {
         let is_leaving = map.find_member(replica).is_none_or(|member| member.is_draining);
         state.is_removed |=
             reply.is_removed || !is_valid || is_leaving || owner.incarnation == replica;
-        state.is_loaded = is_valid && state.working_set.load_head_objects(&received_names);
+        let missing_bytes_max = if state.is_loaded { MISSING_BYTES_MAX } else { 0 };
+        state.is_loaded =
+            is_valid && state.working_set.load_head_objects(&received_names) <= missing_bytes_max;
         state.staged_objects = reply.staged_objects;
         state.load_staged_objects();
         Some(if state.is_loaded { CheckOutcome::Confirmed(sequence) } else { CheckOutcome::Behind })

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use coldtier_engine::{NamespaceName, SegmentObject};
 use coldtier_index::plan::SegmentName;
-use coldtier_runtime::{MovingRate, Runtime};
+use coldtier_runtime::Runtime;
 use futures::future::join_all;
 
 use super::Replicas;
-use super::follower::{HeadCheck, HeadCheckReply};
+use super::follower::{HeadCheck, HeadCheckReply, MISSING_BYTES_MAX};
+use super::load::ProcessLoad;
 use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
 use crate::routing::{PeerMessage, Routing};
 
@@ -23,8 +24,7 @@ const CANDIDATE_COUNT: usize = 2 * REPLICA_COUNT_MAX;
 const COMPARED_COUNT: usize = 4;
 const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A commit waits this long for the replicas to load an object, plus its transfer at this rate. A
-/// slower replica stops taking queries until it has caught up.
+/// A commit waits this long for the replicas to load an object, plus its transfer at this rate.
 const STAGING_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const STAGING_BYTES_PER_SECOND_MIN: f64 = 10e6;
 
@@ -37,6 +37,11 @@ impl Replicas {
         self.sets.lock().get_mut(name).map(update)
     }
 
+    fn sum_staged_bytes(&self) -> u64 {
+        let sets = self.sets.lock();
+        sets.values().flat_map(|set| &set.staged_objects).map(|object| object.length).sum()
+    }
+
     /// Waits until the replicas of namespace `name` have loaded `object`, or should have.
     pub(crate) async fn stage_object(
         &self,
@@ -44,7 +49,10 @@ impl Replicas {
         name: &NamespaceName,
         object: SegmentObject,
     ) {
-        let transfer_time = object.length as f64 / STAGING_BYTES_PER_SECOND_MIN;
+        // A replica cannot serve without a large object, whose load shares the link with the others.
+        let other_bytes =
+            if object.length > MISSING_BYTES_MAX { self.sum_staged_bytes() } else { 0 };
+        let transfer_time = (object.length + other_bytes) as f64 / STAGING_BYTES_PER_SECOND_MIN;
         let deadline = runtime.now() + STAGING_TIMEOUT_MIN + Duration::from_secs_f64(transfer_time);
         let staging = Staging { replicas: self, name, object_name: object.name };
         self.update_set(name, |set| set.staged_objects.push(object));
@@ -88,8 +96,11 @@ impl Routing {
             return;
         }
         let now = self.runtime.now();
-        let list = self.replicas.directory.get_list(name, now).as_deref().cloned();
-        let set = ReplicaSet::new(self.admission.get_config(), list, now);
+        let mut set = ReplicaSet::new(self.admission.get_config(), now);
+        let (list, map) = (self.replicas.directory.get_list(name, now), self.cluster.get_map());
+        for server in list.iter().flat_map(|list| list.iter_members(&map)) {
+            set.inherit_server(server.incarnation, self.cluster.get_incarnation(), now);
+        }
         sets.insert(name.clone(), set);
         let (routing, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -122,20 +133,20 @@ impl Routing {
     async fn run_leader(&self, name: &NamespaceName) {
         let mut working_set = self.engine.create_working_set(name);
         let mut refusal_count = 0;
-        let (mut process_load, mut cpu_time) =
-            (MovingRate::<1>::default(), self.runtime.get_process_cpu_time());
+        let mut process_load = ProcessLoad::new(&self.runtime);
         while self.is_owner(name) && !working_set.is_invalidated() {
-            let is_loaded = working_set.load_head_objects(&[]);
+            let is_loaded = working_set.load_head_objects(&[]) == 0;
             let (load, now) = (self.get_read_load(name), self.runtime.now());
-            let previous_time =
-                std::mem::replace(&mut cpu_time, self.runtime.get_process_cpu_time());
-            process_load.add_amount(cpu_time.saturating_sub(previous_time).as_secs_f64(), now);
+            let process_load = process_load.measure_load(&self.runtime);
             let has_backlog = self.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
                 set.is_owner_loaded |= is_loaded;
                 set.has_owner_backlog = has_backlog;
-                let is_needed = set.update_load(load, process_load.get_rate(now), now);
+                let is_needed = set.update_load(load, process_load, now);
                 let list = set.list_servers(self.cluster.get_incarnation(), now);
+                if list.is_some() {
+                    self.cluster.pin_slot(name.compute_slot(), set.sum_loads());
+                }
                 is_needed.then(|| (list, set.should_grow(now)))
             });
             let Some((list, should_grow)) = decision.flatten() else { return };
@@ -152,6 +163,8 @@ impl Routing {
     /// Asks the least loaded of the candidates after `skipped_count` others. Returns `None` if it
     /// does not accept.
     async fn add_replica(&self, name: &NamespaceName, skipped_count: usize) -> Option<()> {
+        // The candidates' loads must include the replica that another namespace is adding.
+        let _placement = self.replicas.placement_lock.lock().await;
         let map = self.cluster.get_map();
         let mut candidates = map.select_replicas(name.compute_slot(), CANDIDATE_COUNT);
         self.replicas.update_set(name, |set| {

@@ -30,6 +30,8 @@ pub(crate) struct Replicas {
     pub(crate) directory: Directory,
     /// The namespaces that this node owns. Each has a leader task, which removes the entry.
     sets: Mutex<BTreeMap<NamespaceName, ReplicaSet>>,
+    /// Held while a leader selects a replica.
+    placement_lock: tokio::sync::Mutex<()>,
     /// Signalled when a replica has reported its state.
     report_signal: Notify,
     /// The namespaces of which this node is a replica.

@@ -10,6 +10,7 @@ use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::directory::ServerList;
+use super::load::get_hot_load;
 use crate::LoadConfig;
 
 /// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
@@ -46,7 +47,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 pub(super) struct Report {
     /// The cores that the namespace's reads keep busy.
     pub(super) load: f64,
-    /// All objects of the replica's head are cached.
+    /// The replica has cached enough of its head to take queries.
     pub(super) is_loaded: bool,
     /// The reads wait long for a core.
     pub(super) has_backlog: bool,
@@ -66,8 +67,6 @@ pub(super) struct ReplicaSet {
     pub(super) has_owner_backlog: bool,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (Report, Instant)>,
-    /// The list of the previous owner, and when all its replicas have had time to report.
-    inherited_list: Option<(ServerList, Instant)>,
     backlog_expires_at: Instant,
     /// When a loaded replica last reported that it has no backlog.
     spare_capacity_at: Instant,
@@ -79,11 +78,7 @@ pub(super) struct ReplicaSet {
 }
 
 impl ReplicaSet {
-    pub(super) fn new(
-        config: LoadConfig,
-        inherited_list: Option<ServerList>,
-        now: Instant,
-    ) -> Self {
+    pub(super) fn new(config: LoadConfig, now: Instant) -> Self {
         Self {
             config,
             other_load: 0.0,
@@ -92,12 +87,21 @@ impl ReplicaSet {
             has_owner_backlog: false,
             reports: BTreeMap::new(),
             spare_capacity_at: now,
-            owner_busy_until: if inherited_list.is_some() { now + BUSY_LIFETIME } else { now },
-            inherited_list: inherited_list.map(|list| (list, now + 2 * REPORT_LIFETIME)),
+            owner_busy_until: now,
             backlog_expires_at: now,
             may_grow_at: now + GROWTH_DELAY,
             may_shrink_at: now + SHRINK_DELAY,
             staged_objects: Vec::new(),
+        }
+    }
+
+    /// Adds a `server` of the previous owner's list. It counts as loaded until it has had time to
+    /// learn of the new `owner`, so it keeps its queries and commits wait for it.
+    pub(super) fn inherit_server(&mut self, server: Incarnation, owner: Incarnation, now: Instant) {
+        self.owner_busy_until = now + BUSY_LIFETIME;
+        if server != owner {
+            let report = Report { is_loaded: true, ..Report::default() };
+            self.reports.insert(server, (report, now + 2 * REPORT_LIFETIME));
         }
     }
 
@@ -119,7 +123,7 @@ impl ReplicaSet {
         }
         !self.reports.is_empty()
             || self.has_owner_backlog
-            || owner_load > SHRINK_RATIO * self.config.get_heavy_load()
+            || owner_load > SHRINK_RATIO * get_hot_load(self.config)
     }
 
     /// Records the `report` of `replica`, and returns `false` if that node is no longer needed. An
@@ -175,13 +179,6 @@ impl ReplicaSet {
     /// writes, compaction and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
-        if let Some((list, expires_at)) = &self.inherited_list
-            && now < *expires_at
-            && servers.is_empty()
-            && !self.is_owner_loaded
-        {
-            return Some(list.clone());
-        }
         let is_owner_needed = now < self.backlog_expires_at
             || now >= self.owner_busy_until
                 && servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
@@ -199,7 +196,7 @@ impl ReplicaSet {
         reports.filter(|(_, report)| report.is_loaded)
     }
 
-    fn sum_loads(&self) -> f64 {
+    pub(super) fn sum_loads(&self) -> f64 {
         self.owner_load + self.reports.values().map(|(report, _)| report.load).sum::<f64>()
     }
 
@@ -217,7 +214,7 @@ impl ReplicaSet {
     fn count_for_load(&self, ratio: f64) -> usize {
         let (config, load) = (&self.config, self.sum_loads() / ratio);
         let spare_load = config.get_busy_load() - self.other_load;
-        if load <= spare_load.clamp(config.get_heavy_load(), config.target_load) {
+        if load <= spare_load.clamp(get_hot_load(*config), config.target_load) {
             return 0;
         }
         (load / config.target_load).ceil() as usize
@@ -232,7 +229,7 @@ mod tests {
     fn lasting_backlog_adds_one_replica_at_a_time_although_the_load_is_low() {
         let replica = serde_json::from_str::<Incarnation>("2").unwrap();
         let mut now = Instant::default();
-        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
+        let mut set = ReplicaSet::new(LoadConfig::new(3), now);
         (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
         assert!(set.update_load(0.1, 3.0, now));
         assert!(!set.should_grow(now));
@@ -251,11 +248,29 @@ mod tests {
     }
 
     #[test]
+    fn loaded_successor_lists_the_inherited_replicas_until_they_expire() {
+        let [owner, replica, silent_replica] =
+            ["1", "2", "3"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
+        let mut now = Instant::default();
+        let mut set = ReplicaSet::new(LoadConfig::new(3), now);
+        set.is_owner_loaded = true;
+        for server in [owner, replica, silent_replica] {
+            set.inherit_server(server, owner, now);
+        }
+        for expected in [vec![replica, silent_replica], vec![replica]] {
+            now = now + REPORT_LIFETIME;
+            set.accept_report(replica, Report { is_loaded: true, ..Report::default() }, now);
+            set.update_load(0.0, 1.0, now);
+            assert_eq!(set.list_servers(owner, now).unwrap().servers, expected);
+        }
+    }
+
+    #[test]
     fn busy_owner_takes_queries_only_for_a_sustained_backlog() {
         let [owner, replica] =
             ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
         let now = Instant::default();
-        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
+        let mut set = ReplicaSet::new(LoadConfig::new(3), now);
         (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
         set.update_load(2.0, 2.5, now);
         for (time, expected) in [(now, vec![replica]), (now + GROWTH_DELAY, vec![replica, owner])] {
@@ -276,7 +291,7 @@ mod tests {
         let [owner, replica] =
             ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
         let now = Instant::default();
-        let mut set = ReplicaSet::new(LoadConfig::new(3), None, now);
+        let mut set = ReplicaSet::new(LoadConfig::new(3), now);
         let report = Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
         set.accept_report(replica, report, now);
         assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica]);

@@ -295,13 +295,13 @@ impl<'a> Read<'a> {
     }
 
     async fn answer_as_replica(&mut self) -> Attempt<'a> {
-        let is_eligible = self.is_query() && !self.is_owner();
-        let check = is_eligible.then(|| self.routing.join_head_check(&self.request.name));
-        let Some(check) = check.flatten() else { return Attempt::Failed };
-        let confirmed_sequence = match check.await {
-            Ok(CheckOutcome::Confirmed(sequence)) => Some(sequence),
-            Ok(CheckOutcome::Behind) => return Attempt::Failed,
-            Err(_) => None,
+        if !self.is_query() || self.is_owner() {
+            return Attempt::Failed;
+        }
+        let confirmed_sequence = match self.routing.wait_for_head_check(&self.request.name).await {
+            CheckOutcome::Confirmed(sequence) => Some(sequence),
+            CheckOutcome::Behind => return Attempt::Failed,
+            CheckOutcome::Failed => None,
         };
         Attempt::Answered(self.run_handler(confirmed_sequence).await)
     }

@@ -2,6 +2,7 @@ mod ownership;
 mod requests;
 mod store;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use coldtier_engine::*;
 use coldtier_index::model::{Query, QueryRequest, QueryResult, ResultRow, RowQuery, WriteRequest};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, VirtualPlatform};
-use coldtier_storage::{BlockCache, CacheConfig, Storage, StorageConfig};
+use coldtier_storage::{BlockCache, CacheConfig, DiskCacheConfig, Storage, StorageConfig};
 
 use self::ownership::TestOwnership;
 pub(crate) use self::requests::*;
@@ -44,14 +45,20 @@ pub(crate) async fn sleep_seconds(seconds: u64) {
 impl TestNode {
     /// Starts the owner of every slot on an empty store.
     pub(crate) async fn start_owner() -> Self {
-        Self::start(Arc::default(), Runtime::new(VirtualPlatform::new(0)), create_config())
+        Self::start(Arc::default(), Runtime::new(VirtualPlatform::new(0)), create_config(), None)
             .activate()
             .await
     }
 
     /// Starts a node with empty caches and no lease on the same store.
     pub(crate) fn start_peer(&self, config: EngineConfig) -> Self {
-        Self::start(self.store.clone(), self.runtime.clone(), config)
+        Self::start(self.store.clone(), self.runtime.clone(), config, None)
+    }
+
+    /// Like [`Self::start_peer`], with a disk cache in `directory`.
+    pub(crate) fn start_peer_with_disk(&self, directory: &Path) -> Self {
+        let disk = DiskCacheConfig { directory: directory.into(), capacity: 64 << 20 };
+        Self::start(self.store.clone(), self.runtime.clone(), create_config(), Some(disk))
     }
 
     /// Moves every slot to a new node with empty caches.
@@ -60,10 +67,15 @@ impl TestNode {
         self.start_peer(create_config()).activate().await
     }
 
-    fn start(store: Arc<TestStore>, runtime: Runtime, config: EngineConfig) -> Self {
+    fn start(
+        store: Arc<TestStore>,
+        runtime: Runtime,
+        config: EngineConfig,
+        disk: Option<DiskCacheConfig>,
+    ) -> Self {
         let storage = Storage::new(store.clone(), runtime.clone(), StorageConfig::default());
         let cache =
-            BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk: None });
+            BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk });
         let ownership = TestOwnership::default();
         let engine =
             Engine::start(config, runtime.clone(), storage, cache, Arc::new(ownership.clone()));

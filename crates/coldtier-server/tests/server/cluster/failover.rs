@@ -191,6 +191,26 @@ async fn resumed_node_skips_abandoned_queries_and_paces_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn resumed_node_rejoins_only_after_its_backlog_of_queries() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(0, &cluster.find_namespace(1));
+    client.write_value(1).await.unwrap();
+    cluster.set_state(0, ProcessState::Paused);
+    cluster.wait_until_converged().await;
+
+    // At 64 queries a second, the backlog lasts for 5 s.
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(1);
+    let resume = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.set_state(0, ProcessState::Running);
+    };
+    let values = tokio::join!(join_all((0..320).map(|_| client.read_value())), resume).0;
+    assert_eq!(values, vec![Ok(1); 320]);
+    assert_eq!(cluster.list_members(), [1, 2]);
+    cluster.wait_for_members(vec![0, 1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_probes_do_not_move_a_query_from_a_live_owner() {
     let cluster = TestCluster::start(3).await;
     let client = cluster.create_client(1, &cluster.find_namespace(0));

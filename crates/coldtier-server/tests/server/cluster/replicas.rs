@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster, format_address};
@@ -242,4 +242,60 @@ async fn queries_that_waited_for_a_paused_owner_share_reads_of_the_head() {
     cluster.take_requested_keys();
     assert_eq!(join_all((0..200).map(|_| clients[1].read_value())).await, vec![Ok(0); 200]);
     assert_eq!(cluster.take_requested_keys().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_keep_their_queries_while_they_lack_a_small_object() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    // The commit stops waiting for the replicas long before they have loaded its object.
+    cluster.set_storage_fault(1..NODE_COUNT, Some(StorageFault::Congest(Duration::from_secs(9))));
+    write_large_object(&clients[0]).await;
+    clients[0].write_value(1).await.unwrap();
+    let earlier_count = cluster.get_counter(1, "forwarded_requests").await;
+    assert_eq!(clients[1].read_value().await, Ok(1));
+    assert_eq!(cluster.get_counter(1, "forwarded_requests").await, earlier_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_reads_storage_while_its_owner_answers_checks_slowly() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::from_millis(700);
+    for value in 1..10 {
+        clients[0].write_value(value).await.unwrap();
+        let read = timeout(Duration::from_millis(300), clients[1].read_value());
+        assert_eq!(read.await, Ok(Ok(value)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespaces_that_become_hot_together_get_different_replicas() {
+    let cluster = TestCluster::start(5).await;
+    let slot = compute_slot(&cluster.find_namespace(0));
+    let names = (0..).map(|index| format!("hot-{index}")).filter(|name| compute_slot(name) == slot);
+    let clients = Vec::from_iter(names.take(2).map(|name| cluster.create_client(0, &name)));
+    for client in &clients {
+        client.write_value(0).await.unwrap();
+    }
+    // Busy candidates report their loads this late.
+    *cluster.environment.forwarding_delay.lock() = Duration::from_millis(110);
+    make_hot(&clients).await;
+    for index in 1..5 {
+        assert_eq!(cluster.get_node(index).get_engine().get_metrics().cached_head_count, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_slot_stays_with_its_new_owner_when_the_previous_one_returns() {
+    let (cluster, clients) = start_cluster().await;
+    let slot = compute_slot(&cluster.find_namespace(0));
+    make_hot(&clients).await;
+    cluster.set_state(0, ProcessState::Paused);
+    cluster.wait_until_converged().await;
+    let expected_tenure = cluster.read_map().get_slot(slot);
+    cluster.set_state(0, ProcessState::Running);
+    cluster.wait_for_members(Vec::from_iter(0..NODE_COUNT)).await;
+    assert!(cluster.read_map().is_balanced());
+    assert_eq!(cluster.read_map().get_slot(slot), expected_tenure);
 }
