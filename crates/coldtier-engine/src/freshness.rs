@@ -196,7 +196,7 @@ impl Engine {
         if sequence < known_sequence {
             return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
         }
-        Ok(Arc::new(StoredHead { head, etag: Some(etag), encoded_length: bytes.len() as u64 }))
+        Ok(StoredHead::new(head, etag, bytes.len() as u64))
     }
 
     /// Reports whether `error` came from a segment that was collected after `stored` was replaced.

@@ -21,6 +21,9 @@ const OVERHEAD_BYTES: u64 = 2560;
 /// The memory of an opened segment beyond its stored root and inline data.
 const SEGMENT_OVERHEAD_BYTES: u64 = 2048;
 
+/// The memory that the handle of a segment's object retains in the block cache.
+const OBJECT_HANDLE_BYTES: u64 = 1536;
+
 /// The memory of an attribute in the schema or in a decoded root.
 const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
 
@@ -143,5 +146,9 @@ fn estimate_memory(stored: &StoredHead) -> u64 {
     let attribute_count =
         stored.head.contents.as_ref().map_or(0, |c| c.schema.attributes.len() as u64);
     let segment_bytes = SEGMENT_OVERHEAD_BYTES + attribute_count * ATTRIBUTE_OVERHEAD_BYTES;
-    OVERHEAD_BYTES + segment_count * segment_bytes + stored.encoded_length * 5 / 4
+    let object_count = stored.head.contents.as_ref().map_or(0, |c| c.count_objects() as u64);
+    OVERHEAD_BYTES
+        + segment_count * segment_bytes
+        + object_count * OBJECT_HANDLE_BYTES
+        + stored.encoded_length * 5 / 4
 }

@@ -87,9 +87,8 @@ impl Engine {
             let sent_at = self.runtime.now();
             match self.storage.swap(&key, body.clone(), base.etag.as_ref(), context).await {
                 SwapOutcome::Committed(etag) => {
-                    let (head, encoded_length) = (head.clone(), body.len() as u64);
-                    let stored = StoredHead { head, etag: Some(etag), encoded_length };
-                    namespace.install_head(Arc::new(stored), sent_at);
+                    let stored = StoredHead::new(head.clone(), etag, body.len() as u64);
+                    namespace.install_head(stored, sent_at);
                     return Ok(SwapResult::Committed);
                 }
                 SwapOutcome::NotApplied(error) if !is_in_doubt => return Err(error.into()),

@@ -5,6 +5,7 @@ mod contents;
 mod summary;
 
 use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use contents::{Contents, HeadSegment};
 pub use summary::HeadSummary;
 
+use crate::query::executor::SegmentObjects;
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The state of a namespace. The default value stands for an absent head object.
@@ -90,6 +92,14 @@ pub(crate) struct StoredHead {
     /// `None` if there is no head object.
     pub(crate) etag: Option<ETag>,
     pub(crate) encoded_length: u64,
+    /// The cache's handles of the segments, from the first query on.
+    pub(crate) objects: OnceLock<Arc<SegmentObjects>>,
+}
+
+impl StoredHead {
+    pub(crate) fn new(head: Head, etag: ETag, encoded_length: u64) -> Arc<Self> {
+        Arc::new(Self { head, etag: Some(etag), encoded_length, objects: OnceLock::new() })
+    }
 }
 
 impl Head {

@@ -14,12 +14,12 @@ use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{CachedObject, LoadPolicy, RequestContext};
 use futures::future::{poll_immediate, try_join_all};
 
-use crate::head::HeadSegment;
+use crate::head::{HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, NamespaceName, Result};
 
 /// The cached objects of one snapshot.
-struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
+pub(crate) struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
 
 impl SegmentCache for SegmentObjects {
     fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
@@ -56,10 +56,36 @@ impl Engine {
         context: &RequestContext,
         pool: Option<BlockingClass>,
     ) -> Executor {
+        self.assemble_executor(self.open_objects(name, segments), context, pool)
+    }
+
+    /// Like [`Self::create_executor`] for all segments of `stored`, which are opened only once.
+    pub(crate) fn create_head_executor(
+        &self,
+        name: &NamespaceName,
+        stored: &StoredHead,
+        context: &RequestContext,
+        pool: Option<BlockingClass>,
+    ) -> Executor {
+        let objects =
+            stored.objects.get_or_init(|| self.open_objects(name, stored.head.get_segments()));
+        self.assemble_executor(objects.clone(), context, pool)
+    }
+
+    fn open_objects(&self, name: &NamespaceName, segments: &[HeadSegment]) -> Arc<SegmentObjects> {
         let objects = segments.iter().filter_map(|segment| self.open_object(name, segment));
+        Arc::new(SegmentObjects(objects.collect()))
+    }
+
+    fn assemble_executor(
+        &self,
+        objects: Arc<SegmentObjects>,
+        context: &RequestContext,
+        pool: Option<BlockingClass>,
+    ) -> Executor {
         Executor {
             runtime: self.runtime.clone(),
-            objects: Arc::new(SegmentObjects(objects.collect())),
+            objects,
             context: context.clone(),
             pool,
             ticket: Ticket::get_current(),

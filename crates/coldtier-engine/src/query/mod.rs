@@ -44,7 +44,7 @@ impl Engine {
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
-            let mut executor = self.create_executor(name, &contents.segments, &context, pool);
+            let mut executor = self.create_head_executor(name, &loaded.stored, &context, pool);
             self.record_segment_use(&namespace, &contents.segments, &executor);
             let create_future = |reader| {
                 let (snapshot, request) = (contents.create_snapshot(), request.clone());

@@ -229,7 +229,6 @@ impl HeadRequest<'_> {
                 object.insert_contents(contents);
             }
         }
-        let (etag, encoded_length) = (Some(ETag::new(newer.etag)), newer.stored_length);
-        Ok(Arc::new(StoredHead { head, etag, encoded_length }))
+        Ok(StoredHead::new(head, ETag::new(newer.etag), newer.stored_length))
     }
 }
