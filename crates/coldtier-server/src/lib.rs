@@ -16,6 +16,6 @@ mod transport;
 
 pub use coldtier_runtime::LoadConfig;
 pub use node::{Node, NodeConfig};
-pub use routing::ClientConnection;
+pub use routing::{ClientConnection, NodeService};
 pub use serve::{ServeArgs, ServeError, serve};
 pub use tls::{TlsArgs, TlsError};

@@ -8,6 +8,7 @@
 //! The connections are bounded. Above three quarters of the limit, a new client connection serves
 //! one request, so idle ones cannot fill it. The last eighth is reserved for membership messages.
 
+use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream as StdTcpStream;
 use std::sync::Arc;
@@ -15,6 +16,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::response::Response;
 use coldtier_cluster::CONTROL_PATH;
 use coldtier_runtime::{Runtime, TaskClass};
 use futures::future::RemoteHandle;
@@ -33,11 +36,11 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::{Accepted, Acceptor};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
-use tower::ServiceExt;
+use tower::{Service, ServiceExt};
 
-use crate::ClientConnection;
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::CONTROL_PROTOCOL;
+use crate::{ClientConnection, NodeService};
 
 /// Closes a connection without a request. It exceeds the idle timeouts of common clients and load
 /// balancers, so that they close first.
@@ -60,6 +63,17 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
+
+/// Answers the requests of clients and peers.
+pub(crate) trait RequestService:
+    Service<Request<Body>, Response = Response, Error = Infallible, Future: Send>
+    + Clone
+    + Send
+    + 'static
+{
+}
+
+impl RequestService for NodeService {}
 
 /// What a new connection gets if it is a client's. It depends on the number of open ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,20 +114,20 @@ impl PendingHandshake {
 }
 
 /// A listening socket and its connections.
-pub(crate) struct Listener {
+pub(crate) struct Listener<S> {
     accept_task: RemoteHandle<io::Result<()>>,
     client_streams: mpsc::UnboundedReceiver<ClientStream>,
-    router: Router,
+    router: S,
     connections: GracefulShutdown,
     is_closing: Arc<AtomicBool>,
 }
 
-impl Listener {
+impl<S: RequestService> Listener<S> {
     /// Starts to accept up to `connection_limit` connections on the nonblocking `socket`.
     pub(crate) fn start(
         socket: std::net::TcpListener,
         runtime: &Runtime,
-        router: Router,
+        router: S,
         control_router: Router,
         tls: Option<Arc<ServerConfig>>,
         connection_limit: usize,
@@ -258,7 +272,7 @@ async fn starts_with_control_request(stream: &TcpStream) -> io::Result<bool> {
 
 async fn serve_client(
     ClientStream { socket, handshake, counter, level }: ClientStream,
-    router: Router,
+    router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
@@ -278,13 +292,14 @@ async fn serve_client(
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
     connection: ClientConnection,
-    router: Router,
+    router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
+        let (response, is_closing) =
+            (router.clone().oneshot(request.map(Body::new)), is_closing.clone());
         async move {
             response.await.map(|mut response| {
                 if is_closing.load(Ordering::Relaxed) {
@@ -319,7 +334,9 @@ mod tests {
 
     const CONNECTION_LIMIT: usize = 8;
 
-    fn start_listener(runtime: &Runtime, router: Router) -> (Listener, SocketAddr) {
+    impl RequestService for Router {}
+
+    fn start_listener(runtime: &Runtime, router: Router) -> (Listener<Router>, SocketAddr) {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let address = socket.local_addr().unwrap();

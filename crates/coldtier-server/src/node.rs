@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use axum::Router;
 use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
 use coldtier_engine::{Engine, EngineConfig};
 use coldtier_index::segment::FormatVersion;
@@ -18,7 +17,7 @@ use serde_json::json;
 use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
 use crate::memory_governor::read_resident_bytes;
 use crate::replication::Replicas;
-use crate::routing::{self, ClusterOwnership, Routing, RoutingMetrics};
+use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 
 /// The settings of a [`Node`].
 #[derive(Clone)]
@@ -63,7 +62,7 @@ impl NodeConfig {
 /// A running node. Its tasks stop when it and all clones of its router are dropped.
 pub struct Node {
     routing: Arc<Routing>,
-    router: Router,
+    router: NodeService,
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
 }
@@ -127,14 +126,14 @@ impl Node {
             _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
             _announcement_task: runtime
                 .spawn_scoped(TaskClass::Normal, routing.clone().announce_lost_namespaces()),
-            router: routing::build_router(routing.clone()),
+            router: NodeService(routing.clone()),
             routing,
         }
     }
 
     /// Returns the service for all requests of clients and peers. A caller that has connections
     /// adds a [`ClientConnection`](crate::ClientConnection) extension to each request.
-    pub fn get_router(&self) -> Router {
+    pub fn get_router(&self) -> NodeService {
         self.router.clone()
     }
 

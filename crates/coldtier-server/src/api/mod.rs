@@ -51,10 +51,6 @@ pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 6] = [
     REQUEST_ID_HEADER,
 ];
 
-/// The request extension with a query's [`coldtier_engine::Consistency::confirmed_sequence`].
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ConfirmedSequence(pub(crate) u64);
-
 /// What the API reports about the node's membership in the cluster.
 pub(crate) trait NodeMonitor: Send + Sync {
     /// Succeeds if the node can take reads and writes.

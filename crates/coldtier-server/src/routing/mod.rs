@@ -11,12 +11,14 @@ mod purge;
 mod read;
 mod write;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::to_bytes;
+use axum::body::{HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -25,7 +27,10 @@ use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::request::Parts;
+use http::{Method, header};
+use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
 use crate::replication::{PendingReads, Replicas};
@@ -65,14 +70,42 @@ pub(crate) struct Routing {
     pub(crate) api_state: ApiState,
 }
 
-/// Returns the router of every route of a node.
-pub(crate) fn build_router(routing: Arc<Routing>) -> Router {
-    let cluster = routing.cluster.clone();
-    Router::new()
-        .fallback(receive_request)
-        .with_state(routing.clone())
-        .merge(build_control_router(cluster))
-        .route(PEER_PATH, post(handle_peer_message).with_state(routing))
+/// Serves every route of a node. An axum router would add a dozen allocations to each request.
+#[derive(Clone)]
+pub struct NodeService(pub(crate) Arc<Routing>);
+
+impl Service<Request> for NodeService {
+    type Response = Response;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request) -> Self::Future {
+        let routing = self.0.clone();
+        match (request.method(), request.uri().path()) {
+            (&Method::POST, CONTROL_PATH) => {
+                box_handler(handle_message(State(routing.cluster.clone()), request))
+            }
+            (&Method::POST, PEER_PATH) => box_handler(handle_peer_message(routing, request)),
+            (&Method::HEAD, _) => box_handler(receive_request(routing, request).map(remove_body)),
+            _ => box_handler(receive_request(routing, request)),
+        }
+    }
+}
+
+fn remove_body(mut response: Response) -> Response {
+    let length = std::mem::take(response.body_mut()).size_hint().exact();
+    response.headers_mut().extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+    response
+}
+
+fn box_handler(
+    handler: impl Future<Output: IntoResponse> + Send + 'static,
+) -> BoxFuture<'static, Result<Response, Infallible>> {
+    handler.map(|output| Ok(output.into_response())).boxed()
 }
 
 /// Returns the router of the membership messages alone.
@@ -107,7 +140,7 @@ fn create_peer_error() -> ApiError {
 }
 
 /// Authenticates a peer, and records the node's state at the time when the request arrived.
-async fn receive_request(State(routing): State<Arc<Routing>>, mut request: Request) -> Response {
+async fn receive_request(routing: Arc<Routing>, mut request: Request) -> Response {
     let cluster = &routing.cluster;
     let headers = request.headers();
     if headers.contains_key(FORWARD_HEADER) || headers.contains_key(SECRET_HEADER) {
@@ -139,7 +172,9 @@ impl NamespaceRequest {
 async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Response {
     let target = (parts.extensions.get::<Route>())
         .and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
-    let Some((name, is_write)) = target else { return routing.serve_locally(&parts, &body).await };
+    let Some((name, is_write)) = target else {
+        return routing.serve_locally(&parts, &body, None).await;
+    };
     let header = parts.extensions.get::<ForwardHeader>().copied();
     let request = NamespaceRequest { parts, body, key_slot: name.compute_slot(), name };
     match (is_write, header) {
@@ -154,7 +189,15 @@ async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Res
 
 impl Routing {
     /// The handler is boxed when it starts, so that a request which waits or is refused stays small.
-    async fn serve_locally(&self, parts: &Parts, body: &Bytes) -> Response {
-        api::handle_request(&self.api_state, parts, body.clone()).boxed().await.into_response()
+    async fn serve_locally(
+        &self,
+        parts: &Parts,
+        body: &Bytes,
+        confirmed_sequence: Option<u64>,
+    ) -> Response {
+        api::handle_request(&self.api_state, parts, body.clone(), confirmed_sequence)
+            .boxed()
+            .await
+            .into_response()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{
     Member, create_peer_request, decode_message, encode_message, extract_reply,
@@ -42,7 +42,7 @@ pub(crate) enum PeerMessage {
 }
 
 pub(super) async fn handle_peer_message(
-    State(routing): State<Arc<Routing>>,
+    routing: Arc<Routing>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let message = decode_message(&receive_peer_request(&routing.cluster, request).await?)?;

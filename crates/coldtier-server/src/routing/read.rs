@@ -3,7 +3,6 @@
 //! A read tries a list of [`Target`]s in order. It leaves a node that has failed, but never one that
 //! is only slow. See `journal/failover.md`.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use http::StatusCode;
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::ArrivalState;
 use super::{ClientConnection, NamespaceRequest, Routing};
-use crate::api::{ApiError, ConfirmedSequence, ErrorKind, NamespaceOperation, Route};
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
 use crate::replication::{CheckOutcome, SERVERS_HEADER, ServerList};
 
 /// The interval at which the receiver of an unanswered read is probed. With the probe's 250 ms, a
@@ -319,11 +318,7 @@ impl<'a> Read<'a> {
     /// Without a lease or a `confirmed_sequence`, a strong read uses storage.
     async fn run_handler(&mut self, confirmed_sequence: Option<u64>) -> Response {
         let Self { routing, request, received, .. } = *self;
-        let mut parts = Cow::Borrowed(&request.parts);
-        if let Some(sequence) = confirmed_sequence {
-            parts.to_mut().extensions.insert(ConfirmedSequence(sequence));
-        }
-        let handler = routing.serve_locally(&parts, &request.body);
+        let handler = routing.serve_locally(&request.parts, &request.body, confirmed_sequence);
         let result = request.get_ticket().run_handler(handler).await;
         let mut response = result.map_err(ApiError::from).into_response();
         if routing.is_namespace_hot(&request.name) {

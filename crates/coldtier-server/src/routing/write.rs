@@ -147,7 +147,7 @@ impl Routing {
     ) -> Option<Response> {
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
-        let handler = self.serve_locally(&parts, &request.body);
+        let handler = self.serve_locally(&parts, &request.body, None);
         let response =
             request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
         (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))

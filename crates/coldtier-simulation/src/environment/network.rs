@@ -8,12 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use axum::Router;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
 use coldtier_cluster::{PeerTransport, TransportError};
 use coldtier_runtime::{Platform, TaskClass};
-use coldtier_server::ClientConnection;
+use coldtier_server::{ClientConnection, NodeService};
 use futures::future::{FutureExt, pending};
 use http::{Request, Response};
 use parking_lot::Mutex;
@@ -196,7 +195,7 @@ impl Connection {
     }
 }
 
-pub(crate) async fn call_router(router: Router, request: Request<Bytes>) -> Response<Bytes> {
+pub(crate) async fn call_router(router: NodeService, request: Request<Bytes>) -> Response<Bytes> {
     let Ok(response) = router.oneshot(request.map(Body::from)).await;
     let (parts, body) = response.into_parts();
     Response::from_parts(parts, to_bytes(body, usize::MAX).await.expect("the body is in memory"))

@@ -38,6 +38,8 @@ struct RequestScope<'a> {
     ticket: &'a Ticket,
     body: Bytes,
     started_at: Instant,
+    /// See [`coldtier_engine::Consistency::confirmed_sequence`].
+    confirmed_sequence: Option<u64>,
 }
 
 /// Answers a request on this node. It needs the extensions of [`super::process_request`] and, for a
@@ -46,12 +48,21 @@ pub(crate) async fn handle_request(
     ApiState(api): &ApiState,
     parts: &Parts,
     body: Bytes,
+    confirmed_sequence: Option<u64>,
 ) -> Result<Response> {
     let started_at = api.runtime.now();
     let route: &Route = get_extension(parts)?;
     let ticket: &Arc<Ticket> = get_extension(parts)?;
     let body = api.bodies.decode_body(&parts.headers, body, route, ticket).await?;
-    let scope = RequestScope { api, parts, route, ticket, body: body.bytes, started_at };
+    let scope = RequestScope {
+        api,
+        parts,
+        route,
+        ticket,
+        body: body.bytes,
+        started_at,
+        confirmed_sequence,
+    };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(api),
         Route::GetHealth => node::get_health(),

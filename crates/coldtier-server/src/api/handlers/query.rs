@@ -10,7 +10,6 @@ use serde_json::json;
 
 use super::slow_query::QueryShape;
 use super::{RequestScope, encode_json, report_internal_error};
-use crate::api::ConfirmedSequence;
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
@@ -45,7 +44,7 @@ pub(super) async fn execute_query(
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
         scope.parse_body(parse_query).await?;
-    let confirmed_sequence = scope.parts.extensions.get().map(|&ConfirmedSequence(value)| value);
+    let confirmed_sequence = scope.confirmed_sequence;
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
     if let Some(byte_count) = estimate_large_result(&request) {
         scope.ticket.reserve_result_memory(byte_count).await?;

@@ -84,7 +84,8 @@ impl TestCluster {
             address: address.clone(),
         });
         let node = Node::start(config, runtime, endpoint.clone(), endpoint);
-        self.environment.listeners.lock().insert(address, (node.get_router(), process.clone()));
+        let router = axum::Router::new().fallback_service(node.get_router());
+        self.environment.listeners.lock().insert(address, (router, process.clone()));
         self.nodes.insert(index, (node, process));
     }
 
