@@ -327,4 +327,22 @@ so a fault schedule must leave the client's links alone.
 A rolling upgrade from `2fae0cf` to this commit, on one machine with random faults, had no violation in 55,129 operations.
 
 Commit `437f0e3`, with the later failover and overload changes, had no violation in 1,106,405 operations under 106 faults, and its writes recovered fully.
-That schedule left the client's links alone and replaced no machine. The change of schedule has not had an independent review.
+That schedule left the client's links alone and replaced no machine.
+
+## The change of schedule, reviewed
+
+**Verdict: the checker was wrong, and changing the schedule was the wrong remedy.** The promise assumes that the client's close has reached its node.
+The checker assumed that it arrives at once. The new schedule hid no fault of the product in that case, but it gave up all coverage of a node that is cut off from
+everything, which is the most common partition. The cause of the one violation remains inferred.
+
+| Option | Verdict |
+|---|---|
+| Fix the product | A request whose close is still in transit looks like one whose client waits. Only a round trip to the client could tell, and the SDKs answer none |
+| Exempt writes that overlap a partition | The recorder does not know the faults of an external schedule, and it would exempt far more than necessary |
+| Exempt writes to a node that misses health checks | Also exempts paused nodes, which are the main case of the rule |
+| **Observe the close** | Chosen |
+
+After a timeout, the recorder finds the request's socket in the kernel's table. If its FIN is unacknowledged after 50 to 100 ms and the retransmission timer runs, the attempt ends when
+the socket leaves that state. Otherwise it ends at the timeout, as before. A paused node's kernel acknowledges the FIN or closes its window, so no record without packet
+loss on the client's link is judged more leniently. The 16 violations of run 1 had their loss between two nodes, and would still be reported. Retries do not wait for the close,
+so the traffic is the same; only a round of the second part waits before its final reads. A test drops a socket's packets with a filter, and two falsified records differ by 1 µs around the bound.
