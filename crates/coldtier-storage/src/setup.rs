@@ -13,8 +13,6 @@ use crate::{
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
 const IDLE_CONNECTIONS_MAX: usize = 768;
 const IDLE_CONNECTIONS_PER_BUCKET_MIN: usize = 32;
-/// The GETs of a hybrid query's largest round. A spare is replaced within milliseconds.
-const SPARE_CONNECTIONS_PER_BUCKET: usize = 20;
 
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -27,6 +25,10 @@ pub struct StoreArgs {
     /// Use the role of the instance or container instead of `AWS_ACCESS_KEY_ID`
     #[arg(long)]
     pub instance_credentials: bool,
+    /// Unused connections that stay open to each bucket. The default covers a hybrid query's largest
+    /// round; lower it for a store that limits its connections
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    pub spare_connections: u8,
 }
 
 /// The store cannot be used. A `position` counts the `--store` options from 1.
@@ -113,7 +115,7 @@ impl StoreArgs {
             credentials,
             max_idle_connections: (IDLE_CONNECTIONS_MAX / self.stores.len().max(1))
                 .max(IDLE_CONNECTIONS_PER_BUCKET_MIN),
-            spare_connection_count: SPARE_CONNECTIONS_PER_BUCKET,
+            spare_connection_count: self.spare_connections.into(),
         };
         let mut locations = HashSet::new();
         let parse = |store: &String| {
@@ -168,6 +170,7 @@ mod tests {
         let args = StoreArgs {
             stores: store.split(',').map(str::to_owned).collect(),
             instance_credentials: false,
+            spare_connections: 0,
         };
         let get_variable = |name: &str| {
             variables.iter().find(|(key, _)| *key == name).map(|(_, value)| value.to_string())
