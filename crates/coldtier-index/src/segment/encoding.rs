@@ -49,12 +49,10 @@ pub(super) fn read_offset(bytes: &[u8], index: usize) -> Result<usize> {
     Ok(u32::from_le_bytes(offset) as usize)
 }
 
-/// Appends `offset` as a little-endian `u32`.
-pub(super) fn write_offset(output: &mut Vec<u8>, offset: usize) -> Result<()> {
-    let offset = u32::try_from(offset)
-        .map_err(|_| IndexError::Io(format!("block offset {offset} exceeds 32 bits")))?;
-    output.extend_from_slice(&offset.to_le_bytes());
-    Ok(())
+/// Returns `offset` as a little-endian `u32`.
+pub(super) fn encode_offset(offset: usize) -> Result<[u8; 4]> {
+    let encoded = u32::try_from(offset).map(u32::to_le_bytes);
+    encoded.map_err(|_| IndexError::Io(format!("block offset {offset} exceeds 32 bits")))
 }
 
 /// A bounds-checked cursor over stored bytes.

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use super::output::DataWriter;
 use crate::model::Result;
-use crate::segment::encoding::{PackedArray, write_offset, write_slice, write_varint};
+use crate::segment::encoding::{PackedArray, encode_offset, write_slice, write_varint};
 use crate::segment::term_block::{BlockIndex, RESTART_INTERVAL};
 
 const BLOCK_SIZE_MIN: u64 = 4 << 10;
@@ -71,7 +71,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
             self.separators.extend_from_slice(&key[..=shared_length]);
         }
         if self.block_term_count.is_multiple_of(RESTART_INTERVAL) {
-            write_offset(&mut self.restart_offsets, self.entries.len())?;
+            self.restart_offsets.extend(encode_offset(self.entries.len())?);
             shared_length = 0;
         }
         write_varint(&mut self.entries, shared_length as u64);

@@ -1,37 +1,51 @@
 //! Merges the runs of a field into its term blocks and column.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
-use std::ops::Range;
-
 use super::dictionary::DictionaryWriter;
-use super::invert::{FieldSource, RunReader};
+use super::invert::FieldSource;
 use super::output::DataWriter;
+use super::run::{Run, merge_runs, split_keys};
 use super::spill::SpillBuffer;
-use super::term_table::read_key_prefix;
+use super::threads::run_pipeline;
 use crate::model::{IndexError, Result};
 use crate::segment::FormatVersion;
+use crate::segment::encoding::{Decoder, write_slice, write_varint};
 use crate::segment::field::{FieldLayout, FieldTotals};
+use crate::segment::key::KeyRange;
 use crate::segment::postings::{Posting, write_postings};
 
 /// A keyword query reads many term blocks of a text field, so version 2 sizes them as for a
 /// dictionary that is this many times smaller.
 const TEXT_SIZE_DIVISOR: u64 = 4;
 
-/// Writes the field whose runs are at `runs` of `spill`, in ordinal order.
+/// A range of keys is merged at once. It has this many bytes in each run, and these limits in all.
+const RANGE_SIZE_PER_RUN: usize = 6 << 10;
+const RANGE_SIZE_MIN: usize = 256 << 10;
+const RANGE_SIZE_MAX: usize = 4 << 20;
+
+/// The memory of all threads. Each holds a range, and the decoded postings of a frequent term.
+const PARALLEL_SIZE: usize = 48 << 20;
+const DECODED_BYTES_PER_ROW: usize = 2;
+
+/// The merged terms of a range of keys.
+#[derive(Default)]
+struct MergedTerms {
+    /// The key, the document count and the stored postings of each term.
+    bytes: Vec<u8>,
+    /// The rows of each term in turn, if the column holds ranks.
+    ordinals: Vec<u32>,
+}
+
+/// Writes the field whose `runs` are in `spill`, in ordinal order.
 pub(super) fn write_field(
     output: &mut DataWriter,
     version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
-    runs: &[Range<u64>],
+    runs: &[Run],
     row_count: u32,
 ) -> Result<FieldLayout> {
-    let readers = runs.iter().map(|range| RunReader::open(spill, range.clone()));
-    let readers: Vec<_> = readers.collect::<Result<_>>()?;
-    let (mut column, totals) = read_lengths(&readers, row_count)?;
-    let mut estimated_size = runs.iter().map(|range| range.end - range.start).sum();
+    let (mut column, totals) = read_lengths(spill, runs, row_count)?;
+    let mut estimated_size = runs.iter().map(|run| run.get_size() as u64).sum();
     let mut leading_column = None;
     if version >= FormatVersion::V2 && matches!(source, FieldSource::Text(..)) {
         // The lengths then share a request with the id column that precedes them.
@@ -39,8 +53,52 @@ pub(super) fn write_field(
         estimated_size /= TEXT_SIZE_DIVISOR;
     }
     let mut dictionary = DictionaryWriter::new(output, estimated_size);
-    let mut encoded_postings = Vec::new();
-    merge_runs(readers, |key, postings| {
+    let write_terms = |MergedTerms { bytes, ordinals }| {
+        let (mut decoder, mut ordinals) = (Decoder::new(&bytes), ordinals.into_iter());
+        while !decoder.remaining.is_empty() {
+            let (key, document_count) = (decoder.read_slice()?, decoder.read_varint_u32()?);
+            let rank = dictionary.add_term(key, document_count, decoder.read_slice()?)?;
+            for ordinal in ordinals.by_ref().take(document_count as usize) {
+                column[ordinal as usize] = rank + 1;
+            }
+        }
+        Ok(())
+    };
+    let range_size = (runs.len() * RANGE_SIZE_PER_RUN).clamp(RANGE_SIZE_MIN, RANGE_SIZE_MAX);
+    let thread_count = PARALLEL_SIZE / (range_size + DECODED_BYTES_PER_ROW * row_count as usize);
+    let merge_range = |keys: &KeyRange| merge_terms(version, source, spill, runs, keys);
+    run_pipeline(&split_keys(runs, range_size), thread_count, merge_range, write_terms)?;
+    let blocks = dictionary.finish()?;
+    let column = leading_column.map_or_else(|| output.write_array(&column), Ok)?;
+    Ok(FieldLayout { blocks, column, totals })
+}
+
+/// Returns the column elements for the token counts in `runs`.
+fn read_lengths(
+    spill: &SpillBuffer,
+    runs: &[Run],
+    row_count: u32,
+) -> Result<(Vec<u32>, FieldTotals)> {
+    let (mut column, mut totals) = (vec![0; row_count as usize], FieldTotals::default());
+    for run in runs {
+        for Posting { ordinal, frequency: token_count } in run.read_lengths(spill)? {
+            column[ordinal as usize] = token_count + 1;
+            totals.document_count += 1;
+            totals.token_count += u64::from(token_count);
+        }
+    }
+    Ok((column, totals))
+}
+
+fn merge_terms(
+    version: FormatVersion,
+    source: FieldSource,
+    spill: &SpillBuffer,
+    runs: &[Run],
+    keys: &KeyRange,
+) -> Result<MergedTerms> {
+    let (mut terms, mut encoded_postings) = (MergedTerms::default(), Vec::new());
+    merge_runs(spill, runs, keys, |key, postings| {
         if matches!(source, FieldSource::Id) && postings.len() > 1 {
             return Err(IndexError::InvalidRequest(format!(
                 "the id with key \"{}\" was added {} times",
@@ -48,64 +106,15 @@ pub(super) fn write_field(
                 postings.len()
             )));
         }
+        if matches!(source, FieldSource::Id | FieldSource::Scalar(_) | FieldSource::Optional(_)) {
+            terms.ordinals.extend(postings.iter().map(|posting| posting.ordinal));
+        }
         encoded_postings.clear();
         write_postings(&mut encoded_postings, postings, version);
-        let rank = dictionary.add_term(key, postings.len() as u32, &encoded_postings)?;
-        if matches!(source, FieldSource::Id | FieldSource::Scalar(_) | FieldSource::Optional(_)) {
-            postings.iter().for_each(|posting| column[posting.ordinal as usize] = rank + 1);
-        }
+        write_slice(&mut terms.bytes, key);
+        write_varint(&mut terms.bytes, postings.len() as u64);
+        write_slice(&mut terms.bytes, &encoded_postings);
         Ok(())
     })?;
-    let blocks = dictionary.finish()?;
-    let column = leading_column.map_or_else(|| output.write_array(&column), Ok)?;
-    Ok(FieldLayout { blocks, column, totals })
-}
-
-/// Returns the column elements for the token counts in the first entry of each run.
-fn read_lengths(readers: &[RunReader], row_count: u32) -> Result<(Vec<u32>, FieldTotals)> {
-    let (mut column, mut totals) = (vec![0; row_count as usize], FieldTotals::default());
-    for reader in readers {
-        reader.for_each_posting(|Posting { ordinal, frequency: token_count }| {
-            column[ordinal as usize] = token_count + 1;
-            totals.document_count += 1;
-            totals.token_count += u64::from(token_count);
-        })?;
-    }
-    Ok((column, totals))
-}
-
-/// Calls `visit` with each distinct key of the entries after the first, and all its postings.
-fn merge_runs(
-    mut readers: Vec<RunReader>,
-    mut visit: impl FnMut(&[u8], &[Posting]) -> Result<()>,
-) -> Result<()> {
-    // Equal keys leave the heap in run order, so their postings ascend. The prefix decides most
-    // comparisons without reading the keys.
-    let mut heap = BinaryHeap::new();
-    for (run_index, reader) in readers.iter_mut().enumerate() {
-        let mut key = Vec::new();
-        if reader.advance(&mut key)? {
-            heap.push(Reverse((read_key_prefix(&key), key, run_index)));
-        }
-    }
-    let (mut current_key, mut postings) = (Vec::new(), Vec::new());
-    while let Some(Reverse((smallest_prefix, smallest_key, _))) = heap.peek() {
-        current_key.clone_from(smallest_key);
-        let current_prefix = *smallest_prefix;
-        postings.clear();
-        while let Some(mut top) =
-            heap.peek_mut().filter(|top| top.0.0 == current_prefix && top.0.1 == current_key)
-        {
-            let Reverse((prefix, key, run_index)) = &mut *top;
-            let reader = &mut readers[*run_index];
-            reader.for_each_posting(|posting| postings.push(posting))?;
-            if reader.advance(key)? {
-                *prefix = read_key_prefix(key);
-            } else {
-                PeekMut::pop(top);
-            }
-        }
-        visit(&current_key, &postings)?;
-    }
-    Ok(())
+    Ok(terms)
 }

@@ -1,24 +1,15 @@
-//! Inverts a batch of rows into one sorted run per field, and reads runs back.
-//!
-//! A run is a sequence of entries, each a `u32` size, a key and varint postings. The first entry
-//! lists the rows that have the attribute, with their token counts in place of frequencies.
+//! Inverts a batch of rows into one [run](super::run) per field.
 
 use std::hint::select_unpredictable;
-use std::io::{BufRead, BufReader, Read};
-use std::ops::Range;
 
-use super::spill::{RecordReader, SpillBuffer};
+use super::run::RunWriter;
 use super::term_table::TermTable;
 use crate::model::{AttributeId, Document, FullTextOptions, Result, TokenizerKind, Value};
-use crate::segment::encoding::{Decoder, write_offset, write_slice};
 use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
-use crate::segment::postings::{Posting, read_varint_posting, write_varint_postings};
+use crate::segment::postings::Posting;
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
 use crate::text::{TokenRole, Tokenizer};
-
-/// A merge holds one buffer per run: about 40 MB for ten million rows.
-const RUN_BUFFER_SIZE: u64 = 16 << 10;
 
 /// The table of a text field starts with room for the typical number of distinct terms.
 const TERMS_PER_ROW: usize = 12;
@@ -175,7 +166,7 @@ impl<'a> Inverter<'a> {
         self.postings.truncate(self.postings.len() - usize::from(is_repeated));
     }
 
-    pub(super) fn encode_run(mut self) -> Result<Vec<u8>> {
+    pub(super) fn encode_run(mut self) -> Result<RunWriter> {
         // A counting sort groups the postings by term and keeps their order.
         let mut start = 0;
         for term in &mut self.terms {
@@ -189,64 +180,14 @@ impl<'a> Inverter<'a> {
             *end += 1;
         }
 
-        let (mut run, mut entry) = (Vec::new(), Vec::new());
-        let mut write_entry = |key: &[u8], postings: &[Posting]| {
-            entry.clear();
-            write_slice(&mut entry, key);
-            write_varint_postings(&mut entry, postings, None);
-            write_offset(&mut run, entry.len()).map(|()| run.extend_from_slice(&entry))
-        };
-        write_entry(&[], &self.lengths)?;
+        let mut run = RunWriter::new(&self.lengths)?;
         for term_number in self.table.list_sorted_terms() {
             let TermState { posting_count, postings_end } = self.terms[term_number as usize];
             let range = (postings_end - posting_count) as usize..postings_end as usize;
             if !range.is_empty() {
-                write_entry(self.table.get_key(term_number), &sorted[range])?;
+                run.add_term(self.table.get_key(term_number), &sorted[range])?;
             }
         }
         Ok(run)
-    }
-}
-
-/// A cursor over the entries of a run.
-pub(super) struct RunReader<'a> {
-    input: BufReader<RecordReader<'a>>,
-    entry: Vec<u8>,
-}
-
-impl<'a> RunReader<'a> {
-    /// Returns a cursor at the first entry of the run at `range`.
-    pub(super) fn open(spill: &'a SpillBuffer, range: Range<u64>) -> Result<Self> {
-        let capacity = RUN_BUFFER_SIZE.min(range.end - range.start) as usize;
-        let input = BufReader::with_capacity(capacity, RecordReader { spill, remaining: range });
-        let mut reader = Self { input, entry: Vec::new() };
-        reader.advance(&mut Vec::new())?;
-        Ok(reader)
-    }
-
-    /// Moves to the next entry and stores its key in `key`. Returns false after the last entry.
-    pub(super) fn advance(&mut self, key: &mut Vec<u8>) -> Result<bool> {
-        if self.input.fill_buf()?.is_empty() {
-            return Ok(false);
-        }
-        let mut size = [0; size_of::<u32>()];
-        self.input.read_exact(&mut size)?;
-        self.entry.resize(u32::from_le_bytes(size) as usize, 0);
-        self.input.read_exact(&mut self.entry)?;
-        Decoder::new(&self.entry).read_slice()?.clone_into(key);
-        Ok(true)
-    }
-
-    /// Calls `visit` with each posting of the current entry.
-    pub(super) fn for_each_posting(&self, mut visit: impl FnMut(Posting)) -> Result<()> {
-        let mut decoder = Decoder::new(&self.entry);
-        let _key = decoder.read_slice()?;
-        let mut ordinal = 0;
-        while !decoder.remaining.is_empty() {
-            let posting = read_varint_posting(&mut decoder, ordinal)?;
-            ordinal = posting.ordinal;
-            visit(posting);
-        }
-        Ok(())
     }
 }

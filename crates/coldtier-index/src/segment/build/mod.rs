@@ -14,6 +14,7 @@ mod output;
 mod patterns;
 mod row_encoding;
 mod rows;
+mod run;
 mod scratch_file;
 mod spill;
 mod staging;

@@ -9,13 +9,14 @@ use rustc_hash::FxHashSet;
 use super::invert::{FieldSource, Inverter};
 use super::output::DataWriter;
 use super::row_encoding::{CompressedStrings, write_row};
+use super::run::{Run, RunWriter};
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
 use crate::model::{AttributeId, Id, Result};
 use crate::segment::FormatVersion;
 use crate::segment::compression::SymbolTable;
-use crate::segment::encoding::{PackedArray, write_offset};
+use crate::segment::encoding::{PackedArray, encode_offset};
 use crate::segment::interpolated_array::InterpolatedArray;
 use crate::segment::row::Row;
 use crate::segment::row_block::{BlockOffsets, RowLayout};
@@ -53,15 +54,12 @@ const COPY_BLOCK_SIZE: u64 = 16 << 10;
 /// Trigrams need about three times the memory of tokens.
 const COPY_PARALLEL_SIZE: u64 = PARALLEL_SIZE / 3;
 
-/// A build with fewer batches stays on the calling thread.
-const PARALLEL_BATCH_COUNT_MIN: usize = 3;
-
 /// The output for a range of whole blocks.
 struct EncodedBatch {
     blocks: Vec<u8>,
     block_ends: Vec<u64>,
     /// One run for each field.
-    runs: Vec<Vec<u8>>,
+    runs: Vec<RunWriter>,
 }
 
 /// Writes the row section.
@@ -119,29 +117,24 @@ impl<'a> RowWriter<'a> {
     }
 
     /// Writes the blocks to `output` and the runs to `spill`. Returns the layout, and for each
-    /// field the ranges of its runs in ordinal order.
+    /// field its runs in ordinal order.
     pub(super) fn write(
         &self,
         output: &mut DataWriter,
         spill: &mut SpillBuffer,
-    ) -> Result<(RowLayout, Vec<Vec<Range<u64>>>)> {
+    ) -> Result<(RowLayout, Vec<Vec<Run>>)> {
         let mut block_offsets = vec![0];
-        let mut runs_by_field = vec![Vec::new(); self.fields.len()];
+        let mut runs_by_field = Vec::from_iter(self.fields.iter().map(|_| Vec::new()));
         let batch_size = (self.staged.get_total_size() * BATCH_SIZE_FACTOR).isqrt();
         let batch_size = batch_size.clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
         let batches = self.split_into_batches(batch_size);
         let parallel_size = self.selected_attribute.map_or(PARALLEL_SIZE, |_| COPY_PARALLEL_SIZE);
-        let thread_count = match batches.len() {
-            ..PARALLEL_BATCH_COUNT_MIN => 1,
-            count => {
-                count.min(rayon::current_num_threads()).min((parallel_size / batch_size) as usize)
-            }
-        };
+        let thread_count = (parallel_size / batch_size) as usize;
         let write_batch = |batch: EncodedBatch| {
             block_offsets.extend(batch.block_ends.iter().map(|end| output.get_offset() + end));
             output.write_all(&batch.blocks)?;
             for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
-                runs.push(spill.append(&run)?);
+                runs.push(run.store_run(spill)?);
             }
             Ok(())
         };
@@ -206,7 +199,7 @@ impl<'a> RowWriter<'a> {
                         Some(strings) => strings.write_row(&mut blocks, row)?,
                         None => blocks.extend_from_slice(&row.bytes),
                     }
-                    write_offset(&mut row_ends, blocks.len() - header.end)?;
+                    row_ends.extend(encode_offset(blocks.len() - header.end)?);
                 }
                 blocks[header].copy_from_slice(&row_ends);
                 row_ends.clear();

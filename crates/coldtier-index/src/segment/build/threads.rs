@@ -8,6 +8,9 @@ use rayon::ThreadPoolBuilder;
 
 use crate::model::{IndexError, Result};
 
+/// A pipeline of fewer items stays on the calling thread.
+const PARALLEL_ITEM_COUNT_MIN: usize = 3;
+
 /// Runs `function` on a new rayon pool of `thread_count` threads.
 ///
 /// A thread of a shared pool takes other jobs while it waits for a parallel step. If that job is a
@@ -25,14 +28,18 @@ pub(super) fn run_on_private_pool<T: Send>(
     })
 }
 
-/// Applies `produce` to each of `items` on `thread_count` threads, and passes the results in order
-/// to `consume` meanwhile. Each thread holds at most one result.
+/// Applies `produce` to each of `items` on up to `thread_count_max` threads, and passes the results
+/// in order to `consume` meanwhile. Each thread holds at most one result.
 pub(super) fn run_pipeline<T: Sync, U: Send>(
     items: &[T],
-    thread_count: usize,
+    thread_count_max: usize,
     produce: impl Fn(&T) -> Result<U> + Sync,
     mut consume: impl FnMut(U) -> Result<()>,
 ) -> Result<()> {
+    let thread_count = match items.len() {
+        ..PARALLEL_ITEM_COUNT_MIN => 1,
+        item_count => item_count.min(thread_count_max).min(rayon::current_num_threads()),
+    };
     if thread_count <= 1 {
         return items.iter().try_for_each(|item| consume(produce(item)?));
     }
