@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_simstore::SharedLink;
 use coldtier_storage::{
@@ -23,7 +22,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use store::{PARTITION_COUNT, Path, Store};
+use store::{Contents, PARTITION_COUNT, Path, Store, get_content_id};
 use tokio::time::{Instant, sleep, sleep_until};
 use workload::{Namespace, Node, Size};
 
@@ -61,6 +60,8 @@ struct Scenario {
     is_floor: bool,
     /// With `--restart`, the nodes have measured no transfer before the loss.
     is_restart: bool,
+    /// With `--striped`, segments have stripes of 1 MiB. It needs [`Scope::All`].
+    is_striped: bool,
     is_throttled: bool,
     has_latency_tail: bool,
     /// In MB/s.
@@ -81,6 +82,7 @@ const SCALED: Scenario = Scenario {
     scope: Scope::All,
     is_floor: false,
     is_restart: false,
+    is_striped: false,
     is_throttled: false,
     has_latency_tail: false,
     node_bandwidth: 1250,
@@ -135,7 +137,7 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 22] = [
+const SCENARIOS: [(&str, Scenario); 24] = [
     ("fleet", FLEET),
     ("fleet-throttled", Scenario { is_throttled: true, ..FLEET }),
     ("scaled-3", SCALED),
@@ -149,9 +151,24 @@ const SCENARIOS: [(&str, Scenario); 22] = [
     ("cluster-30-slow-throttled", Scenario { is_throttled: true, node_bandwidth: 60, ..SCALED_30 }),
     ("cluster-300-throttled", THROTTLED_300),
     ("cluster-300-slow-throttled", Scenario { node_bandwidth: 60, ..THROTTLED_300 }),
+    (
+        "machines-16-throttled",
+        Scenario {
+            node_count: 16,
+            bucket_count: 4,
+            node_bandwidth: SHARDED_12.node_bandwidth,
+            bucket_bandwidth: SHARDED_12.bucket_bandwidth,
+            is_throttled: true,
+            ..SCALED_30
+        },
+    ),
     ("production", PRODUCTION),
     ("production-tail", Scenario { has_latency_tail: true, ..PRODUCTION }),
     ("production-throttled", Scenario { is_throttled: true, ..PRODUCTION }),
+    (
+        "production-20-throttled",
+        Scenario { is_throttled: true, segment_namespaces: (6.7, 1.0), ..PRODUCTION },
+    ),
     ("small-cache", Scenario { cache_capacity: 512 << 20, ..PRODUCTION }),
     ("sharded-12-dense", SHARDED_12),
     ("lossy-12-dense", LOSSY_12),
@@ -185,27 +202,37 @@ struct Sample {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let filters: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
-    let [is_floor, is_restart] =
-        ["--floor", "--restart"].map(|flag| std::env::args().any(|argument| argument == flag));
-    let medium = encode_segment(Size::Medium).await;
+    let [is_floor, is_restart, is_striped] = ["--floor", "--restart", "--striped"]
+        .map(|flag| std::env::args().any(|argument| argument == flag));
     println!(
         "p50, p90, p99 in ms: first queries | first to 50,000 rows | all to segments; per run"
     );
     for (name, scenario) in SCENARIOS {
         if filters.is_empty() || filters.iter().any(|filter| name.contains(filter)) {
-            let large = match scenario.has_large_namespace {
-                true => encode_segment(Size::Large).await,
-                false => Bytes::new(),
+            let mut contents = encode_segment(Size::Medium, is_striped).await;
+            if scenario.has_large_namespace {
+                contents.extend(encode_segment(Size::Large, is_striped).await);
+            }
+            let scenario = Scenario {
+                is_floor,
+                is_restart,
+                is_striped,
+                seed_count: parse_option("--seeds=").unwrap_or(scenario.seed_count),
+                duration: parse_option("--seconds=").map_or(scenario.duration, Duration::from_secs),
+                ..scenario
             };
-            let contents = [medium.clone(), medium.clone(), large];
-            let scenario = Scenario { is_floor, is_restart, ..scenario };
             println!("{name:27}{}", measure_scenario(scenario, &contents).await);
         }
     }
 }
 
+/// Returns the number in the argument that starts with `prefix`.
+fn parse_option(prefix: &str) -> Option<u64> {
+    std::env::args().find_map(|argument| Some(argument.strip_prefix(prefix)?.parse().unwrap()))
+}
+
 /// Returns the stored form of a segment.
-async fn encode_segment(size: Size) -> Bytes {
+async fn encode_segment(size: Size, is_striped: bool) -> Contents {
     let (backend, runtime) =
         (Arc::new(MemoryBackend::new()), Runtime::new(VirtualPlatform::new(1)));
     let context =
@@ -213,11 +240,13 @@ async fn encode_segment(size: Size) -> Bytes {
     let storage = Storage::new(backend.clone(), runtime, StorageConfig::default());
     let cache = BlockCache::new(storage, CacheConfig { memory_capacity: 0, disk: None });
     let source = UploadSource::Bytes(vec![0; size.get_segment_length() as usize].into());
-    cache.upload("0/segment", source, &context).await.unwrap();
-    backend.get_object("0/segment").unwrap()
+    let key = size.get_key(0, is_striped);
+    cache.upload(&key, source, &context).await.unwrap();
+    let read_object = |key: String| (get_content_id(&key), backend.get_object(&key).unwrap());
+    backend.list_keys().into_iter().map(read_object).collect()
 }
 
-async fn measure_scenario(scenario: Scenario, contents: &[Bytes; 3]) -> String {
+async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
     let (mut samples, mut totals) = (Vec::new(), [0; 4]);
     for seed in 0..scenario.seed_count {
         let (nodes, router) = create_nodes(scenario, contents.clone());
@@ -276,17 +305,23 @@ fn sum_counts(nodes: &[Arc<Node>]) -> [u64; 4] {
 }
 
 /// Returns the nodes, and a router that maps keys to buckets as theirs do.
-fn create_nodes(scenario: Scenario, contents: [Bytes; 3]) -> (Vec<Arc<Node>>, BucketRouter) {
+fn create_nodes(scenario: Scenario, contents: Contents) -> (Vec<Arc<Node>>, BucketRouter) {
+    let partition_count = PARTITION_COUNT.div_ceil(scenario.bucket_count);
     let reads_per_second = match scenario.is_throttled {
         true => {
             THROTTLED_NODE_READS_PER_SECOND * scenario.node_count
-                / PARTITION_COUNT
+                / partition_count
                 / scenario.bucket_count
         }
         false => usize::MAX,
     };
     let create_bucket = |_| {
-        let store = Store::new(contents.clone(), reads_per_second, scenario.has_latency_tail);
+        let store = Store::new(
+            contents.clone(),
+            partition_count,
+            reads_per_second,
+            scenario.has_latency_tail,
+        );
         (store, SharedLink::new(scenario.bucket_bandwidth))
     };
     let buckets: Vec<_> = (0..scenario.bucket_count).map(create_bucket).collect();
@@ -351,6 +386,7 @@ fn create_namespaces(
             size,
             replicas,
             is_prefetched,
+            is_striped: scenario.is_striped,
             is_queried: false.into(),
         })
     };

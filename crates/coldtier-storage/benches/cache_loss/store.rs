@@ -1,6 +1,6 @@
 //! A store with a request limit per partition, a link per bucket and a link per node, on Tokio's clock.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_simstore::SharedLink;
 use coldtier_storage::backend::{Operation, Request, Response};
+use coldtier_storage::keys::parse_member_key;
 use coldtier_storage::{Backend, BackendError, ETag};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -26,8 +27,17 @@ const HEAD_LENGTH: usize = 200_000;
 pub(crate) const PARTITION_COUNT: usize = 16;
 
 /// Segments of one size have the same contents, so that thousands of objects need the memory of one.
+pub(crate) type Contents = HashMap<(String, usize), Bytes>;
+
+/// Returns the object name and the member index of `key`.
+pub(crate) fn get_content_id(key: &str) -> (String, usize) {
+    let (key, member_index) = parse_member_key(key).unwrap_or((key, 0));
+    (key.rsplit('/').next().unwrap().to_owned(), member_index)
+}
+
 pub(crate) struct Store {
-    contents: [Bytes; 3],
+    contents: Contents,
+    partition_count: usize,
     partition_reads_per_second: usize,
     has_latency_tail: bool,
     admission_times: Mutex<[VecDeque<Instant>; PARTITION_COUNT]>,
@@ -36,12 +46,14 @@ pub(crate) struct Store {
 
 impl Store {
     pub(crate) fn new(
-        contents: [Bytes; 3],
+        contents: Contents,
+        partition_count: usize,
         partition_reads_per_second: usize,
         has_latency_tail: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             contents,
+            partition_count,
             partition_reads_per_second,
             has_latency_tail,
             admission_times: Mutex::default(),
@@ -51,7 +63,7 @@ impl Store {
 
     /// Applies a sliding window of one second to the partition that `key` starts with.
     fn admit_read(&self, key: &str) -> bool {
-        let partition = usize::from_str_radix(&key[..1], 16).unwrap();
+        let partition = usize::from_str_radix(&key[..2], 16).unwrap() * self.partition_count / 256;
         let times = &mut self.admission_times.lock()[partition];
         while times.pop_front_if(|time| time.elapsed() >= Duration::from_secs(1)).is_some() {}
         let is_admitted = times.len() < self.partition_reads_per_second;
@@ -106,12 +118,16 @@ impl Backend for Path {
         if !is_admitted {
             return Err(BackendError::Throttled);
         }
-        let range = range.map_or(0..HEAD_LENGTH, |range| range.start as usize..range.end as usize);
-        let size_index = request.key.rsplit('/').next().unwrap().parse::<usize>();
-        let contents = &self.store.contents[size_index.or(Err(BackendError::NotFound))?];
-        let (bytes, object_length) = (contents.slice(range), contents.len() as u64);
+        let (bytes, object_length) = match range {
+            None => (Bytes::from_static(&[0; HEAD_LENGTH]), HEAD_LENGTH as u64),
+            Some(range) => {
+                let contents = &self.store.contents[&get_content_id(&request.key)];
+                (contents.slice(range.start as usize..range.end as usize), contents.len() as u64)
+            }
+        };
         let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
-        let sink = request.sink.unwrap();
+        // The probe for an outage has no sink.
+        let sink = request.sink.ok_or(BackendError::NotFound)?;
         sink.start_body(bytes.len() as u64, object_length);
         for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
             time = self.transfer_bytes(unit.len() as u64, time).await;

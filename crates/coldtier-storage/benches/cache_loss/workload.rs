@@ -29,6 +29,11 @@ pub(crate) enum Size {
 }
 
 impl Size {
+    /// Returns the key of the segment of namespace `id`.
+    pub(crate) fn get_key(self, id: u64, is_striped: bool) -> String {
+        format!("{id:016x}/{}{}", self as usize, if is_striped { ".s1048576" } else { "" })
+    }
+
     pub(crate) fn get_segment_length(self) -> u64 {
         [0, 100_000_000, 2_000_000_000][self as usize]
     }
@@ -52,12 +57,13 @@ pub(crate) struct Namespace {
     /// The nodes that answer its queries, each with its copy of the head.
     pub(crate) replicas: Vec<(Arc<Node>, OnceCell<()>)>,
     pub(crate) is_prefetched: bool,
+    pub(crate) is_striped: bool,
     pub(crate) is_queried: AtomicBool,
 }
 
 impl Namespace {
     pub(crate) fn get_key(&self) -> String {
-        format!("{:016x}/{}", self.id, self.size as usize)
+        self.size.get_key(self.id, self.is_striped)
     }
 
     /// Loads the segment on every replica.

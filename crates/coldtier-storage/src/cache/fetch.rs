@@ -23,6 +23,12 @@ use crate::{BackendError, RequestClass, RequestContext, StorageError};
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
 /// After this time the store is faster than a stalled disk.
 const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
+/// A round of long reads has about this many bytes. They are worth at most the mean wait for the
+/// store's next second.
+const LONG_ROUND_BYTES: u64 = 64 << 20;
+const LONG_ROUND_DURATION_MAX: Duration = Duration::from_millis(500);
+/// Exceeds a round trip, so that a round without a 503 is never planned again.
+const REPLANNING_INTERVAL: Duration = Duration::from_millis(110);
 
 /// The GETs that one round waits for.
 struct RoundReads {
@@ -89,9 +95,13 @@ impl CachedObject {
         }
     }
 
-    /// Returns whether a partition of this object throttled a read recently.
-    pub(super) fn is_throttled(&self) -> bool {
-        self.tiers.storage.get_scheduler().is_throttled(&self.object.stored_keys)
+    /// Returns whether reads should trade bytes for requests: a partition of this object is
+    /// saturated, and the node has the bandwidth. See `journal/throttling.md`.
+    pub(super) fn is_request_limited(&self) -> bool {
+        let scheduler = self.tiers.storage.get_scheduler();
+        let byte_count = self.object.get_length().min(LONG_ROUND_BYTES);
+        scheduler.is_saturated(&self.object.stored_keys)
+            && scheduler.estimate_transfer_time(byte_count) < LONG_ROUND_DURATION_MAX
     }
 
     /// Returns the parts of `ranges` that no tier holds.
@@ -173,7 +183,7 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
         let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
-        let mut is_throttled = self.is_throttled();
+        let mut is_throttled = self.is_request_limited();
         loop {
             let round = self.start_round(ranges, is_throttled, token, context, blocks);
             tokio::select! {
@@ -184,7 +194,16 @@ impl CachedObject {
                     return Err(StorageError::from_backend(key, error));
                 }
                 // The unfinished GETs are cancelled, and replaced by fewer and longer ones.
-                () = scheduler.wait_for_throttling(&self.object.stored_keys), if !is_throttled => is_throttled = true,
+                () = self.wait_for_request_limit(), if !is_throttled => is_throttled = true,
+            }
+        }
+    }
+
+    async fn wait_for_request_limit(&self) {
+        loop {
+            self.tiers.storage.get_runtime().sleep(REPLANNING_INTERVAL).await;
+            if self.is_request_limited() {
+                return;
             }
         }
     }

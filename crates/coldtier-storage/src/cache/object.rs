@@ -12,9 +12,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::extent_map::ExtentMap;
 use super::loader::Demand;
 use super::memory::MemoryEntry;
+use super::pages::split_at_multiples;
 use super::shared_read::PendingReads;
 use super::stripes::{Extent, locate_range};
-use crate::keys::{list_stored_keys, parse_stripe_length};
+use crate::keys::{MEMBER_COUNT, list_stored_keys, parse_stripe_length};
 
 /// Two minutes of a node's queries if each is cold, in 5 to 12 MB.
 const RECENT_OBJECT_COUNT: usize = 8192;
@@ -63,6 +64,11 @@ impl Object {
     /// Returns where the non-empty `range` is stored, in order.
     pub(super) fn locate_range(&self, range: Range<u64>) -> Vec<Extent> {
         locate_range(&self.key, self.get_length(), range)
+    }
+
+    /// Returns the parts of the non-empty `range` that are in the same stored object as its start.
+    pub(super) fn list_member_ranges(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        split_at_multiples(range, self.stripe_length.unwrap_or(u64::MAX)).step_by(MEMBER_COUNT)
     }
 
     /// Revokes all fill tokens, forgets the demand and stops sharing reads in flight.

@@ -20,8 +20,9 @@ const COST_FACTORS: [u64; 3] = [2, 4, 8];
 const ROUND_REQUEST_COUNT: u64 = 24;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
-/// Under throttling, a round reads the ranges within this length of a member with one GET.
-const THROTTLED_MEMBER_READ_LENGTH: u64 = 4 << 20;
+/// A load or a throttled round reads this much of a member with one GET. The window of a busy node
+/// then spans four buckets.
+const MEMBER_READ_LENGTH: u64 = 4 << 20;
 /// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
 const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
 /// Transfer takes about as long as the first byte.
@@ -33,8 +34,12 @@ const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
 const UNIT_COUNT_MAX: u64 = 256;
 
 /// Returns the length of a load's reads. Under throttling, a GET is worth a longer wait.
-pub(super) fn select_chunk_length(is_throttled: bool) -> u64 {
-    if is_throttled { 2 * READ_LENGTH_MAX } else { READ_LENGTH_MAX }
+pub(super) fn select_chunk_length(object: &Object, is_throttled: bool) -> u64 {
+    match (is_throttled, object.stripe_length) {
+        (true, _) => 2 * READ_LENGTH_MAX,
+        (false, None) => READ_LENGTH_MAX,
+        (false, Some(_)) => MEMBER_READ_LENGTH,
+    }
 }
 
 /// The ranges of one GET: a single one, or parts of consecutive stripes of one member.
@@ -47,7 +52,7 @@ pub(super) fn plan_round(
     is_throttled: bool,
 ) -> Vec<ReadRanges> {
     if is_throttled && object.stripe_length.is_some() {
-        return UnitGrid::new(object, THROTTLED_MEMBER_READ_LENGTH).plan_reads(ranges);
+        return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
     }
     plan_foreground_reads(ranges, is_throttled).into_iter().map(|range| vec![range]).collect()
 }
@@ -154,7 +159,7 @@ impl UnitGrid {
         is_resident: bool,
     ) -> Option<Self> {
         let unit_length =
-            if is_throttled { select_chunk_length(true) } else { FOREGROUND_READ_LENGTH };
+            if is_throttled { select_chunk_length(object, true) } else { FOREGROUND_READ_LENGTH };
         let object_length = object.get_length();
         let unit_count = object_length.div_ceil(unit_length);
         let pending_count = pending.count_reads(..ReadKind::Load) as u64;

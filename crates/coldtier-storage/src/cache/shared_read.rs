@@ -132,15 +132,7 @@ impl CachedObject {
                 handle.tiers.memory.insert_blocks(&token, &blocks);
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
-                for consecutive in
-                    blocks.chunk_by(|left, right| left.get_range().end == right.start)
-                {
-                    disk.queue_write(
-                        token.clone(),
-                        consecutive.to_vec(),
-                        context.class.select_disk_pool(),
-                    );
-                }
+                disk.queue_write(token, blocks.clone(), context.class.select_disk_pool());
             }
             Ok(blocks)
         };

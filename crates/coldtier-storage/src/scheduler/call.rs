@@ -109,14 +109,20 @@ impl<'a> Call<'a> {
 
     async fn send_with_retries(&self) -> Outcome {
         let (mut failure_count, mut unanswered_count, mut kept_permit) = (0, 0, None);
+        let mut first_throttled_at = None;
         loop {
             let permits = self.acquire_permits(kept_permit).await?;
+            let sent_at = self.runtime.now();
             let idle_timeout = policy::compute_timeout(&self.operation, unanswered_count);
             let outcome = match self.operation {
                 Operation::Get { .. } => self.send_read(idle_timeout).await,
                 _ => self.send_attempt(idle_timeout).await,
             };
             let Err(error) = outcome else { return outcome };
+            if error == BackendError::Throttled {
+                let duration = sent_at - *first_throttled_at.get_or_insert(sent_at);
+                self.limiter.record_throttled_duration(self.key, duration);
+            }
             failure_count += 1;
             unanswered_count += u32::from(!policy::is_answer(&error));
             // A throttled request occupies its partition's window during the backoff, which paces
@@ -170,7 +176,9 @@ impl<'a> Call<'a> {
         let (start, mut is_late) = (self.runtime.now(), false);
         let report_delays = async {
             loop {
+                let earlier_bytes = self.bucket.bandwidth.count_received_bytes();
                 let (interval_start, now) = (self.wait_until_late().await, self.runtime.now());
+                self.bucket.bandwidth.record_late_read(earlier_bytes, interval_start, now);
                 let mut controller = self.scheduler.bulk_controller.lock();
                 controller.record_late_read(self.bucket_index, interval_start, now);
                 is_late = true;
@@ -229,7 +237,7 @@ impl<'a> Call<'a> {
 
     fn try_spend_hedge(&self) -> bool {
         let class = self.context.class;
-        let is_allowed = (class == RequestClass::Lease || !self.limiter.is_throttled(self.key))
+        let is_allowed = (class == RequestClass::Lease || !self.limiter.is_saturated(self.key))
             && self.bucket.budgets[class as usize].lock().try_spend_hedge(self.runtime.now());
         self.scheduler.metrics.lock().classes[class as usize].hedge_count += u64::from(is_allowed);
         is_allowed

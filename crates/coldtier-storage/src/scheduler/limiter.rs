@@ -30,6 +30,9 @@ const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
 const THROTTLING_DURATION: Duration = Duration::from_secs(3);
+/// A store counts requests by the second, so one that throttles a request for this long gets about
+/// twice its limit. The wait also equals the cost of the remedy: two rounds of long reads.
+const SATURATION_DURATION: Duration = Duration::from_millis(400);
 const ROUND_TRIPS_PER_SECOND: f64 = 12.0;
 /// For this long after its first 503, a window queues as many seconds of work instead of one. That
 /// absorbs the burst after a cache loss.
@@ -63,6 +66,8 @@ struct Throttling {
     start: Instant,
     last_throttled_at: Instant,
     expiry: Instant,
+    /// Whether one request has been throttled for [`SATURATION_DURATION`].
+    is_saturated: bool,
 }
 
 /// The right to send one attempt.
@@ -152,6 +157,22 @@ impl RequestLimiter {
     pub(super) fn is_throttled(&self, key: &str) -> bool {
         let now = self.runtime.now();
         self.select_partition(key).is_throttled(now) || self.bucket.is_throttled(now)
+    }
+
+    pub(super) fn is_saturated(&self, key: &str) -> bool {
+        let now = self.runtime.now();
+        [self.select_partition(key), &self.bucket]
+            .iter()
+            .any(|window| window.get_throttling(now).is_some_and(|state| state.is_saturated))
+    }
+
+    /// Records the time between the first and the last throttled attempt of one request.
+    pub(super) fn record_throttled_duration(&self, key: &str, duration: Duration) {
+        for window in [self.select_partition(key), &self.bucket] {
+            if let Some(throttling) = &mut *window.throttling.lock() {
+                throttling.is_saturated |= duration >= SATURATION_DURATION;
+            }
+        }
     }
 
     /// Records a success. A window settles where half of the attempts are throttled, which keeps
@@ -258,6 +279,7 @@ impl RequestWindow {
     /// Returns whether the window has its minimum size.
     fn record_throttling(&self, initial_min_size: f64, now: Instant) -> bool {
         let mut throttling = self.throttling.lock();
+        throttling.take_if(|old| old.expiry <= now);
         let (size, start) =
             throttling.as_ref().map_or((self.max_size, now), |old| (old.size, old.start));
         let used_size = self.gate.get_usage().used.max(UNUSED_WINDOW_MAX) as f64;
@@ -269,6 +291,7 @@ impl RequestWindow {
             start,
             last_throttled_at: now,
             expiry: now + THROTTLING_DURATION,
+            is_saturated: throttling.is_some_and(|old| old.is_saturated),
         });
         self.gate.update_limit(|_| size as u64);
         size <= min_size

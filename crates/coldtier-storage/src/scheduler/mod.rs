@@ -3,6 +3,7 @@
 //! Each bucket has its own limits, budgets and latency baseline, so a slow or failing bucket takes
 //! nothing from the others. The measurements are in `journal/read-path.md`.
 
+mod bandwidth;
 mod budget;
 mod bulk_window;
 mod call;
@@ -15,10 +16,12 @@ mod policy;
 mod transfer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
 
+use self::bandwidth::BandwidthEstimator;
 use self::budget::AttemptBudgets;
 use self::bulk_window::BulkController;
 use self::call::Call;
@@ -59,6 +62,7 @@ pub(crate) struct Scheduler {
     bulk_controller: Mutex<BulkController>,
     /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
     pending_bytes: Gate,
+    bandwidth: Arc<BandwidthEstimator>,
     metrics: Mutex<StorageMetrics>,
 }
 
@@ -70,22 +74,27 @@ struct BucketClient {
     budgets: [Mutex<AttemptBudgets>; RequestClass::ALL.len()],
     latency: Mutex<LatencyBaseline>,
     outage_detector: Arc<OutageDetector>,
+    /// Shared by all buckets.
+    bandwidth: Arc<BandwidthEstimator>,
 }
 
 impl Scheduler {
     pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
+        let bandwidth = Arc::<BandwidthEstimator>::default();
         let create_client = |_| BucketClient {
             reads: RequestLimiter::new(&config, READS_PER_QUERY, runtime.clone()),
             writes: RequestLimiter::new(&config, 1, runtime.clone()),
             budgets: Default::default(),
             latency: Mutex::default(),
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
+            bandwidth: bandwidth.clone(),
         };
         Self {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
             bulk_controller: BulkController::new(backend.count_buckets()).into(),
             pending_bytes: Gate::new(u64::MAX),
             metrics: Mutex::default(),
+            bandwidth,
             backend,
             runtime,
         }
@@ -115,16 +124,18 @@ impl Scheduler {
         keys.iter().any(|key| self.buckets[self.backend.select_bucket(key)].reads.is_throttled(key))
     }
 
-    /// Completes when [`Self::is_throttled`] holds, but not before a read sent now has had its answer.
-    pub(crate) async fn wait_for_throttling(&self, keys: &[String]) {
-        let bucket = &self.buckets[self.backend.select_bucket(&keys[0])];
-        loop {
-            let interval = bucket.latency.lock().get_hedge_delay();
-            self.runtime.sleep(interval).await;
-            if self.is_throttled(keys) {
-                return;
-            }
-        }
+    /// Returns whether the partition of any of `keys` is far over its request limit.
+    pub(crate) fn is_saturated(&self, keys: &[String]) -> bool {
+        keys.iter().any(|key| self.buckets[self.backend.select_bucket(key)].reads.is_saturated(key))
+    }
+
+    /// Returns how long the node needs to receive its pending foreground bytes and `byte_count` more.
+    /// It is zero unless reads are late.
+    pub(crate) fn estimate_transfer_time(&self, byte_count: u64) -> Duration {
+        let bandwidth = self.bandwidth.get_bandwidth(self.runtime.now()).unwrap_or(f64::INFINITY);
+        Duration::from_secs_f64(
+            (self.count_pending_bytes() + byte_count) as f64 / bandwidth.max(1.0),
+        )
     }
 
     /// Returns the bytes of the foreground reads that are queued or in flight, in all buckets.

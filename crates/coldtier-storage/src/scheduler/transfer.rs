@@ -152,6 +152,7 @@ impl BodySink for Transfer {
         let interval = self.record_arrival() - previous_arrival;
         self.progress.bucket.latency.lock().record_part_interval(interval);
         self.progress.received_bytes.fetch_add(part.len() as u64, Ordering::Relaxed);
+        self.progress.bucket.bandwidth.record_received_bytes(part.len() as u64);
         let mut body = self.body.lock();
         let offset = self.start_offset + body.length;
         body.length += part.len() as u64;

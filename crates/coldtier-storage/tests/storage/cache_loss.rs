@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use coldtier_storage::{BackendError, CachedObject, RequestClass, StorageError};
+use coldtier_storage::{CachedObject, RequestClass, StorageError};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY};
-use crate::support::{Fixture, MIB};
+use crate::support::{Fixture, KEY, MIB};
 
 const LENGTH: u64 = 96 * MIB;
 
@@ -53,9 +53,7 @@ async fn queries_read_their_own_ranges_while_a_load_is_stalled() {
 
 /// Returns an object whose load is in flight under throttling, with `behaviors` for its requests.
 async fn start_throttled_load(fixture: &Fixture, behaviors: Vec<Behavior>) -> CachedObject {
-    fixture.store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
-    fixture.check_fetch(&fixture.open_uncached(), &[0..1]).await;
-    fixture.store.take_requests();
+    fixture.client.saturate_partition(&fixture.store, KEY).await;
     fixture.store.set_behaviors(behaviors);
     let object = fixture.open_uncached();
     object.prefetch(&[0..LENGTH]);

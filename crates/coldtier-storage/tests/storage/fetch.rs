@@ -65,12 +65,14 @@ async fn round_merges_near_ranges_and_splits_long_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn throttled_partition_gets_fewer_requests() {
+async fn only_a_saturated_partition_gets_fewer_requests() {
     let fixture = Fixture::new(16 * MIB).await;
     let ranges: Vec<_> = (0..16).map(|index| index * MIB..index * MIB + 100).collect();
     assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 16);
     fixture.store.set_behaviors([Behavior::Fail(coldtier_storage::BackendError::Throttled)]);
     fixture.check_fetch(&fixture.open_uncached(), &[0..1]).await;
+    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 16);
+    fixture.client.saturate_partition(&fixture.store, KEY).await;
     assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 4);
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
 use coldtier_storage::keys::{self, MEMBER_COUNT};
@@ -13,7 +12,7 @@ use coldtier_storage::{
 };
 
 use crate::model_store::{Behavior, ModelStore};
-use crate::support::{Client, MIB, generate_bytes, run_background_tasks};
+use crate::support::{Client, MIB, generate_bytes, run_background_tasks, wait_for_prefetch};
 
 struct StripedStore {
     buckets: Vec<Arc<ModelStore>>,
@@ -143,12 +142,7 @@ async fn popular_object_costs_about_one_get_for_each_member_under_throttling() {
     store.upload_object(&key, length).await.unwrap();
     let (contents, directory) = (generate_bytes(0, length), tempfile::tempdir().unwrap());
     let context = store.client.create_context(RequestClass::Foreground);
-    store.buckets[0].set_script(|_| Behavior::Fail(BackendError::Throttled));
-    let (storage, member_key) = (&store.client.storage, keys::get_member_key(&key, 5));
-    let refused_read = storage.contains_object(&member_key, &context);
-    tokio::time::timeout(Duration::from_millis(500), refused_read).await.unwrap_err();
-    store.buckets[0].set_script(|_| Behavior::NORMAL);
-    store.count_operations(|_| true);
+    store.client.saturate_partition(&store.buckets[0], &keys::get_member_key(&key, 5)).await;
 
     let cache = store.client.create_cache(128 * MIB, Some((directory.path(), 128 * MIB)));
     let object = cache.open(&key, length);
@@ -167,4 +161,20 @@ async fn popular_object_costs_about_one_get_for_each_member_under_throttling() {
     // The first query reads its own ranges.
     let get_count = store.count_operations(|o| matches!(o, Operation::Get { .. }));
     assert!(get_count <= 3 * MEMBER_COUNT, "{get_count} GETs for 46 stripes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_reads_four_stripes_with_each_get_and_each_byte_once() {
+    let (store, key, length) = (StripedStore::new(3), create_key("source", MIB), 90 * MIB + 5);
+    store.upload_object(&key, length).await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let cache = store.client.create_cache(0, Some((directory.path(), 256 * MIB)));
+    let (object, index_start) = (cache.open(&key, length), 63 * MIB + 8192);
+    object.prefetch(&[index_start..length, 0..index_start]);
+    wait_for_prefetch(&object).await;
+    let context = store.client.create_context(RequestClass::Foreground);
+    let contents = object.fetch_ranges(&[0..length], &context).await.unwrap();
+    assert!(contents == [generate_bytes(0, length)]);
+    assert_eq!(store.count_operations(|o| matches!(o, Operation::Get { .. })), 3 * MEMBER_COUNT);
+    assert_eq!(cache.get_metrics().prefetch_bytes, length);
 }

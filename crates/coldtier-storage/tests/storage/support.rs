@@ -9,13 +9,14 @@ use bytes::Bytes;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::{
-    Backend, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, LoadPolicy, RequestClass,
-    RequestContext, S3Backend, S3Config, S3Credentials, Storage, StorageConfig, UploadSource,
+    Backend, BackendError, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, LoadPolicy,
+    RequestClass, RequestContext, S3Backend, S3Config, S3Credentials, Storage, StorageConfig,
+    UploadSource,
 };
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
-use crate::model_store::ModelStore;
+use crate::model_store::{Behavior, ModelStore};
 
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const KEY: &str = "0000/namespace/object";
@@ -84,6 +85,14 @@ impl Client {
             });
         }
         run_background_tasks().await;
+    }
+
+    /// Lets `store` throttle one read of `key` until its partition counts as saturated.
+    pub(crate) async fn saturate_partition(&self, store: &ModelStore, key: &str) {
+        store.set_behaviors([(); 6].map(|()| Behavior::Fail(BackendError::Throttled)));
+        let context = self.create_context(RequestClass::Foreground);
+        self.storage.contains_object(key, &context).await.unwrap();
+        store.take_requests();
     }
 
     pub(crate) fn create_cache(

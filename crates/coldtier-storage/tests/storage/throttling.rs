@@ -138,3 +138,19 @@ async fn reused_objects_leave_no_backlog_of_bytes_after_throttling() {
     try_join_all((0..360).map(send_query)).await.unwrap();
     assert!(start.elapsed().as_secs() < 8, "the last query ended at {:?}", start.elapsed());
 }
+
+/// Reading the three objects whole would occupy the link for 2 s.
+#[tokio::test(start_paused = true)]
+async fn node_with_a_slow_link_reads_only_ranges_of_a_saturated_partition() {
+    let fixture = Fixture::new(64 * MIB).await;
+    fixture.store.limit_bandwidth(100);
+    fixture.client.saturate_partition(&fixture.store, KEY).await;
+    fixture.check_fetch(&fixture.open_uncached(), &[0..64 * MIB]).await;
+    let objects = [(); 3].map(|()| fixture.open_uncached());
+    let send_query = async |index: u64| {
+        sleep(Duration::from_millis(index * 25)).await;
+        fixture.time_query(&objects[index as usize % 3], index).await
+    };
+    let max_duration = join_all((0..30).map(send_query)).await.into_iter().max().unwrap();
+    assert!(max_duration < 2 * LATENCY, "{max_duration:?}");
+}

@@ -135,7 +135,7 @@ impl DiskCache {
         join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
     }
 
-    /// Stores consecutive `blocks` as one record, or as several around retained ones.
+    /// Stores each sequence of consecutive `blocks` as one record, or as several around retained ones.
     pub(super) async fn write_blocks(
         self: Arc<Self>,
         token: FillToken,
@@ -144,7 +144,9 @@ impl DiskCache {
     ) {
         let disk = self.clone();
         let write = move || {
-            if let Err(error) = disk.write_records(&token, &blocks) {
+            let mut sequences = blocks.chunk_by(|left, right| left.get_range().end == right.start);
+            if let Err(error) = sequences.try_for_each(|blocks| disk.write_records(&token, blocks))
+            {
                 disk.report_error("write", &error);
             }
         };
@@ -166,7 +168,7 @@ impl DiskCache {
         self.runtime.run_blocking(pool, run).await
     }
 
-    /// Stores consecutive `blocks` in the background, unless the disk is behind.
+    /// Stores `blocks` in the background, unless the disk is behind.
     pub(super) fn queue_write(
         self: &Arc<Self>,
         token: FillToken,

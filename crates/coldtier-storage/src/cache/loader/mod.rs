@@ -20,12 +20,11 @@ use parking_lot::Mutex;
 
 pub(super) use self::demand::Demand;
 pub(super) use self::residents::ResidentSet;
-use super::extent_map::get_length;
+use super::extent_map::{get_length, sum_lengths};
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, align_range};
-use super::planner::select_chunk_length;
+use super::planner::{ReadRanges, select_chunk_length};
 use super::shared_read::{Fill, ReadKind};
-use super::stripes::Extent;
 use super::{CacheMetrics, CachedObject, Tiers};
 use crate::scheduler::Permit;
 use crate::{RequestClass, RequestContext, StorageError};
@@ -85,7 +84,7 @@ struct Load {
 
 /// One read. It holds its permits until it is on disk, which bounds its memory.
 struct Chunk {
-    range: Range<u64>,
+    ranges: ReadRanges,
     permits: [Permit; 2],
     task: RemoteHandle<Result<(), StorageError>>,
 }
@@ -145,7 +144,7 @@ impl CachedObject {
 
     fn is_load_allowed(&self, policy: LoadPolicy, now: Instant) -> bool {
         let scheduler = self.tiers.storage.get_scheduler();
-        let is_throttled = self.is_throttled();
+        let is_throttled = scheduler.is_throttled(&self.object.stored_keys);
         let byte_cost = match is_throttled {
             true => scheduler.count_pending_bytes() as f64 / NOMINAL_PENDING_BYTES,
             false => 1.0,
@@ -259,19 +258,16 @@ impl Load {
             return;
         }
         while let Some(chunk) = self.find_next_chunk() {
-            let Extent { range: chunk, stored_key, .. } = object.locate_range(chunk).swap_remove(0);
+            let stored_key = object.locate_range(chunk[0].clone()).swap_remove(0).stored_key;
             let scheduler = tiers.storage.get_scheduler();
             let Some((length, permits)) =
-                scheduler.try_reserve_bulk_read(&stored_key, get_length(&chunk))
+                scheduler.try_reserve_bulk_read(&stored_key, sum_lengths(&chunk))
             else {
                 return;
             };
             let is_resident = (self.has_started || target.is_load_allowed(self.policy, now))
                 && tiers.loader.residents.try_insert_object(object, now);
-            // Under throttling, the units of queries take fewer GETs than one for each stripe.
-            let is_useful =
-                is_resident && !(object.stripe_length.is_some() && target.is_throttled());
-            if !is_useful && self.policy != LoadPolicy::Unconditional {
+            if !is_resident && self.policy != LoadPolicy::Unconditional {
                 (self.ranges, self.remaining) = Default::default();
                 return;
             }
@@ -283,8 +279,8 @@ impl Load {
     fn preempt_chunks(&mut self) {
         let is_excessive = |permit: &Permit| permit.get_utilization() > UTILIZATION_MAX;
         while let Some(chunk) = self.chunks.pop_if(|chunk| chunk.permits.iter().any(is_excessive)) {
-            self.position -= get_length(&chunk.range);
-            self.remaining.push_front(chunk.range);
+            self.position = self.position.saturating_sub(sum_lengths(&chunk.ranges));
+            chunk.ranges.into_iter().rev().for_each(|range| self.remaining.push_front(range));
         }
     }
 
@@ -298,23 +294,33 @@ impl Load {
             && (has_reads() || now - object.demand.lock().get_activity_time() < PASS_INTERVAL)
     }
 
-    /// Skips cached bytes, and returns the longest read that may follow.
-    fn find_next_chunk(&mut self) -> Option<Range<u64>> {
-        let max_length = select_chunk_length(self.target.is_throttled());
+    /// Skips cached bytes, and returns the longest read that may follow: the next missing range, and
+    /// the missing stripes that its member stores directly after it.
+    fn find_next_chunk(&mut self) -> Option<ReadRanges> {
+        let object = self.target.object.clone();
+        let max_length = select_chunk_length(&object, self.target.is_request_limited());
         loop {
-            let chunk = truncate_chunk(self.remaining.front()?.clone(), max_length);
-            let CachedObject { tiers, object } = &self.target;
-            let (unread, _) = object.pending_reads.lock().join_reads(slice::from_ref(&chunk), ..);
-            let mut missing = self.target.find_missing(&unread);
-            if let Some(disk) = tiers.disk.as_ref().filter(|_| !missing.is_empty()) {
-                // What a query has left only in memory would be missing after its eviction.
-                missing = disk.find_missing(object.id, vec![chunk.clone()]);
+            let stripes = object.list_member_ranges(self.remaining.front()?.clone());
+            let chunk = truncate_chunk(stripes, max_length);
+            let missing =
+                Vec::from_iter(chunk.iter().map_while(|part| self.find_missing_span(part)));
+            if let Some((first, last)) = missing.first().zip(missing.last()) {
+                return Some(object.list_member_ranges(first.start..last.end).collect());
             }
-            match missing.first().zip(missing.last()) {
-                Some((first, last)) => return Some(first.start..last.end),
-                None => self.advance_to(chunk.end),
-            }
+            self.advance_to(chunk[0].end);
         }
+    }
+
+    /// Returns the part of `range` from the first to the last byte that must be read.
+    fn find_missing_span(&self, range: &Range<u64>) -> Option<Range<u64>> {
+        let CachedObject { tiers, object } = &self.target;
+        let (unread, _) = object.pending_reads.lock().join_reads(slice::from_ref(range), ..);
+        let mut missing = self.target.find_missing(&unread);
+        if let Some(disk) = tiers.disk.as_ref().filter(|_| !missing.is_empty()) {
+            // What a query has left only in memory would be missing after its eviction.
+            missing = disk.find_missing(object.id, vec![range.clone()]);
+        }
+        Some(missing.first()?.start..missing.last()?.end)
     }
 
     /// Removes the bytes before `offset` from the first remaining range.
@@ -323,7 +329,7 @@ impl Load {
         self.remaining.pop_front_if(|range| range.start == range.end);
     }
 
-    fn start_chunk(&mut self, range: Range<u64>, permits: [Permit; 2]) {
+    fn start_chunk(&mut self, ranges: ReadRanges, permits: [Permit; 2]) {
         let (CachedObject { tiers, object }, token) = (self.target.clone(), self.token.clone());
         let runtime = tiers.storage.get_runtime().clone();
         let is_for_memory =
@@ -331,10 +337,11 @@ impl Load {
         let fill = if is_for_memory { Fill::Memory } else { Fill::Nothing };
         let deadline = runtime.now() + CHUNK_TIMEOUT;
         let context = RequestContext::new(RequestClass::Bulk, object.id as u64, deadline);
-        let read = self.target.spawn_read(vec![range.clone()], fill, &token, &context);
-        object.pending_reads.lock().register_read(vec![range.clone()], ReadKind::Load, &read);
-        self.advance_to(range.end);
-        let length = get_length(&range);
+        let read = self.target.spawn_read(ranges.clone(), fill, &token, &context);
+        object.pending_reads.lock().register_read(ranges.clone(), ReadKind::Load, &read);
+        // The later stripes are skipped as pending or cached when their turn comes.
+        self.advance_to(ranges[0].end);
+        let length = sum_lengths(&ranges);
         let store_chunk = async move {
             // Queries can take the blocks from `read` until they are on disk.
             let blocks = read.clone().await?;
@@ -348,15 +355,24 @@ impl Load {
             Ok(())
         };
         let task = runtime.spawn_scoped(TaskClass::Normal, store_chunk);
-        self.chunks.push(Chunk { range, permits, task });
+        self.chunks.push(Chunk { ranges, permits, task });
         self.has_started = true;
     }
 }
 
-/// Shortens `chunk` to at most `max_length` bytes, at the end of a block.
-fn truncate_chunk(chunk: Range<u64>, max_length: u64) -> Range<u64> {
-    match get_length(&chunk) <= max_length {
-        true => chunk,
-        false => chunk.start..(chunk.start + max_length) / BLOCK_SIZE * BLOCK_SIZE,
+/// Returns the first `ranges` that have at most `max_length` bytes, or as many whole blocks of the
+/// first one.
+fn truncate_chunk(ranges: impl IntoIterator<Item = Range<u64>>, max_length: u64) -> ReadRanges {
+    let (mut chunk, mut length) = (Vec::new(), 0);
+    for range in ranges {
+        length += get_length(&range);
+        if length > max_length {
+            if chunk.is_empty() {
+                chunk.push(range.start..(range.start + max_length) / BLOCK_SIZE * BLOCK_SIZE);
+            }
+            break;
+        }
+        chunk.push(range);
     }
+    chunk
 }
