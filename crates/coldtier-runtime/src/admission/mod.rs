@@ -33,9 +33,15 @@ const RETRY_RATE_MAX: f64 = 500.0;
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
 
-/// While reads are refused, the tenants that send most of them get this many small writes for each
+/// While reads are refused, their tenants get this many small writes for each
 /// CPU second of reads. With its commit and its merges, a write takes about 4 ms.
 const OVERLOAD_WRITES_PER_READ_SECOND: f64 = 40.0;
+
+/// Refused tenants are recorded by their hash. Collisions are common only if thousands are refused,
+/// and then any tenant is likely to be.
+const REFUSAL_BUCKET_COUNT: usize = 4096;
+/// It spans the time in which a queue tries the long timeout again.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,12 +87,15 @@ pub struct Admission {
     config: LoadConfig,
     /// A permit is one runnable poll on the request threads.
     read_polls: Arc<FairQueue>,
+    /// A permit is one read that is about to be forwarded.
+    read_forwards: Arc<FairQueue>,
     /// A permit is one function on a thread pool.
     read_functions: Arc<FairQueue>,
     write_functions: Arc<FairQueue>,
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
     read_limit: Mutex<ReadLimit>,
+    refused_until: Mutex<Vec<Instant>>,
     loads: Mutex<LoadTable>,
     retry_rate: Mutex<MovingRate<1>>,
     overload_write_rate: Mutex<MovingRate<1>>,
@@ -96,8 +105,9 @@ pub struct Admission {
 #[derive(Default)]
 struct LoadTable {
     loads: BTreeMap<(RequestKind, u64), MovingRate<1>>,
-    /// The reads of all tenants that are not heavy.
+    /// The reads of all tenants that are not heavy, and all forwarding.
     light_read_load: MovingRate<1>,
+    heavy_read_load: MovingRate<1>,
     next_pruning_at: Instant,
 }
 
@@ -112,10 +122,12 @@ impl Admission {
             runtime,
             config,
             read_polls: FairQueue::new("a request thread", poll_count, 2 * poll_count),
+            read_forwards: FairQueue::new("forwarding", poll_count, 2 * poll_count),
             read_functions: create_queue("a query thread", THROTTLED_THREADS_PER_CORE as u64),
             write_functions: create_queue("a write thread", 2),
             query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
             read_limit: Mutex::new(ReadLimit::new(config.core_count)),
+            refused_until: Mutex::new(vec![Instant::default(); REFUSAL_BUCKET_COUNT]),
             loads: Mutex::default(),
             retry_rate: Mutex::default(),
             overload_write_rate: Mutex::default(),
@@ -162,7 +174,9 @@ impl Admission {
 
     /// Returns the load of the reads of all tenants.
     pub fn sum_read_loads(&self) -> f64 {
-        self.sum_loads(RequestKind::Read).0
+        let (table, now) = (self.loads.lock(), self.runtime.now());
+        let loads = table.loads.range(..(RequestKind::Write, 0));
+        loads.map(|(_, load)| load.get_rate(now)).sum()
     }
 
     /// Returns for how long the reads of `tenant` are waiting for a thread.
@@ -174,7 +188,7 @@ impl Admission {
     /// Returns whether reads are being refused for lack of a thread.
     pub fn is_refusing_reads(&self) -> bool {
         let now = self.runtime.now();
-        self.read_polls.is_refusing(now)
+        self.is_executor_overloaded(now)
             || self.read_functions.is_refusing(now)
             || self.read_limit.lock().is_active(now)
     }
@@ -184,30 +198,40 @@ impl Admission {
         self.query_memory.get_held_amount()
     }
 
-    /// Returns whether the node refuses reads, and `tenant` is among those that send most of them.
+    /// Records that a read of `tenant` got a 429, from this node or from a peer.
+    pub fn record_refused_read(&self, tenant: u64) {
+        self.refused_until.lock()[tenant as usize % REFUSAL_BUCKET_COUNT] =
+            self.runtime.now() + REFUSAL_LIFETIME;
+    }
+
+    /// Returns whether the node is overloaded, and `tenant` sends more than its share of the reads.
     pub fn is_overload_source(&self, tenant: u64) -> bool {
-        self.is_refusing_reads() && {
-            let (read_load, reader_count) = self.sum_loads(RequestKind::Read);
-            2.0 * self.get_read_load(tenant) * reader_count as f64 > read_load
-        }
+        self.is_refusing_reads()
+            && self.runtime.now()
+                < self.refused_until.lock()[tenant as usize % REFUSAL_BUCKET_COUNT]
     }
 
     /// Counts a small write of a tenant that overloads the node, unless it exceeds their share.
     fn take_write_share(&self) -> bool {
-        let rate_max = OVERLOAD_WRITES_PER_READ_SECOND * self.sum_read_loads();
-        self.overload_write_rate.lock().try_increment(rate_max, self.runtime.now())
-    }
-
-    /// Returns the total load of `kind`, and the number of its tenants.
-    fn sum_loads(&self, kind: RequestKind) -> (f64, usize) {
         let (table, now) = (self.loads.lock(), self.runtime.now());
-        let loads = table.loads.range((kind, 0)..=(kind, u64::MAX));
-        loads.fold((0.0, 0), |(sum, count), (_, load)| (sum + load.get_rate(now), count + 1))
+        let read_load = table.light_read_load.get_rate(now) + table.heavy_read_load.get_rate(now);
+        self.overload_write_rate
+            .lock()
+            .try_increment(OVERLOAD_WRITES_PER_READ_SECOND * read_load, now)
     }
 
-    /// Returns whether the light tenants together could overload the node.
+    /// Returns whether the request threads are refusing reads.
+    fn is_executor_overloaded(&self, now: Instant) -> bool {
+        self.read_polls.is_refusing(now) || self.read_forwards.is_refusing(now)
+    }
+
+    /// Returns whether the light tenants together could overload the node. The threshold follows the
+    /// heavy ones' load, since other work or other processes may take most of the cores.
     fn is_light_load_high(&self) -> bool {
-        self.loads.lock().light_read_load.get_rate(self.runtime.now()) > self.config.target_load
+        let (table, now) = (self.loads.lock(), self.runtime.now());
+        let target_load = self.config.target_load;
+        table.light_read_load.get_rate(now)
+            > table.heavy_read_load.get_rate(now).clamp(target_load / 8.0, target_load)
     }
 
     fn get_load(&self, kind: RequestKind, tenant: u64) -> f64 {
@@ -223,8 +247,12 @@ impl Admission {
         }
         let load = table.loads.entry((kind, tenant)).or_default();
         load.add_amount(duration.as_secs_f64(), now);
-        if kind == RequestKind::Read && load.get_rate(now) <= self.config.get_heavy_load() {
-            table.light_read_load.add_amount(duration.as_secs_f64(), now);
+        if kind == RequestKind::Read {
+            let total_load = match load.get_rate(now) > self.config.get_heavy_load() {
+                true => &mut table.heavy_read_load,
+                false => &mut table.light_read_load,
+            };
+            total_load.add_amount(duration.as_secs_f64(), now);
         }
     }
 }
@@ -241,7 +269,7 @@ impl ClientRead<'_> {
     /// Records that this node or a peer has refused the read.
     pub fn record_refusal(mut self) {
         let now = self.admission.runtime.now();
-        if self.admission.read_polls.is_refusing(now) {
+        if self.admission.is_executor_overloaded(now) {
             self.admission.read_limit.lock().activate_limit(now);
         }
         self.is_refused = true;

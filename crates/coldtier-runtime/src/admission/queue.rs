@@ -127,10 +127,13 @@ impl FairQueue {
         state.has_refused || state.refused_at.is_some_and(|time| now < time + QUEUE_TIMEOUT)
     }
 
-    /// Returns for how long the first waiter of `tenant` has waited.
+    /// Returns for how long the first waiter of `tenant` has waited, unless it has under a
+    /// quarter of the waiters.
     pub(super) fn get_delay(&self, tenant: u64, now: Instant) -> Duration {
         let state = self.state.lock();
-        let waiter = state.tenants.get(&tenant).and_then(|tenant| tenant.waiters.values().next());
+        let tenant = state.tenants.get(&tenant);
+        let tenant = tenant.filter(|tenant| tenant.waiters.len() * 4 >= state.waiter_count);
+        let waiter = tenant.and_then(|tenant| tenant.waiters.values().next());
         waiter.map_or(Duration::ZERO, |waiter| now - waiter.queued_at)
     }
 

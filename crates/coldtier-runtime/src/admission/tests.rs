@@ -93,6 +93,7 @@ async fn writes_are_limited_only_while_their_tenant_overloads_the_node() {
     };
     assert_eq!([false, true].map(count_admitted), [[100, 100], [100, 100]]);
     send_requests(&admission, &admission.read_polls, 0, (400, Duration::ZERO)).await;
+    admission.record_refused_read(0);
     // The read load has decayed to 0.47 cores.
     assert_eq!([false, true].map(count_admitted), [[19, 100], [0, 100]]);
     assert_eq!([0, 1].map(|tenant| admission.is_overload_source(tenant)), [true, false]);
@@ -133,6 +134,27 @@ async fn client_reads_are_limited_fairly_and_only_during_an_overload() {
     assert_eq!(admit_reads(0).len(), 16);
     sleep(250 * MILLISECOND).await;
     assert_eq!(admit_reads(0).len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_many_light_tenants_waits_in_the_queues() {
+    let admission = start_virtual_node();
+    // The handlers get a tenth of the core, as when forwarding takes the rest.
+    admission.charge_time(RequestKind::Read, 0, 100 * MILLISECOND);
+    let tickets = Vec::from_iter((0..100).map(|tenant| issue_ticket(&admission, tenant)));
+    let forwards = tickets.iter().map(|ticket| ticket.wait_for_forwarding_turn().boxed());
+    let handlers = tickets.iter().map(|ticket| ticket.run_handler(async {}).boxed());
+    let mut requests = Vec::from_iter(forwards.chain(handlers));
+    assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
+    let queues = [&admission.read_forwards, &admission.read_polls];
+    assert_eq!(queues.map(|queue| queue.get_held_amount()), [2 * POLLS_PER_CORE; 2]);
+
+    // No single tenant causes this delay, so none needs a replica.
+    sleep(100 * MILLISECOND).await;
+    assert_eq!(admission.get_read_delay(99), Duration::ZERO);
+    requests.drain(108..197);
+    assert_eq!(admission.get_read_delay(99), 100 * MILLISECOND);
+    assert!(join_all(requests).await.iter().all(Result::is_ok));
 }
 
 /// Returns the tickets of `tenant` that get `byte_count` without waiting.

@@ -22,6 +22,9 @@ const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
 /// The CPU time of a request outside its handler, mostly for HTTP.
 const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
 
+/// The CPU time of forwarding a read and its response.
+const FORWARDING_TIME: Duration = Duration::from_micros(100);
+
 tokio::task_local! {
     /// The ticket of the handler that is being polled.
     static CURRENT_TICKET: Arc<Ticket>;
@@ -128,6 +131,18 @@ impl Ticket {
     pub async fn reserve_thread(&self) -> Result<(), Overloaded> {
         let permit = self.acquire_permit(self.get_function_queue(), 1).await?;
         self.state.lock().next_function = Some(permit);
+        Ok(())
+    }
+
+    /// Waits for a read's turn to be forwarded. As in [`Self::run_handler`], that keeps the backlog
+    /// out of the executor, where each read would also hold a connection to its peer.
+    pub async fn wait_for_forwarding_turn(&self) -> Result<(), Overloaded> {
+        let Admission { runtime, read_forwards, loads, .. } = &*self.admission;
+        let _permit = self.acquire_permit(read_forwards, 1).await?;
+        loads.lock().light_read_load.add_amount(FORWARDING_TIME.as_secs_f64(), runtime.now());
+        if self.admission.is_light_load_high() {
+            runtime.yield_to_ready_tasks().await;
+        }
         Ok(())
     }
 

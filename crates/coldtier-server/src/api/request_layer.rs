@@ -71,6 +71,9 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
         Err(error) => error.into_response(),
     };
     let status = response.status();
+    if status == StatusCode::TOO_MANY_REQUESTS && is_read && !is_rate_limited {
+        api.admission.record_refused_read(tenant);
+    }
     // Other refused writes are always retried, which a bulk load relies on.
     let is_retry_limited =
         || if is_read { !is_forwarded } else { api.admission.is_overload_source(tenant) };

@@ -147,6 +147,9 @@ impl Routing {
         peer: Member,
         header: ForwardHeader,
     ) -> Option<Response> {
+        if let Err(error) = request.get_ticket().wait_for_forwarding_turn().await {
+            return Some(ApiError::from(error).into_response());
+        }
         let Some(pending_read) =
             self.pending_reads.add_read(&request.name, &peer, self.runtime.now())
         else {
