@@ -7,6 +7,7 @@ mod congestion;
 mod disk_cache;
 mod fetch;
 mod keys;
+mod large_copy;
 mod loader;
 mod mock_server;
 mod model_store;
