@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::RequestClass;
 use crate::backend::Operation;
@@ -36,6 +36,7 @@ pub struct ClassMetrics {
     /// Those of them that were slower than their bucket's baseline allows.
     pub late_read_count: u64,
     /// Their total duration, without the time in queues.
+    #[serde(rename = "read_seconds", serialize_with = "serialize_seconds")]
     pub read_duration: Duration,
 }
 
@@ -53,6 +54,7 @@ pub struct StorageMetrics {
     /// Listings.
     pub list: OperationMetrics,
     /// Indexed by [`RequestClass`].
+    #[serde(serialize_with = "serialize_classes")]
     pub classes: [ClassMetrics; RequestClass::ALL.len()],
     /// The node's limit on the bytes of bulk reads in flight now.
     pub bulk_window_bytes: u64,
@@ -64,11 +66,25 @@ pub struct StorageMetrics {
     pub queued_request_count: u64,
 }
 
+fn name_classes([lease, foreground, bulk]: [ClassMetrics; 3]) -> [(&'static str, ClassMetrics); 3] {
+    [("lease", lease), ("foreground", foreground), ("bulk", bulk)]
+}
+
+fn serialize_classes<S: Serializer>(
+    classes: &[ClassMetrics; 3],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(name_classes(*classes))
+}
+
+fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(duration.as_secs_f64())
+}
+
 impl StorageMetrics {
     /// Returns each class's name and totals.
     pub fn list_classes(&self) -> [(&'static str, ClassMetrics); 3] {
-        let [lease, foreground, bulk] = self.classes;
-        [("lease", lease), ("foreground", foreground), ("bulk", bulk)]
+        name_classes(self.classes)
     }
 
     /// Returns the retries of all classes.

@@ -42,8 +42,8 @@ pub(super) async fn check_stored_values(
                 if let Some(integer) = find_inexact_integer(value, scalar_type) {
                     return Err(IndexError::InvalidRequest(format!(
                         "the inferred type of attribute {name:?} cannot widen to {scalar_type}: \
-                         value {integer} of id {} would be rounded; change that row, or use a new \
-                         attribute",
+                         value {integer} of id {} would be rounded or clamped; change that row, or \
+                         use a new attribute",
                         document.id
                     )));
                 }

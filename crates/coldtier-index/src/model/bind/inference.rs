@@ -129,7 +129,7 @@ fn infer_scalar_type(value: &Value) -> Option<ScalarType> {
 
 /// A later value can make an inferred integer attribute a `uint`, or a `float`: JavaScript writes `1.0`
 /// as `1`.
-fn widen_type(first: DeclaredType, later: DeclaredType) -> DeclaredType {
+pub(super) fn widen_type(first: DeclaredType, later: DeclaredType) -> DeclaredType {
     use DeclaredType::{Array, Scalar};
     use ScalarType::{Float, Int, Uint};
     match (first, later) {

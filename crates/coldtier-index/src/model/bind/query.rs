@@ -9,8 +9,8 @@ use crate::model::limits::{
 };
 use crate::model::{
     Aggregate, AggregateQuery, ComputedAttribute, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, ValueType,
-    VectorQuery,
+    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, SortKey,
+    ValueType, VectorQuery,
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
@@ -104,7 +104,14 @@ fn bind_ranking(
             check_vector_query(schema, query)?;
         }
         Ranking::Attributes(keys) => {
+            check_count("the attribute count", keys.len(), KEY_ATTRIBUTE_COUNT_MAX)?;
+            let mut keys = keys.clone();
+            keys.retain(|key| !schema.inference.untyped_names.contains(&key.attribute));
+            if keys.is_empty() {
+                keys.push(SortKey { attribute: ID_ATTRIBUTE.into(), descending: false });
+            }
             check_key_attributes(schema, keys.iter().map(|key| &key.attribute))?;
+            return Ok(Ranking::Attributes(keys));
         }
         Ranking::Score(score) => return binder.bind_score(score).map(Ranking::Score),
     }

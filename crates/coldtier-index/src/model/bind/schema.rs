@@ -1,7 +1,7 @@
 //! Schema evolution: applies a write's declarations and inferred types.
 
 use super::full_text::{apply_full_text_change, check_full_text_options};
-use super::inference::{infer_attribute_types, infer_id_type, update_inference_state};
+use super::inference::{infer_attribute_types, infer_id_type, update_inference_state, widen_type};
 use super::{add_context, check_limit, check_name};
 use crate::model::limits::{ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, VECTOR_COLUMN_COUNT_MAX};
 use crate::model::{
@@ -89,10 +89,12 @@ fn apply_change(
     }
     let mut attribute = match (current, declared_type) {
         (Some(current), Some(declared)) if declared != current.value_type.into() => {
-            if change.declared_type.is_some() {
+            if !schema.inference.integer_ids.contains(&current.id)
+                || widen_type(current.value_type.into(), declared) != declared
+            {
                 reject!("the type cannot change from {} to {declared}", current.value_type);
             }
-            // Inference has widened the type. Stored values are converted when they are read.
+            // Stored values are converted when they are read.
             let widened = create_attribute(&mut Schema::default(), name, change, declared, metric)?;
             Attribute { value_type: widened.value_type, ..current }
         }

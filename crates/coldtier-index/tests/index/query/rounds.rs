@@ -164,6 +164,8 @@ fn ranking_verifies_only_the_best_candidates_of_a_common_sequence() {
     let exhaustive_count = count_read_ranges("w5 w9", "w1 w2 w1 w2 w1", 1, 3);
     assert!(count_read_ranges("w5 w9", "w1 w2", 1, 2) < exhaustive_count / 2);
     assert!(count_read_ranges("w9000", "w1 w2", 10, 1) < exhaustive_count / 2);
+    // The first attempt finds too few matches.
+    count_read_ranges("w5", "w100 w1", 10, 3);
     // About 1,500 rows have both tokens.
     assert!(count_read_ranges("w5", "w100 w1", 10, 3) < 800);
 }

@@ -36,6 +36,19 @@ async fn widening_changes_neither_a_declared_type_nor_a_value() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_declaration_widens_only_an_inferred_integer_type() {
+    let node = TestNode::start().await;
+    let rows = json!([{"id": 1, "declared": 1, "inferred": 1}]);
+    node.write(json!({"schema": {"declared": "int"}, "upsert_rows": rows})).await;
+    for (name, new_type) in [("declared", "float"), ("inferred", "[]float"), ("inferred", "bool")] {
+        let body = json!({"schema": {name: new_type}});
+        node.post(NAMESPACE_PATH, body).await.assert_error(400, "cannot change");
+    }
+    node.write(json!({"schema": {"inferred": "float"}})).await;
+    assert_eq!(node.export_rows().await, json!([{"id": 1, "declared": 1, "inferred": 1.0}]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn widening_has_no_row_limit_and_ignores_deleted_rows() {
     let node = TestNode::start().await;
     let mut numbers = Vec::from_iter(0..60_000_i64);
@@ -92,9 +105,11 @@ async fn an_attribute_without_a_type_is_missing_in_every_row() {
         [["owner", "Glob", "*"], []],
     ]))
     .await;
-    let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["tags"]});
-    let response = node.post(&format!("{NAMESPACE_PATH}/query"), query).await.expect_json();
-    assert_eq!(response["rows"], json!([{"id": 1}]));
+    for name in ["id", "owner"] {
+        let query = json!({"rank_by": [name, "asc"], "top_k": 1, "include_attributes": ["tags"]});
+        let response = node.post(&format!("{NAMESPACE_PATH}/query"), query).await.expect_json();
+        assert_eq!(response["rows"], json!([{"id": 1}]));
+    }
     node.write(json!({"upsert_rows": [{"id": 2, "tags": ["a"]}]})).await;
     node.assert_matches(json!([[["tags", "Contains", "a"], [2]]])).await;
 }
