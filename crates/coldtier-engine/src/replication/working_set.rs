@@ -161,6 +161,13 @@ impl WorkingSet<'_> {
         missing_bytes
     }
 
+    /// Returns the size of the objects of the cached head.
+    pub fn count_head_bytes(&self) -> u64 {
+        let stored = self.namespace.get_cached_head().stored;
+        let objects = stored.head.get_segments().iter().filter(|segment| !segment.is_inline());
+        objects.map(|segment| segment.live.segment.get_data_length()).sum()
+    }
+
     /// Continues to load the staged `object`, and returns whether it is loaded.
     pub fn load_staged_object(&mut self, object: &SegmentObject) -> bool {
         let entry = self.open_entry(object);

@@ -41,6 +41,10 @@ const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 /// whole load. See `journal/failover.md`.
 pub(super) const MISSING_BYTES_MAX: u64 = 32 << 20;
 
+/// A new replica may also lack only this fraction of the head's bytes. Commits do not wait for it,
+/// so under steady writes it would rarely have them all.
+const MISSING_FRACTION_DIVISOR: u64 = 5;
+
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckOutcome {
@@ -228,9 +232,7 @@ impl Routing {
         let is_leaving = map.find_member(replica).is_none_or(|member| member.is_draining);
         state.is_removed |=
             reply.is_removed || !is_valid || is_leaving || owner.incarnation == replica;
-        let missing_bytes_max = if state.is_loaded { MISSING_BYTES_MAX } else { 0 };
-        state.is_loaded =
-            is_valid && state.working_set.load_head_objects(&received_names) <= missing_bytes_max;
+        state.is_loaded = is_valid && state.load_head_objects(&received_names);
         state.staged_objects = reply.staged_objects;
         state.load_staged_objects();
         Some(if state.is_loaded { CheckOutcome::Confirmed(sequence) } else { CheckOutcome::Behind })
@@ -240,6 +242,14 @@ impl Routing {
 impl FollowerState<'_> {
     fn has_ended(&self) -> bool {
         self.is_removed || self.working_set.is_invalidated()
+    }
+
+    /// Starts loading the head's objects, and returns whether enough of them are cached for queries.
+    fn load_head_objects(&mut self, received_names: &[SegmentName]) -> bool {
+        let missing_bytes = self.working_set.load_head_objects(received_names);
+        missing_bytes <= MISSING_BYTES_MAX
+            && (self.is_loaded
+                || missing_bytes <= self.working_set.count_head_bytes() / MISSING_FRACTION_DIVISOR)
     }
 
     /// Starts loading the staged objects, and returns the names of the loaded ones.

@@ -201,12 +201,15 @@ impl ReplicaSet {
     }
 
     /// A backlog requires one more replica than are loaded, since the load counts only the reads
-    /// that got a core.
+    /// that got a core. A load beyond one replica requires a spare: a failure takes one, or makes it
+    /// the owner, and a replacement takes seconds to load.
     fn count_required(&self, ratio: f64) -> usize {
         let has_backlog =
             self.has_owner_backlog || self.iter_loaded().any(|(_, report)| report.has_backlog);
         let count_for_backlog = if has_backlog { self.iter_loaded().count() + 1 } else { 0 };
-        self.count_for_load(ratio).max(count_for_backlog).min(REPLICA_COUNT_MAX)
+        let count_for_load = self.count_for_load(ratio);
+        let spare_count = usize::from(count_for_load > 1);
+        (count_for_load + spare_count).max(count_for_backlog).min(REPLICA_COUNT_MAX)
     }
 
     /// Returns the number of replicas at which none exceeds `ratio` times the target load, or zero

@@ -271,7 +271,7 @@ async fn replica_reads_storage_while_its_owner_answers_checks_slowly() {
 
 #[tokio::test(start_paused = true)]
 async fn namespaces_that_become_hot_together_get_different_replicas() {
-    let cluster = TestCluster::start(5).await;
+    let cluster = TestCluster::start(7).await;
     let slot = compute_slot(&cluster.find_namespace(0));
     let names = (0..).map(|index| format!("hot-{index}")).filter(|name| compute_slot(name) == slot);
     let clients = Vec::from_iter(names.take(2).map(|name| cluster.create_client(0, &name)));
@@ -281,7 +281,8 @@ async fn namespaces_that_become_hot_together_get_different_replicas() {
     // Busy candidates report their loads this late.
     *cluster.environment.forwarding_delay.lock() = Duration::from_millis(110);
     make_hot(&clients).await;
-    for index in 1..5 {
+    // Each needs two replicas for its load, and a spare.
+    for index in 1..7 {
         assert_eq!(cluster.get_node(index).get_engine().get_metrics().cached_head_count, 1);
     }
 }
