@@ -65,6 +65,7 @@ pub struct Node {
     router: NodeService,
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
+    _load_task: RemoteHandle<()>,
 }
 
 impl Node {
@@ -124,6 +125,8 @@ impl Node {
         });
         Self {
             _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
+            _load_task: runtime
+                .spawn_scoped(TaskClass::Normal, routing.clone().measure_process_load()),
             _announcement_task: runtime
                 .spawn_scoped(TaskClass::Normal, routing.clone().announce_lost_namespaces()),
             router: NodeService(routing.clone()),

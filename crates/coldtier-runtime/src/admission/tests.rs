@@ -257,3 +257,17 @@ async fn tenant_that_occupies_its_cores_delays_only_its_own_functions() {
     futures::join!(blocking, others).0.unwrap().unwrap();
     assert_eq!(admission.get_read_delay(0), Duration::ZERO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn allowed_burst_waits_three_seconds_for_a_thread() {
+    let admission = start_virtual_node();
+    let send_request = async |_| {
+        let ticket = issue_ticket(&admission, 0);
+        ticket.allow_burst();
+        let permit = ticket.acquire_permit(&admission.read_functions, 1).await;
+        sleep(11 * MILLISECOND).await;
+        usize::from(permit.is_ok())
+    };
+    let granted_count: usize = join_all((0..400).map(send_request)).await.into_iter().sum();
+    assert_eq!(granted_count, 3000usize.div_ceil(11));
+}

@@ -51,6 +51,8 @@ pub struct Ticket {
 #[derive(Default)]
 struct TicketState {
     queued_time: Duration,
+    /// Zero unless the queues are known to drain by themselves.
+    burst_timeout: Duration,
     /// The bytes that were requested, and their permit.
     memory: Option<(u64, Permit)>,
     /// The permit of the next function on a thread pool.
@@ -100,13 +102,19 @@ impl Ticket {
         Ok(())
     }
 
+    /// Lets the request wait for threads as long as a cache miss waits for memory.
+    pub fn allow_burst(&self) {
+        self.state.lock().burst_timeout = CACHE_MISS_BURST_TIMEOUT;
+    }
+
     /// Acquires `amount` from `queue` as a new request.
     pub async fn acquire_permit(
         &self,
         queue: &Arc<FairQueue>,
         amount: u64,
     ) -> Result<Permit, Overloaded> {
-        self.acquire_with_burst(queue, amount, Duration::ZERO).await
+        let burst_timeout = self.state.lock().burst_timeout;
+        self.acquire_with_burst(queue, amount, burst_timeout).await
     }
 
     /// Acquires `amount` from `queue` in the order of arrival. The caller bounds the wait.

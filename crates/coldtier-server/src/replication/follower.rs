@@ -45,6 +45,10 @@ pub(super) const MISSING_BYTES_MAX: u64 = 32 << 20;
 /// so under steady writes it would rarely have them all.
 const MISSING_FRACTION_DIVISOR: u64 = 5;
 
+/// The replicas that stay after a cache loss. They divide the cold queries, which cost several times
+/// as much as warm ones. Further loads from the same bucket would only slow theirs.
+const RELOADING_COUNT_MAX: usize = 2;
+
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckOutcome {
@@ -90,6 +94,8 @@ struct FollowerState<'a> {
     staged_objects: Vec<SegmentObject>,
     check_duration: Duration,
     is_loaded: bool,
+    /// The replica takes queries although its cache was lost.
+    is_reloading: bool,
     is_removed: bool,
 }
 
@@ -120,7 +126,10 @@ impl Routing {
     /// Follows namespace `name` until the owner removes this node or stays silent. Returns `false`
     /// if this node has no cores to spare.
     pub(crate) fn start_follower(self: &Arc<Self>, name: NamespaceName) -> bool {
-        if self.admission.sum_read_loads() > self.admission.get_config().get_busy_load() {
+        let config = self.admission.get_config();
+        if self.admission.sum_read_loads() > config.get_busy_load()
+            || self.get_process_load() + config.target_load > config.core_count as f64
+        {
             return false;
         }
         let mut followers = self.replicas.followers.lock();
@@ -152,6 +161,7 @@ impl Routing {
             staged_objects: Vec::new(),
             check_duration: Duration::ZERO,
             is_loaded: false,
+            is_reloading: false,
             is_removed: false,
         };
         let set_follower = |follower| self.replicas.followers.lock().insert(name.clone(), follower);
@@ -192,10 +202,10 @@ impl Routing {
     }
 
     /// Caches a head that includes every write acknowledged before this call.
-    async fn check_head(
-        &self,
+    async fn check_head<'a>(
+        &'a self,
         name: &NamespaceName,
-        state: &mut FollowerState<'_>,
+        state: &mut FollowerState<'a>,
     ) -> Option<CheckOutcome> {
         let (map, replica) = (self.cluster.get_map(), self.cluster.get_incarnation());
         let owner = map.find_owner(name.compute_slot())?;
@@ -225,7 +235,14 @@ impl Routing {
 
         let received_names = reply.update.list_object_names();
         let sequence = request.apply_update(reply.update).ok()?;
-        // After a cache loss, the owner decides when this node loads the namespace again.
+        let mut reloading_servers =
+            reply.servers.iter().flat_map(|list| &list.servers).take(RELOADING_COUNT_MAX);
+        if state.working_set.is_invalidated() && reloading_servers.any(|&server| server == replica)
+        {
+            state.working_set = self.engine.create_working_set(name);
+            state.is_reloading = true;
+        }
+        // For the other replicas, the owner decides when they load the namespace again.
         let is_valid = !state.working_set.is_invalidated();
         let servers = reply.servers.filter(|_| is_valid);
         self.replicas.directory.set_list(name, servers, self.runtime.now());
@@ -233,6 +250,9 @@ impl Routing {
         state.is_removed |=
             reply.is_removed || !is_valid || is_leaving || owner.incarnation == replica;
         state.is_loaded = is_valid && state.load_head_objects(&received_names);
+        if state.is_reloading {
+            self.replicas.bursts.record_loading(name, self.runtime.now());
+        }
         state.staged_objects = reply.staged_objects;
         state.load_staged_objects();
         Some(if state.is_loaded { CheckOutcome::Confirmed(sequence) } else { CheckOutcome::Behind })
@@ -247,9 +267,12 @@ impl FollowerState<'_> {
     /// Starts loading the head's objects, and returns whether enough of them are cached for queries.
     fn load_head_objects(&mut self, received_names: &[SegmentName]) -> bool {
         let missing_bytes = self.working_set.load_head_objects(received_names);
-        missing_bytes <= MISSING_BYTES_MAX
-            && (self.is_loaded
-                || missing_bytes <= self.working_set.count_head_bytes() / MISSING_FRACTION_DIVISOR)
+        if missing_bytes > MISSING_BYTES_MAX {
+            return self.is_reloading;
+        }
+        self.is_reloading = false;
+        self.is_loaded
+            || missing_bytes <= self.working_set.count_head_bytes() / MISSING_FRACTION_DIVISOR
     }
 
     /// Starts loading the staged objects, and returns the names of the loaded ones.

@@ -10,7 +10,6 @@ use futures::future::join_all;
 
 use super::Replicas;
 use super::follower::{HeadCheck, HeadCheckReply, MISSING_BYTES_MAX};
-use super::load::ProcessLoad;
 use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
 use crate::routing::{PeerMessage, Routing};
 
@@ -113,11 +112,11 @@ impl Routing {
         });
     }
 
-    /// Returns the cores that reads keep busy, plus a reserve for each hot namespace of this node.
+    /// Returns the busy cores, plus a reserve for each hot namespace of this node.
     pub(crate) fn estimate_node_load(&self) -> f64 {
         let owned_count = self.replicas.sets.lock().len();
         let hot_count = owned_count + self.replicas.followers.lock().len();
-        self.admission.sum_read_loads() + hot_count as f64 * self.admission.get_config().target_load
+        self.get_process_load() + hot_count as f64 * self.admission.get_config().target_load
     }
 
     /// Returns whether this node manages the replicas of `name` and has loaded it.
@@ -133,17 +132,23 @@ impl Routing {
     async fn run_leader(&self, name: &NamespaceName) {
         let mut working_set = self.engine.create_working_set(name);
         let mut refusal_count = 0;
-        let mut process_load = ProcessLoad::new(&self.runtime);
-        while self.is_owner(name) && !working_set.is_invalidated() {
+        while self.is_owner(name) {
+            if working_set.is_invalidated() {
+                working_set = self.engine.create_working_set(name);
+                self.replicas.update_set(name, |set| set.is_owner_loaded = false);
+            }
             let is_loaded = working_set.load_head_objects(&[]) == 0;
             let (load, now) = (self.get_read_load(name), self.runtime.now());
-            let process_load = process_load.measure_load(&self.runtime);
+            let process_load = self.get_process_load();
             let has_backlog = self.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
                 set.is_owner_loaded |= is_loaded;
                 set.has_owner_backlog = has_backlog;
                 let is_needed = set.update_load(load, process_load, now);
                 let list = set.list_servers(self.cluster.get_incarnation(), now);
+                if set.count_loading() > 0 {
+                    self.replicas.bursts.record_loading(name, now);
+                }
                 if list.is_some() {
                     self.cluster.pin_slot(name.compute_slot(), set.sum_loads());
                 }

@@ -1,14 +1,17 @@
 //! The load of a namespace's reads on this node, from which the need for replicas follows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::NamespaceName;
-use coldtier_runtime::{Instant, LoadConfig, MovingRate, Runtime};
+use coldtier_runtime::LoadConfig;
 
 use crate::routing::Routing;
 
 /// From this wait for a core on, which is the objective of a warm query, another server is faster.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+
+const PROCESS_LOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the load from which a busy owner moves a namespace's queries to a replica. That must
 /// precede the backlog, since a replica takes seconds to load.
@@ -16,37 +19,23 @@ pub(super) fn get_hot_load(config: LoadConfig) -> f64 {
     config.target_load / 5.0
 }
 
-/// The cores that this process has kept busy in about the last second.
-pub(super) struct ProcessLoad {
-    cpu_time: Duration,
-    measured_at: Instant,
-    cpu_seconds: MovingRate<1>,
-    /// Below 1 at first, which corrects `cpu_seconds` for the time before the first measurement.
-    elapsed_seconds: MovingRate<1>,
-}
-
-impl ProcessLoad {
-    pub(super) fn new(runtime: &Runtime) -> Self {
-        Self {
-            cpu_time: runtime.get_process_cpu_time(),
-            measured_at: runtime.now(),
-            cpu_seconds: MovingRate::default(),
-            elapsed_seconds: MovingRate::default(),
+impl Routing {
+    /// Keeps the result of [`Self::get_process_load`] current.
+    pub(crate) async fn measure_process_load(self: Arc<Self>) {
+        loop {
+            let (cpu_time, started_at) = (self.runtime.get_process_cpu_time(), self.runtime.now());
+            self.runtime.sleep(PROCESS_LOAD_INTERVAL).await;
+            let used_time = self.runtime.get_process_cpu_time().saturating_sub(cpu_time);
+            *self.replicas.process_load.lock() =
+                used_time.div_duration_f64(self.runtime.now() - started_at);
         }
     }
 
-    pub(super) fn measure_load(&mut self, runtime: &Runtime) -> f64 {
-        /// A shorter measurement would be noise.
-        const ELAPSED_SECONDS_MIN: f64 = 0.1;
-        let (cpu_time, now) = (runtime.get_process_cpu_time(), runtime.now());
-        self.cpu_seconds.add_amount(cpu_time.saturating_sub(self.cpu_time).as_secs_f64(), now);
-        self.elapsed_seconds.add_amount((now - self.measured_at).as_secs_f64(), now);
-        (self.cpu_time, self.measured_at) = (cpu_time, now);
-        self.cpu_seconds.get_rate(now) / self.elapsed_seconds.get_rate(now).max(ELAPSED_SECONDS_MIN)
+    /// Returns the cores that this process keeps busy.
+    pub(super) fn get_process_load(&self) -> f64 {
+        self.admission.sum_read_loads().max(*self.replicas.process_load.lock())
     }
-}
 
-impl Routing {
     /// Returns the cores that the reads of namespace `name` keep busy.
     pub(crate) fn get_read_load(&self, name: &NamespaceName) -> f64 {
         self.admission.get_read_load(name.compute_tenant())

@@ -4,6 +4,7 @@
 //! in its responses. Other nodes keep that list in their [`directory`]. All of this is only a hint:
 //! an answer's freshness depends on [`follower`] alone.
 
+mod bursts;
 mod directory;
 mod follower;
 mod leader;
@@ -17,6 +18,7 @@ use coldtier_engine::NamespaceName;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use bursts::Bursts;
 use directory::Directory;
 pub(crate) use directory::{SERVERS_HEADER, ServerList};
 use follower::Follower;
@@ -28,6 +30,7 @@ use set::ReplicaSet;
 #[derive(Default)]
 pub(crate) struct Replicas {
     pub(crate) directory: Directory,
+    pub(crate) bursts: Bursts,
     /// The namespaces that this node owns. Each has a leader task, which removes the entry.
     sets: Mutex<BTreeMap<NamespaceName, ReplicaSet>>,
     /// Held while a leader selects a replica.
@@ -36,4 +39,6 @@ pub(crate) struct Replicas {
     report_signal: Notify,
     /// The namespaces of which this node is a replica.
     followers: Mutex<BTreeMap<NamespaceName, Follower>>,
+    /// The cores that this process kept busy in the last measurement.
+    process_load: Mutex<f64>,
 }

@@ -160,12 +160,15 @@ impl ReplicaSet {
         self.reports.entry(replica).or_insert((Report::default(), now + REPORT_LIFETIME));
     }
 
+    /// Returns the number of nodes that are loading the namespace, the owner included.
+    pub(super) fn count_loading(&self) -> usize {
+        self.reports.len() - self.iter_loaded().count() + usize::from(!self.is_owner_loaded)
+    }
+
     pub(super) fn should_grow(&self, now: Instant) -> bool {
-        let loading_count =
-            self.reports.len() - self.iter_loaded().count() + usize::from(!self.is_owner_loaded);
         now >= self.may_grow_at
             && self.count_required(1.0) > self.reports.len()
-            && loading_count < LOADING_COUNT_MAX
+            && self.count_loading() < LOADING_COUNT_MAX
             && (self.is_owner_loaded || self.owner_load > OVERLOAD_RATIO * self.config.target_load)
     }
 
@@ -201,14 +204,15 @@ impl ReplicaSet {
     }
 
     /// A backlog requires one more replica than are loaded, since the load counts only the reads
-    /// that got a core. A load beyond one replica requires a spare: a failure takes one, or makes it
+    /// that got a core. A heavy load requires a spare replica: a failure takes one, or makes it
     /// the owner, and a replacement takes seconds to load.
     fn count_required(&self, ratio: f64) -> usize {
         let has_backlog =
             self.has_owner_backlog || self.iter_loaded().any(|(_, report)| report.has_backlog);
         let count_for_backlog = if has_backlog { self.iter_loaded().count() + 1 } else { 0 };
         let count_for_load = self.count_for_load(ratio);
-        let spare_count = usize::from(count_for_load > 1);
+        let is_heavy = self.sum_loads() / ratio > self.config.get_heavy_load();
+        let spare_count = usize::from(count_for_load > 0 && is_heavy);
         (count_for_load + spare_count).max(count_for_backlog).min(REPLICA_COUNT_MAX)
     }
 

@@ -322,6 +322,9 @@ impl<'a> Read<'a> {
     async fn run_handler(&mut self, confirmed_sequence: Option<u64>) -> Response {
         let Self { routing, request, received, .. } = *self;
         let handler = routing.serve_locally(&request.parts, &request.body, confirmed_sequence);
+        if routing.replicas.bursts.has_burst(&request.name, self.started_at) {
+            request.get_ticket().allow_burst();
+        }
         let result = request.get_ticket().run_handler(handler).await;
         let mut response = result.map_err(ApiError::from).into_response();
         if routing.is_namespace_hot(&request.name) {

@@ -100,14 +100,15 @@ async fn replicas_load_a_large_object_before_its_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replicas_do_not_reload_after_a_cache_loss_until_the_load_requires_it() {
+async fn only_two_replicas_reload_after_a_cache_loss_until_the_load_requires_more() {
     let (cluster, clients) = start_cluster().await;
     make_hot(&clients).await;
+    cluster.run_for(Duration::from_secs(3)).await;
     for index in 0..NODE_COUNT {
         cluster.get_node(index).get_engine().drop_caches().await;
     }
     cluster.run_for(Duration::from_secs(3)).await;
-    assert_eq!(count_replicas(&cluster, &clients).await, 0);
+    assert_eq!(count_replicas(&cluster, &clients).await, 2);
     make_hot(&clients).await;
     assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
 }
