@@ -52,8 +52,9 @@ impl Engine {
 
     /// Drops every cached head and block.
     pub async fn drop_caches(&self) {
-        self.registry.clear();
+        // A working set starts over when its head is dropped, and must then find no blocks.
         self.block_cache.clear().await;
+        self.registry.clear();
     }
 
     /// Returns the memory of cached heads and blocks.
