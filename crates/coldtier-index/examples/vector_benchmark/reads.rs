@@ -3,26 +3,12 @@
 use coldtier_index::plan::Round;
 
 const PAGE_LENGTH: u64 = 4096;
-const REQUEST_LENGTH_MAX: u64 = 1_350_000;
-const REQUEST_COST: u64 = 100_000;
-const ROUND_REQUEST_COUNT: u64 = 24;
 
-/// Returns the number of requests of `round`, and their bytes. Requests cost more if they are many.
+/// Returns the number of requests of `round`, and their bytes.
 pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
     let length: u64 = round.values().flatten().map(|range| range.end - range.start).sum();
-    let length_max = (length / ROUND_REQUEST_COUNT * 3 / 2).clamp(REQUEST_LENGTH_MAX, 8 << 20);
-    let plan_reads = |factor| merge_ranges(round, factor * REQUEST_COST, length_max);
-    let mut reads = plan_reads(1);
-    let byte_count_max = reads.1 * 3 / 2;
-    for factor in [2, 4, 8] {
-        if reads.0 > factor / 2 * ROUND_REQUEST_COUNT && plan_reads(factor).1 <= byte_count_max {
-            reads = plan_reads(factor);
-        }
-    }
-    reads
-}
-
-fn merge_ranges(round: &Round, request_cost: u64, length_max: u64) -> (u64, u64) {
+    let request_cost = (length / 32).clamp(100_000, 800_000);
+    let length_max = (length * 340_000).isqrt().clamp(1 << 20, 8 << 20);
     let (mut request_count, mut byte_count) = (0, 0);
     for ranges in round.values() {
         let mut extents = ranges.clone();

@@ -14,16 +14,19 @@ use crate::keys::MEMBER_COUNT;
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
-/// A round waits for its slowest GET, so the cost doubles beyond [`ROUND_REQUEST_COUNT`] GETs, and
-/// with each doubling of that count, while that adds at most half of the round's bytes.
-const COST_FACTORS: [u64; 3] = [2, 4, 8];
-const ROUND_REQUEST_COUNT: u64 = 24;
+/// In a large round a request costs this fraction of the needed bytes, up to a limit.
+const REQUEST_COST_DIVISOR: u64 = 32;
+const REQUEST_COST_BYTES_MAX: u64 = 800_000;
+/// A further GET is worth it if it shortens the longest one by this, which is 4 ms at 90 MB/s. The
+/// best length is then the geometric mean of this and the round's bytes.
+const SPLIT_GAIN_BYTES: u64 = 340_000;
+const SPLIT_LENGTH_MIN: u64 = 1 << 20;
 /// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
 const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
 /// A load or a throttled round reads this much of a member with one GET. The window of a busy node
 /// then spans four buckets.
 const MEMBER_READ_LENGTH: u64 = 4 << 20;
-/// 15 ms at 90 MB/s. It grows with the request cost, and with the bytes of a large round.
+/// The length of a unit: 15 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
 /// Transfer takes about as long as the first byte.
 pub(super) const READ_LENGTH_MAX: u64 = 8 << 20;
@@ -59,28 +62,15 @@ pub(super) fn plan_round(
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
 fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
-    let even_length = sum_lengths(ranges) / ROUND_REQUEST_COUNT;
-    let plan_with_cost = |request_cost: u64| {
-        let length =
-            (even_length.max(request_cost) * 3 / 2).clamp(FOREGROUND_READ_LENGTH, READ_LENGTH_MAX);
-        CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
-            .plan_reads(ranges)
+    let needed_bytes = sum_lengths(ranges);
+    let (request_cost, length_min) = if is_throttled {
+        (THROTTLED_REQUEST_COST_BYTES, THROTTLED_REQUEST_COST_BYTES * 3 / 2)
+    } else {
+        let cost = needed_bytes / REQUEST_COST_DIVISOR;
+        (cost.clamp(REQUEST_COST_BYTES, REQUEST_COST_BYTES_MAX), SPLIT_LENGTH_MIN)
     };
-    if is_throttled {
-        return plan_with_cost(THROTTLED_REQUEST_COST_BYTES);
-    }
-    let mut reads = plan_with_cost(REQUEST_COST_BYTES);
-    let max_bytes = sum_lengths(&reads) * 3 / 2;
-    for factor in COST_FACTORS {
-        if reads.len() as u64 <= factor / 2 * ROUND_REQUEST_COUNT {
-            break;
-        }
-        match plan_with_cost(factor * REQUEST_COST_BYTES) {
-            merged_reads if sum_lengths(&merged_reads) <= max_bytes => reads = merged_reads,
-            _ => break,
-        }
-    }
-    reads
+    let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().clamp(length_min, READ_LENGTH_MAX);
+    CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }.plan_reads(ranges)
 }
 
 /// The parameters of a plan.

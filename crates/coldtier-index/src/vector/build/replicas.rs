@@ -14,9 +14,13 @@ use crate::vector::simd::BLOCK_ROW_COUNT;
 /// The share of the points that get a replica. See `journal/replicated-codes.md`.
 const REPLICATED_SHARE: f32 = 0.4;
 
+/// The share in a column of at least this many rows, whose rounds set the tail of the latency.
+const LARGE_REPLICATED_SHARE: f32 = 0.7;
+const LARGE_ROW_COUNT_MIN: usize = 100_000;
+
 /// A point's second cluster is among the half of the clusters, and at most this many, that are
 /// nearest to its first.
-const CANDIDATE_COUNT_MAX: usize = 512;
+const CANDIDATE_COUNT_MAX: usize = 1024;
 
 /// A point's best second cluster.
 struct Replica {
@@ -37,7 +41,9 @@ pub(super) fn assign_replicas(clustering: &Clustering<'_>) -> Result<Vec<Vec<u32
     let mut replicas = Vec::from_iter(replicas.filter_map(create_key));
     replicas.sort_unstable_by_key(|&(key, _)| key);
 
-    let selected_count = (REPLICATED_SHARE * replicas.len() as f32) as usize;
+    let is_large = replicas.len() >= LARGE_ROW_COUNT_MIN;
+    let share = if is_large { LARGE_REPLICATED_SHARE } else { REPLICATED_SHARE };
+    let selected_count = (share * replicas.len() as f32) as usize;
     let mut results = vec![(Vec::new(), 0); clusters.len()];
     for (rank, (key, label)) in replicas.into_iter().enumerate() {
         let (indexes, count) = &mut results[label as usize];

@@ -28,11 +28,12 @@ const MISSED_SHARE_MAX: f32 = 0.04;
 
 /// Where the neighbors are among this many nearest rows, their benefit alone gives the recall. The
 /// largest rounds set the tail of the latency, so a probe that costs more than this share of the codes,
-/// and more than this many bytes, may instead drop up to this share of its neighbors.
+/// more than their calibrated depth and more than this many bytes may instead drop up to this share
+/// of its neighbors.
 const CAPPED_RANK_MAX: f32 = 40.0;
-const CAPPED_COST_SHARE: f32 = 0.27;
+const CAPPED_COST_SHARE: f32 = 0.22;
 const CAPPED_COST_MIN: f32 = 4e6;
-const CAPPED_MISSED_SHARE_MAX: f32 = 0.08;
+const CAPPED_MISSED_SHARE_MAX: f32 = 0.15;
 
 /// The missed share for matches that are scored without their codes, which is always reached.
 const DIRECT_MISSED_SHARE: f32 = 0.02;
@@ -282,8 +283,10 @@ impl ClusterSelector<'_> {
             * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
                 .sqrt();
         let is_capped = neighbor_count * row_count as f32 <= CAPPED_RANK_MAX * total_count;
+        let depth_share = self.column.index.header.depths.0[0] as f32 / row_count as f32;
+        let capped_cost = CAPPED_COST_MIN.max(CAPPED_COST_SHARE.max(depth_share) * length);
         let (missed_share_max, cost_max) = match is_capped {
-            true => (CAPPED_MISSED_SHARE_MAX, CAPPED_COST_MIN.max(CAPPED_COST_SHARE * length)),
+            true => (CAPPED_MISSED_SHARE_MAX, capped_cost),
             false => (MISSED_SHARE_MAX, f32::INFINITY),
         };
         let scale = (neighbor_count / FITTED_NEIGHBOR_COUNT as f32).sqrt();
