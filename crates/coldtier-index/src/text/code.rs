@@ -4,6 +4,7 @@ use unicode_segmentation::UnicodeSegmentation;
 
 use super::split::{is_ideograph, split_grapheme_runs};
 use super::{TokenRole, locate_slice};
+use crate::vector::{Simd, iterate_set_bits};
 
 /// After this many uppercase letters, `As` and `Is` are words: `URLAsText`, but `APIsByName`.
 const ACRONYM_LENGTH_MIN: usize = 3;
@@ -13,31 +14,61 @@ const ACRONYM_LENGTH_MIN: usize = 3;
 /// `is_revision_2` adds plural acronyms, symbols and the other scripts without spaces.
 pub(super) fn split_code(text: &str, is_revision_2: bool, emit: impl FnMut(&str, TokenRole)) {
     let mut splitter = CodeSplitter { text, is_revision_2, emit };
-    let bytes = text.as_bytes();
-    let mut offset = 0;
-    while offset < bytes.len() {
-        if get_class(bytes[offset]) == SEPARATOR {
-            offset += 1;
-            continue;
+    let (mut run_start, mut last_member, mut carry) = (0, 0, false);
+    // The last block ends with a separator.
+    for block_start in (0..=text.len()).step_by(64) {
+        let [members, uppercase, irregular] = classify_block(&text.as_bytes()[block_start..]);
+        let after_members = members << 1 | last_member;
+        // The addition carries each of these bits to the end of its run.
+        let identifier_ends;
+        (identifier_ends, carry) =
+            members.carrying_add(irregular | uppercase & after_members, carry);
+        for bit in iterate_set_bits(members ^ after_members) {
+            let offset = block_start + bit as usize;
+            if members >> bit & 1 == 1 {
+                run_start = offset;
+                continue;
+            }
+            let run = &text[run_start..offset];
+            if identifier_ends >> bit & 1 == 0 {
+                splitter.emit_with_symbol(run);
+                (splitter.emit)(run, TokenRole::Word);
+            } else if run.is_ascii() {
+                splitter.split_identifier(run);
+            } else {
+                splitter.split_non_ascii_run(run);
+            }
         }
-        let start = offset;
-        let mut tail_classes = 0;
-        offset += 1;
-        while offset < bytes.len() && get_class(bytes[offset]) != SEPARATOR {
-            tail_classes |= get_class(bytes[offset]);
-            offset += 1;
-        }
-        let run = &text[start..offset];
-        let classes = tail_classes | get_class(bytes[start]);
-        if classes & NON_ASCII != 0 {
-            splitter.split_non_ascii_run(run);
-        } else if classes & UNDERSCORE != 0 || tail_classes & UPPERCASE != 0 {
-            splitter.split_identifier(run);
-        } else {
-            splitter.emit_with_symbol(run);
-            (splitter.emit)(run, TokenRole::Word);
-        }
+        last_member = members >> 63;
     }
+}
+
+/// Returns three masks of the first 64 `bytes`: all members of runs, the uppercase ASCII letters,
+/// and the underscores and non-ASCII bytes.
+fn classify_block(bytes: &[u8]) -> [u64; 3] {
+    let block = bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 64];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        padded
+    });
+    let simd = Simd::detect();
+    simd.vectorize(
+        #[inline(always)]
+        || {
+            let [mut alphanumeric, mut uppercase, mut irregular] = [[0; 64]; 3];
+            for (lane, byte) in block.into_iter().enumerate() {
+                alphanumeric[lane] = -i8::from(byte.is_ascii_alphanumeric());
+                uppercase[lane] = -i8::from(byte.is_ascii_uppercase());
+                irregular[lane] = -i8::from(byte == b'_') | byte.cast_signed();
+            }
+            let irregular = simd.pack_sign_bits(irregular);
+            [
+                simd.pack_sign_bits(alphanumeric) | irregular,
+                simd.pack_sign_bits(uppercase),
+                irregular,
+            ]
+        },
+    )
 }
 
 /// Its methods take slices of `text`.
@@ -144,29 +175,4 @@ fn is_unspaced_letter(character: char) -> bool {
             | '\u{FF66}'..='\u{FF9F}' // Halfwidth Katakana
     );
     is_ideograph(character) || is_in_script && character.is_alphanumeric()
-}
-
-const SEPARATOR: u8 = 0;
-const LOWERCASE_OR_DIGIT: u8 = 1;
-const UPPERCASE: u8 = 2;
-const UNDERSCORE: u8 = 4;
-const NON_ASCII: u8 = 8;
-
-fn get_class(byte: u8) -> u8 {
-    const CLASSES: [u8; 256] = {
-        let mut classes = [SEPARATOR; 256];
-        let mut byte = 0;
-        while byte < 256 {
-            classes[byte] = match byte as u8 {
-                b'a'..=b'z' | b'0'..=b'9' => LOWERCASE_OR_DIGIT,
-                b'A'..=b'Z' => UPPERCASE,
-                b'_' => UNDERSCORE,
-                0x80.. => NON_ASCII,
-                _ => SEPARATOR,
-            };
-            byte += 1;
-        }
-        classes
-    };
-    CLASSES[usize::from(byte)]
 }
