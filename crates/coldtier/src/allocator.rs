@@ -8,6 +8,11 @@ use tikv_jemallocator::Jemalloc;
 /// jemalloc's `realloc` has no fast path, and costs more than a copy of this many bytes.
 const COPIED_BYTES_MAX: usize = 8 << 10;
 
+/// jemalloc reads its options from this symbol. By default it has four arenas for each core, and a
+/// thread cannot reuse the freed pages of another arena. See `journal/bulk-ingest.md`.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 = &b"narenas:4\0"[0];
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
