@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::iter::repeat_n;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use super::{IndexOutput, WrittenCluster};
 use crate::model::{AttributeId, Result};
@@ -43,7 +45,7 @@ pub(crate) struct OrderingAttributes {
 }
 
 /// The buckets of a cell, in the order by which groups are formed. An absent attribute has bucket 0.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Cell {
     /// A set of categories.
     run: u16,
@@ -94,7 +96,7 @@ impl CopyOrder {
         };
         let attributes = [describe(category, |cell| cell.category), describe(key, |cell| cell.key)];
         let attributes = attributes.into_iter().flatten().collect();
-        let find_cell = |cell| cells.partition_point(|other| *other < cell) as u32;
+        let cell_indexes = FxHashMap::from_iter(cells.iter().copied().zip(0..));
         Some(Self {
             layout: CopyLayout {
                 attributes,
@@ -103,7 +105,7 @@ impl CopyOrder {
                 group_sizes,
                 counts: Bytes::new(),
             },
-            cell_indexes: clustered.iter().map(get_cell).map(find_cell).collect(),
+            cell_indexes: clustered.iter().map(|index| cell_indexes[&get_cell(index)]).collect(),
         })
     }
 
@@ -191,10 +193,10 @@ fn write_copy(
     Ok(())
 }
 
-fn count_items<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, u32> {
-    let mut counts = BTreeMap::new();
+fn count_items<T: Ord + Hash>(items: impl Iterator<Item = T>) -> BTreeMap<T, u32> {
+    let mut counts = FxHashMap::default();
     items.for_each(|item| *counts.entry(item).or_default() += 1);
-    counts
+    counts.into_iter().collect()
 }
 
 /// Returns the run of each category. Frequent categories come first.
