@@ -12,6 +12,7 @@ use coldtier_storage::RequestContext;
 use futures::future;
 use roaring::RoaringBitmap;
 
+use super::policy::count_live_bytes;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_generation};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
@@ -50,7 +51,7 @@ impl Engine {
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
-        let live_bytes: u64 = inputs.iter().map(HeadSegment::estimate_live_bytes).sum();
+        let live_bytes = count_live_bytes(&inputs);
         let merge = |scratch_directory| {
             self.build_merged_segment(namespace, &schema, &inputs, scratch_directory, pool, context)
         };

@@ -15,8 +15,10 @@ use std::time::Duration;
 use coldtier_index::model::Schema;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
+use futures::future::join;
 
 pub(crate) use self::compactor::Compactor;
+use self::merge::Merge;
 use self::policy::{WriteKind, count_live_bytes};
 use crate::Engine;
 use crate::commit::{CommitError, CommitResult, CommitScope};
@@ -26,6 +28,9 @@ use crate::namespace::Namespace;
 
 /// A merge may take this long, and another second for each MiB.
 const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(60);
+
+/// The time that waiting writes get to join the commit of a merge.
+const REQUEUE_DELAY: Duration = Duration::from_millis(1);
 
 /// The query rate of a namespace six minutes after a single query.
 const UNQUERIED_RATE_MAX: f64 = 1e-3;
@@ -51,17 +56,18 @@ impl Engine {
             let tail_bytes = contents.count_tail_bytes() + segment.get_stored_bytes();
             !segment.is_inline() || tail_bytes > 2 * self.config.tail_bytes
         };
-        if contents.count_objects()
-            >= policy::compute_object_limit(
-                contents,
-                namespace.write_activity.lock().latest_kind,
-                &self.config,
-            )
-            && new_segments.iter().any(needs_object)
-        {
+        if self.is_at_object_limit(namespace, head) && new_segments.iter().any(needs_object) {
             return Err(CommitError::Backpressure);
         }
         Ok(())
+    }
+
+    fn is_at_object_limit(&self, namespace: &Namespace, head: &Head) -> bool {
+        let write_kind = namespace.write_activity.lock().latest_kind;
+        head.contents.as_ref().is_some_and(|contents| {
+            contents.count_objects()
+                >= policy::compute_object_limit(contents, write_kind, &self.config)
+        })
     }
 
     /// Drops the empty segments of `head` and merges its tail, as part of a commit.
@@ -136,11 +142,25 @@ impl Compaction {
         let output = merge.output.segment.clone();
         compactor.compacted_bytes.fetch_add(output.get_stored_bytes(), Ordering::Relaxed);
         engine.stage_segments(&namespace.name, std::slice::from_ref(&output)).await;
-        let result = engine.commit(namespace, merge, None).await;
+        let result = self.commit_merge(merge).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
             engine.discard_segments(&namespace.name, std::slice::from_ref(&output));
         }
-        result.map(|_| self.evict_loaded_segments(&output))
+        result.map(|()| self.evict_loaded_segments(&output))
+    }
+
+    /// Commits `merge`. The writes that wait for it retry in the same swap, instead of the next.
+    async fn commit_merge(&self, merge: Arc<Merge>) -> CommitResult<()> {
+        let Self { engine, namespace, .. } = self;
+        let commit_guard = namespace.commit_lock.lock().await;
+        let requeue_writes = async {
+            if engine.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head) {
+                namespace.head_changed.notify_waiters();
+                engine.runtime.sleep(REQUEUE_DELAY).await;
+            }
+            drop(commit_guard);
+        };
+        join(engine.commit(namespace, merge, None), requeue_writes).await.0.map(drop)
     }
 
     /// Adds the objects that a bulk load has written while this merge waited for its permit, which

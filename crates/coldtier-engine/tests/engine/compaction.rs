@@ -58,6 +58,20 @@ async fn writer_is_refused_when_compaction_is_behind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn waiting_write_shares_the_swap_of_the_merge() {
+    let config = EngineConfig { segment_count_max: 2, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    let first_sequence = node.get_metadata().await.head_sequence;
+    // One write reaches the limit, and the other waits.
+    let writes = [300..600, 500..900].map(|ids| node.write_rows(create_upsert(ids)));
+    assert!(join_all(writes).await.iter().all(Result::is_ok));
+    let metadata = node.get_metadata().await;
+    assert_eq!((count_objects(&metadata), metadata.head_sequence), (2, first_sequence + 2));
+    node.assert_ids(0..900).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn disabled_backpressure_raises_the_object_limit() {
     let config =
         EngineConfig { compaction_concurrency: 0, segment_count_max: 2, ..create_config() };
