@@ -68,6 +68,8 @@ pub struct WorkingSet<'a> {
     namespace: Arc<Namespace>,
     invalidation_count: u64,
     entries: BTreeMap<SegmentName, Entry>,
+    /// The objects that every call of [`Self::load_head_objects`] has found missing.
+    first_missing_names: Option<Vec<SegmentName>>,
     /// The step in which the objects of a head are loaded.
     step_bytes: u64,
 }
@@ -107,6 +109,7 @@ impl Engine {
             namespace,
             invalidation_count,
             entries: BTreeMap::new(),
+            first_missing_names: None,
             step_bytes: u64::MAX,
         }
     }
@@ -135,6 +138,7 @@ impl WorkingSet<'_> {
     pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> u64 {
         let stored = self.namespace.get_cached_head().stored;
         let (mut missing_bytes, now) = (0, self.engine.runtime.now());
+        let mut missing_names = Vec::new();
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
             let step_bytes = self.step_bytes.min(object.length);
             let entry = self.open_entry(&object);
@@ -142,8 +146,12 @@ impl WorkingSet<'_> {
             if received_names.contains(&object.name) {
                 entry.loaded_bytes = object.length;
             }
-            missing_bytes += entry.advance_load(&object, step_bytes);
+            let byte_count = entry.advance_load(&object, step_bytes);
+            missing_bytes += byte_count;
+            missing_names.extend((byte_count > 0).then_some(object.name));
         }
+        let first_names = self.first_missing_names.get_or_insert_with(|| missing_names.clone());
+        first_names.retain(|name| missing_names.contains(name));
         self.entries.retain(|&name, entry| {
             let is_retained = now < entry.expires_at;
             let get_key = || ObjectName::Segment(name).get_key(&self.namespace.name);
@@ -161,11 +169,9 @@ impl WorkingSet<'_> {
         missing_bytes
     }
 
-    /// Returns the size of the objects of the cached head.
-    pub fn count_head_bytes(&self) -> u64 {
-        let stored = self.namespace.get_cached_head().stored;
-        let objects = stored.head.get_segments().iter().filter(|segment| !segment.is_inline());
-        objects.map(|segment| segment.live.segment.get_data_length()).sum()
+    /// Returns whether each object of the first head is loaded or was replaced.
+    pub fn has_loaded_first_head(&self) -> bool {
+        self.first_missing_names.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// Continues to load the staged `object`, and returns whether it is loaded.

@@ -41,10 +41,6 @@ const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 /// whole load. See `journal/failover.md`.
 pub(super) const MISSING_BYTES_MAX: u64 = 32 << 20;
 
-/// A new replica may also lack only this fraction of the head's bytes. Commits do not wait for it,
-/// so under steady writes it would rarely have them all.
-const MISSING_FRACTION_DIVISOR: u64 = 5;
-
 /// The replicas that stay after a cache loss. They divide the cold queries, which cost several times
 /// as much as warm ones. Further loads from the same bucket would only slow theirs.
 const RELOADING_COUNT_MAX: usize = 2;
@@ -271,8 +267,8 @@ impl FollowerState<'_> {
             return self.is_reloading;
         }
         self.is_reloading = false;
-        self.is_loaded
-            || missing_bytes <= self.working_set.count_head_bytes() / MISSING_FRACTION_DIVISOR
+        // Commits do not wait for a new replica, so under steady writes it rarely has every object.
+        self.is_loaded || self.working_set.has_loaded_first_head()
     }
 
     /// Starts loading the staged objects, and returns the names of the loaded ones.

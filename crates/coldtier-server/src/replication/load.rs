@@ -13,8 +13,8 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 
 const PROCESS_LOAD_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Returns the load from which a busy owner moves a namespace's queries to a replica. That must
-/// precede the backlog, since a replica takes seconds to load.
+/// Returns the load from which a namespace has a replica. That must precede a backlog or the owner's
+/// failure: a replica takes seconds to load, and cold queries cost several times as much.
 pub(super) fn get_hot_load(config: LoadConfig) -> f64 {
     config.target_load / 5.0
 }

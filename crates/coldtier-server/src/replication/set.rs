@@ -177,15 +177,16 @@ impl ReplicaSet {
         self.iter_loaded().all(|(_, report)| report.loaded_names.contains(&name))
     }
 
-    /// Lists the loaded replicas. It adds a loaded owner if they have a backlog, or if they are too
-    /// few and would be busier than it, unless it is busy. Otherwise the owner keeps its cores for
-    /// writes, compaction and head checks.
+    /// Lists the loaded replicas. It adds a loaded owner if they have a backlog. It adds one that is
+    /// not busy also if the load is light, or if they are too few and would be busier than it.
+    /// Otherwise the owner keeps its cores for writes, compaction and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
+        let has_too_few = servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
+            && self.other_load * servers.len() as f64 <= self.sum_loads();
+        let is_light = self.sum_loads() <= self.config.get_heavy_load();
         let is_owner_needed = now < self.backlog_expires_at
-            || now >= self.owner_busy_until
-                && servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
-                && self.other_load * servers.len() as f64 <= self.sum_loads();
+            || now >= self.owner_busy_until && (has_too_few || is_light);
         if servers.is_empty() || self.is_owner_loaded && is_owner_needed {
             servers.push(owner);
         }
@@ -216,15 +217,14 @@ impl ReplicaSet {
         (count_for_load + spare_count).max(count_for_backlog).min(REPLICA_COUNT_MAX)
     }
 
-    /// Returns the number of replicas at which none exceeds `ratio` times the target load, or zero
-    /// if the owner alone has that much to spare.
+    /// Returns the number of replicas at which none exceeds `ratio` times the target load. A hot
+    /// namespace has one even if its owner has cores to spare.
     fn count_for_load(&self, ratio: f64) -> usize {
-        let (config, load) = (&self.config, self.sum_loads() / ratio);
-        let spare_load = config.get_busy_load() - self.other_load;
-        if load <= spare_load.clamp(get_hot_load(*config), config.target_load) {
+        let load = self.sum_loads() / ratio;
+        if load <= get_hot_load(self.config) {
             return 0;
         }
-        (load / config.target_load).ceil() as usize
+        (load / self.config.target_load).ceil() as usize
     }
 }
 
@@ -269,6 +269,15 @@ mod tests {
             set.accept_report(replica, Report { is_loaded: true, ..Report::default() }, now);
             set.update_load(0.0, 1.0, now);
             assert_eq!(set.list_servers(owner, now).unwrap().servers, expected);
+        }
+    }
+
+    #[test]
+    fn hot_namespace_has_a_replica_and_a_heavy_one_a_spare() {
+        for (load, expected_count) in [(0.15, 0), (0.25, 1), (0.6, 2), (1.1, 3), (99.0, 32)] {
+            let mut set = ReplicaSet::new(LoadConfig::new(3), Instant::default());
+            set.update_load(load, load, Instant::default());
+            assert_eq!(set.count_required(1.0), expected_count, "load {load}");
         }
     }
 
