@@ -229,6 +229,17 @@ mod tests {
         plans.map(|reads| compute_cost(&reads)).min().unwrap()
     }
 
+    #[test]
+    fn gaps_are_read_only_in_proportion_to_the_round() {
+        let count_requests = |page_count: u64| {
+            let starts = (0..40).map(|index| index * (page_count + 30) * PAGE_SIZE);
+            let ranges = Vec::from_iter(starts.map(|start| start..start + page_count * PAGE_SIZE));
+            plan_foreground_reads(&ranges, false).len()
+        };
+        assert_eq!(count_requests(18), 40);
+        assert!(count_requests(36) <= 10);
+    }
+
     proptest! {
         #[test]
         fn plan_has_the_least_cost(ranges in generate_ranges(4)) {

@@ -225,3 +225,29 @@ fn form_groups(cell_sizes: &BTreeMap<Cell, u32>, row_count: usize) -> Vec<u32> {
     });
     count_items(groups).into_values().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::segment::KeyRange;
+    use crate::vector::{KeyCondition, KeyFilter};
+
+    #[test]
+    fn counts_of_large_clusters_neither_saturate_nor_omit_a_row() {
+        // The first cluster has one row of the second bucket, and the second cluster only such rows.
+        let buckets = Vec::from_iter((0..8000).map(|row| if row < 3999 { 1 } else { 2 + row % 4 }));
+        let (attribute_id, separators) = (AttributeId(0), (1..5).map(|key| vec![key]).collect());
+        let key = Some(BucketedAttribute { attribute_id, separators, buckets });
+        let attributes = OrderingAttributes { category: None, key };
+        let mut order = CopyOrder::compute(&attributes, &Vec::from_iter(0..8000)).unwrap();
+        let create_cluster = |positions| WrittenCluster { positions, codes: 0..0, penalty: 0.0 };
+        order.count_rows(&[0..4000, 4000..8000].map(create_cluster));
+
+        let ranges = vec![KeyRange { start: vec![1], end: None }];
+        let condition = KeyCondition { ranges, is_exact: true, matches_missing: false };
+        let bounds = order.layout.bound_matches(&KeyFilter::Keys(attribute_id, condition));
+        let [[_, sparse_count], [dense_count, _]] = [0, 1].map(|index| bounds.count_matches(index));
+        assert!((1.0..=25.0).contains(&sparse_count), "{sparse_count} instead of 1 row");
+        assert!((3400.0..4600.0).contains(&dense_count), "{dense_count} instead of 4,000 rows");
+    }
+}

@@ -21,20 +21,20 @@ fn generate_vector(topic: u64, seed: u64) -> Vec<f32> {
 }
 
 /// Each directory has one topic, so that most filters oppose most queries.
-fn generate_document(schema: &Schema, id: u64) -> Document {
+fn generate_document(schema: &Schema, id: u64, size_max: u64) -> Document {
     let (file, topic) = (id / 10, id / 10 % TOPIC_COUNT);
     let path = Value::String(format!("{}/{}/{file}.rs", topic / 10, topic % 10));
     let values = vec![
         ("vector", Value::Vector(Vector::F32(generate_vector(topic, id)))),
         ("path", if file % 101 == 0 { Value::Null } else { path }),
-        ("size", Value::Int((file % 13).saturating_sub(9) as i64)),
+        ("size", Value::Int((file % 13).saturating_sub(9).min(size_max) as i64)),
         ("weight", Value::Float((id * 7919 % ROW_COUNT) as f64)),
     ];
     create_document(schema, Id::Uint(id), values)
 }
 
 /// Returns a large segment in which a tenth of the directories are deleted, and a small one.
-fn create_namespace() -> Namespace {
+fn create_namespace(size_max: u64) -> Namespace {
     let mut namespace = Namespace::new(create_schema(ScalarType::Uint));
     let schema = Arc::make_mut(&mut namespace.snapshot.schema);
     if let ValueType::Vector(vector_type) =
@@ -43,17 +43,46 @@ fn create_namespace() -> Namespace {
         vector_type.dimension_count = VECTOR_LENGTH as u32;
     }
     let (deleted, live): (Vec<_>, Vec<_>) = (0..ROW_COUNT).partition(|id| id / 10 % 10 == 5);
-    let [deleted, live] = [deleted, live]
-        .map(|ids| Vec::from_iter(ids.into_iter().map(|id| generate_document(schema, id))));
+    let [deleted, live] = [deleted, live].map(|ids| {
+        Vec::from_iter(ids.into_iter().map(|id| generate_document(schema, id, size_max)))
+    });
     namespace.add_segment(&live[200..], &deleted, false);
     namespace.add_segment(&live[..200], &[], false);
     namespace
 }
 
+/// Asserts the recall and the rounds behind `filter`, and the share of all codes that it reads.
+fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) {
+    let (mut found_count, mut byte_count) = (0, 0);
+    for seed in 0..QUERY_COUNT {
+        let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
+        let vector = VectorQuery { attribute: "vector".into(), vector };
+        let exact = create_query(Ranking::ExactNearest(vector.clone()), Some(filter.clone()));
+        let query = RowQuery { ranking: Ranking::ApproximateNearest(vector), ..exact.clone() };
+        let expected = namespace.query_rows(exact).unwrap();
+        let rows = namespace.query_rows(query.clone()).unwrap();
+        assert!(rows.is_sorted_by(|a, b| a.score < b.score), "{filter:?}");
+        found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        let rounds = namespace.run_request(&create_request(vec![query])).1;
+        assert_eq!(rounds.len(), 2, "{filter:?}");
+        byte_count +=
+            rounds[0].values().flatten().map(|range| range.end - range.start).sum::<u64>();
+    }
+    let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
+    let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
+    assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");
+}
+
+#[test]
+fn filter_on_an_attribute_with_one_value_reads_few_codes() {
+    let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
+    assert_filtered_reads(&create_namespace(0), &filter, 0.4);
+}
+
 #[test]
 fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
     use Comparison::*;
-    let namespace = create_namespace();
+    let namespace = create_namespace(3);
     let compare =
         |name, comparison, value| create_filter(name, Predicate::Compare(comparison, value));
     let negate = |filter| Filter::Not(Box::new(filter));
@@ -82,23 +111,6 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
         (compare("weight", Lt, Value::Float(3e3)), 1.5),
     ];
     for (filter, share_max) in cases {
-        let (mut found_count, mut byte_count) = (0, 0);
-        for seed in 0..QUERY_COUNT {
-            let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
-            let vector = VectorQuery { attribute: "vector".into(), vector };
-            let exact = create_query(Ranking::ExactNearest(vector.clone()), Some(filter.clone()));
-            let query = RowQuery { ranking: Ranking::ApproximateNearest(vector), ..exact.clone() };
-            let expected = namespace.query_rows(exact).unwrap();
-            let rows = namespace.query_rows(query.clone()).unwrap();
-            assert!(rows.is_sorted_by(|a, b| a.score < b.score), "{filter:?}");
-            found_count += expected.iter().filter(|row| rows.contains(row)).count();
-            let rounds = namespace.run_request(&create_request(vec![query])).1;
-            assert_eq!(rounds.len(), 2, "{filter:?}");
-            byte_count +=
-                rounds[0].values().flatten().map(|range| range.end - range.start).sum::<u64>();
-        }
-        let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
-        let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
-        assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");
+        assert_filtered_reads(&namespace, &filter, share_max);
     }
 }
