@@ -211,8 +211,7 @@ mod tests {
 
     use super::*;
     use crate::segment::encoding::Decoder;
-    use crate::segment::postings::packing::accumulate_gaps_with_sse2;
-    use crate::segment::postings::{BLOCK_LENGTH, Posting, read_varint_posting};
+    use crate::segment::postings::{BLOCK_LENGTH, Posting, packing, read_varint_posting};
 
     /// Returns the postings that the scalar decoder reads, if the kernel must accept them.
     fn decode_short_postings(bytes: &[u8], count: usize, mut ordinal: u32) -> Option<Vec<Posting>> {
@@ -243,7 +242,7 @@ mod tests {
             BitPacker4x::new().decompress(bytes, &mut expected, bit_width);
             prop_assert_eq!(actual, expected);
             simd.accumulate_gaps(&mut actual, previous_ordinal);
-            accumulate_gaps_with_sse2(&mut expected, previous_ordinal);
+            packing::accumulate_gaps(&mut expected, previous_ordinal);
             prop_assert_eq!(actual, expected);
         }
 

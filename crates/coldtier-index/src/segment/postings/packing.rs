@@ -120,8 +120,18 @@ impl Packing {
         previous_ordinal: Option<u32>,
         ordinals: &mut BlockValues,
     ) {
-        self.unpack_values(bytes, ordinals);
-        accumulate_gaps(ordinals, previous_ordinal.unwrap_or(u32::MAX));
+        #[cfg(target_arch = "x86_64")]
+        if let Some(simd) = Avx512::detect() {
+            self.unpack_values(bytes, ordinals);
+            return simd.accumulate_gaps(ordinals, previous_ordinal.unwrap_or(u32::MAX));
+        }
+        if self.get_patch_count() == 0 {
+            let packer = BitPacker4x::new();
+            packer.decompress_strictly_sorted(previous_ordinal, bytes, ordinals, self.0);
+        } else {
+            self.unpack_values(bytes, ordinals);
+            accumulate_gaps(ordinals, previous_ordinal.unwrap_or(u32::MAX));
+        }
     }
 
     /// Returns value `index`. [`BitPacker4x`] interleaves the 32-bit words of four bit streams, and
@@ -155,15 +165,7 @@ fn unpack_bits(bytes: &[u8], bit_width: u8, values: &mut BlockValues) {
 /// Replaces gaps minus 1 with the ordinals that follow `previous_ordinal`.
 #[cfg(target_arch = "x86_64")]
 #[inline]
-fn accumulate_gaps(values: &mut BlockValues, previous_ordinal: u32) {
-    match Avx512::detect() {
-        Some(simd) => simd.accumulate_gaps(values, previous_ordinal),
-        None => accumulate_gaps_with_sse2(values, previous_ordinal),
-    }
-}
-
-#[cfg(target_arch = "x86_64")]
-pub(super) fn accumulate_gaps_with_sse2(values: &mut BlockValues, previous_ordinal: u32) {
+pub(super) fn accumulate_gaps(values: &mut BlockValues, previous_ordinal: u32) {
     use std::arch::x86_64::*;
     // SAFETY: x86-64 includes SSE2, and each group has 16 bytes.
     unsafe {
