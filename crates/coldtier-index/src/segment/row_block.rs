@@ -20,6 +20,9 @@ use crate::vector::prefetch_bytes;
 /// The most row bytes that a scan reads from a segment in one round.
 const SCAN_BATCH_SIZE: u64 = 32 << 20;
 
+/// The start of a row has its id and the length of its first vector.
+const PREFETCHED_ROW_BYTES: usize = 128;
+
 /// The offset of each row block, and of the end of the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum BlockOffsets {
@@ -135,13 +138,16 @@ impl RowLayout {
         let blocks: Vec<_> = runs.iter().map(|run| get_block(run[0])).collect();
         let contents =
             data.read_ranges(&self.locate_blocks(data, section_start, &blocks).await?).await?;
+        contents.iter().for_each(|block| prefetch_bytes(&block[..1]));
         // Slicing updates a reference count atomically, which would serialize the cache misses on
         // the blocks' offsets if both were in one loop.
         let mut locations = Vec::with_capacity(ordinals.len());
         for (run, block) in runs.into_iter().zip(&contents) {
             for &ordinal in run {
                 let range = self.locate_row(block, ordinal)?;
-                prefetch_bytes(&block[range.start..range.end.min(range.start + 1)]);
+                prefetch_bytes(
+                    &block[range.start..range.end.min(range.start + PREFETCHED_ROW_BYTES)],
+                );
                 locations.push((block, range));
             }
         }

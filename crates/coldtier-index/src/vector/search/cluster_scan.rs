@@ -16,7 +16,7 @@ use crate::vector::simd::{BLOCK_ROW_COUNT, Block, Simd, iterate_set_bits, prefet
 
 /// The number of blocks by which prefetching precedes the scan. Clusters are scattered and only a
 /// few blocks long, so the hardware prefetcher alone leaves the scan waiting for memory.
-const PREFETCH_DISTANCE: usize = 6;
+pub(super) const PREFETCH_DISTANCE: usize = 6;
 
 /// The lower bound's least distance, in standard errors, in a segment of one cluster whose rows cost
 /// no request.

@@ -278,6 +278,7 @@ impl MatchingRows<'_> {
             let rows = live.segment.read_rows(reader, batch).await?;
             let vectors = rows.iter().map(|row| row.get_vector_bytes(search.attribute_id));
             let vectors = vectors.collect::<Result<Vec<_>>>()?;
+            vectors.iter().take(2).copied().for_each(prefetch_bytes);
             for (row_index, (stored, &ordinal)) in vectors.iter().zip(batch).enumerate() {
                 prefetch_bytes(vectors.get(row_index + 2).copied().unwrap_or_default());
                 let distance = scorer.compute_distance(stored)?;

@@ -6,11 +6,12 @@
 use bytes::Bytes;
 
 use super::candidates::{Candidate, CandidateCollector};
+use super::cluster_scan::PREFETCH_DISTANCE;
 use super::column::MatchingRows;
 use super::prepared::PreparedQuery;
 use crate::vector::codes::{get_scale, open_block};
 use crate::vector::ordered_copy::{LOCATIONS_LENGTH, get_copy_block_length};
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, compute_mask, iterate_set_bits};
+use crate::vector::simd::{BLOCK_ROW_COUNT, Simd, compute_mask, iterate_set_bits, prefetch_bytes};
 
 /// Offers the near matches in the copy blocks of `extents` to `collector`.
 pub(super) fn scan_copy(
@@ -33,6 +34,7 @@ pub(super) fn scan_copy(
 
     let block_length = get_copy_block_length(header.bit_count as usize);
     let blocks = extents.iter().flat_map(|bytes| bytes.chunks_exact(block_length));
+    let mut upcoming_blocks = blocks.clone().skip(PREFETCH_DISTANCE);
     let [mut estimates, mut errors, mut lower_bounds] = [[0.0; BLOCK_ROW_COUNT]; 3];
     simd.vectorize(
         #[inline(always)]
@@ -41,9 +43,15 @@ pub(super) fn scan_copy(
                 let (locations, block) = bytes.split_at(LOCATIONS_LENGTH);
                 let (positions, clusters) = locations.as_chunks().0.split_at(BLOCK_ROW_COUNT);
                 let block = open_block(block);
+                let (upcoming_locations, upcoming) =
+                    upcoming_blocks.next().unwrap_or(bytes).split_at(LOCATIONS_LENGTH);
+                let upcoming = open_block(upcoming);
+                [upcoming_locations, upcoming.offsets, upcoming.scales]
+                    .into_iter()
+                    .for_each(prefetch_bytes);
                 simd.score_block(
                     block,
-                    block,
+                    upcoming,
                     tables.get_groups(),
                     &coefficients,
                     0.0,
