@@ -141,25 +141,36 @@ pub(super) fn merge_runs(
         heap.extend(read_heap_item(decoder, run_index)?);
     }
     let mut postings = Vec::new();
-    while let Some(&Reverse((prefix, key, _))) = heap.peek() {
+    while let Some(&Reverse((key, _))) = heap.peek() {
         postings.clear();
-        while let Some(mut top) = heap.peek_mut().filter(|top| (top.0.0, top.0.1) == (prefix, key))
-        {
-            let (run_index, decoder) = (top.0.2, &mut decoders[top.0.2]);
+        while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == key) {
+            let (run_index, decoder) = (top.0.1, &mut decoders[top.0.1]);
             read_postings(decoder, &mut postings)?;
             match read_heap_item(decoder, run_index)? {
                 Some(item) => *top = item,
                 None => drop(PeekMut::pop(top)),
             }
         }
-        visit(key, &postings)?;
+        match key {
+            (prefix, KeyEnd::Short { length }) => {
+                visit(&prefix.to_be_bytes()[..length], &postings)?
+            }
+            (_, KeyEnd::Long { key }) => visit(key, &postings)?,
+        }
     }
     Ok(())
 }
 
+/// Orders the keys that have the same [prefix](read_key_prefix). Most need no call of `memcmp`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum KeyEnd<'a> {
+    Short { length: usize },
+    Long { key: &'a [u8] },
+}
+
 /// The next key of a run, and the run's index. Equal keys leave the heap in run order, so their
-/// postings ascend. The key's prefix comes first, and decides most comparisons.
-type HeapItem<'a> = Reverse<(u64, &'a [u8], usize)>;
+/// postings ascend.
+type HeapItem<'a> = Reverse<((u64, KeyEnd<'a>), usize)>;
 
 #[inline]
 fn read_heap_item<'a>(decoder: &mut Decoder<'a>, run_index: usize) -> Result<Option<HeapItem<'a>>> {
@@ -167,7 +178,9 @@ fn read_heap_item<'a>(decoder: &mut Decoder<'a>, run_index: usize) -> Result<Opt
         return Ok(None);
     }
     let key = decoder.read_slice()?;
-    Ok(Some(Reverse((read_key_prefix(key), key, run_index))))
+    let end =
+        if key.len() <= 8 { KeyEnd::Short { length: key.len() } } else { KeyEnd::Long { key } };
+    Ok(Some(Reverse(((read_key_prefix(key), end), run_index))))
 }
 
 /// Returns the offset of the first of `terms` whose key is at least `key`.
