@@ -1,12 +1,16 @@
 //! Encodes the vectors of one cluster.
 
+use std::iter::repeat;
+
 use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
 use super::subspace::SubspaceEncoder;
 use crate::model::Result;
 use crate::segment::FormatVersion;
 use crate::size_threshold::resolve_threshold;
-use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
+use crate::vector::codes::{
+    BlockWriter, ErrorSample, ShapedCode, get_block_length, quantize_to_bytes,
+};
 use crate::vector::directory::encode_cluster;
 use crate::vector::projection::{CodeSize, project_vector};
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
@@ -32,6 +36,12 @@ const PACKED_PROJECTION_FACTOR: usize = if cfg!(test) { 8 } else { 20 };
 
 /// With fewer dimensions, a shorter code costs more rerank rows than it saves bytes.
 const PROJECTED_DIMENSION_COUNT_MIN: usize = if cfg!(test) { 0 } else { 768 };
+
+/// The rows that are encoded together. Their state fits the second-level cache.
+const CHUNK_ROW_COUNT: usize = if cfg!(test) { 24 } else { 128 };
+
+/// This many chunks of a cluster stay in memory until its centroid is known. Others are loaded twice.
+const KEPT_CHUNK_COUNT: usize = if cfg!(test) { 3 } else { 6 };
 
 enum Quantizer {
     Signs,
@@ -104,7 +114,6 @@ impl Encoder {
 
 pub(super) struct EncodedCluster {
     pub(super) bytes: Vec<u8>,
-    pub(super) row_count: u32,
     pub(super) centroid: Vec<f32>,
     pub(super) centroid_code: Option<ShapedCode>,
     /// What the directory adds to the centroid's distance.
@@ -113,54 +122,80 @@ pub(super) struct EncodedCluster {
     pub(super) error: Option<Vec<u8>>,
 }
 
-/// Encodes the consecutive rotated `vectors`, and leaves their residuals in their place. The last of
-/// them are replicas, of `replica_positions`.
-pub(super) fn encode_vectors(
-    vectors: &mut [f32],
-    replica_positions: &[u32],
-    encoder: &Encoder,
-) -> EncodedCluster {
-    let dimension_count = encoder.size.dimension_count;
-    let row_count = vectors.len() / dimension_count - replica_positions.len();
-    let weight = (row_count as f32).recip();
-    let mut mean = vec![0.0; dimension_count];
-    vectors
-        .chunks_exact(dimension_count)
-        .take(row_count)
-        .for_each(|vector| add_scaled(&mut mean, weight, vector));
-    let mut elements = vec![0; dimension_count];
-    let step = quantize_to_bytes(&mean, i8::MAX, &mut elements);
-    let centroid: Vec<f32> = elements.iter().map(|&element| step * f32::from(element)).collect();
+/// Encodes the clusters of one column, a chunk of rows at a time.
+pub(super) struct ClusterEncoder<'a> {
+    pub(super) loader: &'a VectorLoader<'a>,
+    pub(super) center: &'a [f32],
+    pub(super) encoder: &'a Encoder,
+    /// The position of each source index.
+    pub(super) source_positions: &'a [u32],
+}
 
-    vectors
-        .chunks_exact_mut(dimension_count)
-        .for_each(|vector| add_scaled(vector, -1.0, &centroid));
-    let codes = encoder.encode_residuals(vectors);
-    let projected_centroid = project_vector(&encoder.projection, encoder.size, &centroid);
-    let mut blocks = BlockWriter::default();
-    let (mut variance, mut error) = (0.0, None);
-    let mut rows = vectors.chunks_exact(dimension_count).zip(codes);
-    for (vector, shaped) in rows.by_ref().take(row_count) {
-        variance += weight * Simd::detect().compute_dot_product(vector, vector);
-        error = error.or_else(|| Some(encoder.encode_error(vector, shaped.as_ref()?)));
-        blocks.add_residual(vector, shaped.as_ref(), &projected_centroid, 0.0);
-    }
-    let mut bytes = encode_cluster(step, &elements, &blocks.into_bytes());
-    for positions in replica_positions.chunks(BLOCK_ROW_COUNT) {
-        let mut block = BlockWriter::default();
-        for (vector, shaped) in rows.by_ref().take(BLOCK_ROW_COUNT) {
-            block.add_residual(vector, shaped.as_ref(), &projected_centroid, 0.0);
+impl ClusterEncoder<'_> {
+    /// Encodes a cluster, and passes each chunk of its rotated `members` to `visit_members`.
+    pub(super) fn encode_vectors(
+        &self,
+        members: &[u32],
+        replicas: &[u32],
+        mut visit_members: impl FnMut(&[f32]),
+    ) -> Result<EncodedCluster> {
+        let (encoder, dimension_count) = (self.encoder, self.loader.bit_count);
+        let load_chunk = |chunk| self.loader.load_rotated(chunk, self.center);
+        let weight = (members.len() as f32).recip();
+        let (mut mean, mut kept_chunks) = (vec![0.0; dimension_count], Vec::new());
+        for chunk in members.chunks(CHUNK_ROW_COUNT) {
+            let vectors = load_chunk(chunk)?;
+            visit_members(&vectors);
+            vectors
+                .chunks(dimension_count)
+                .for_each(|vector| add_scaled(&mut mean, weight, vector));
+            kept_chunks.extend((kept_chunks.len() < KEPT_CHUNK_COUNT).then_some(vectors));
         }
-        let padded = (0..BLOCK_ROW_COUNT).map(|index| positions.get(index).unwrap_or(&u32::MAX));
-        bytes.extend(padded.flat_map(|position| position.to_le_bytes()));
-        bytes.extend(block.into_bytes());
+        let mut elements = vec![0; dimension_count];
+        let step = quantize_to_bytes(&mean, i8::MAX, &mut elements);
+        let centroid = Vec::from_iter(elements.iter().map(|&element| step * f32::from(element)));
+        let projected_centroid = project_vector(&encoder.projection, encoder.size, &centroid);
+
+        let mut error = None;
+        // It returns the sum of the residuals' squared norms.
+        let mut encode_chunk = |mut vectors: Vec<f32>, blocks: &mut BlockWriter| {
+            vectors.chunks_mut(dimension_count).for_each(|row| add_scaled(row, -1.0, &centroid));
+            let rows = vectors.chunks(dimension_count).zip(encoder.encode_residuals(&vectors));
+            let add_row = |(residual, code): (&[f32], Option<ShapedCode>)| {
+                error =
+                    error.take().or_else(|| Some(encoder.encode_error(residual, code.as_ref()?)));
+                blocks.add_residual(residual, code.as_ref(), &projected_centroid, 0.0);
+                Simd::detect().compute_dot_product(residual, residual)
+            };
+            rows.map(add_row).sum::<f32>()
+        };
+        let (mut blocks, mut variance) = (BlockWriter::default(), 0.0);
+        let other_chunks = members.chunks(CHUNK_ROW_COUNT).skip(KEPT_CHUNK_COUNT).map(load_chunk);
+        for vectors in kept_chunks.into_iter().map(Ok).chain(other_chunks) {
+            variance += weight * encode_chunk(vectors?, &mut blocks);
+        }
+        let mut bytes = encode_cluster(step, &elements, &std::mem::take(&mut blocks).into_bytes());
+        for chunk in replicas.chunks(CHUNK_ROW_COUNT) {
+            encode_chunk(load_chunk(chunk)?, &mut blocks);
+        }
+        self.write_replicas(&mut bytes, replicas, &blocks.into_bytes());
+        Ok(EncodedCluster {
+            bytes,
+            centroid_code: encoder.encode_residuals(&centroid).pop().flatten(),
+            centroid,
+            penalty: RANKING_VARIANCE_WEIGHT * variance,
+            error,
+        })
     }
-    EncodedCluster {
-        bytes,
-        row_count: row_count as u32,
-        centroid_code: encoder.encode_residuals(&centroid).pop().flatten(),
-        centroid,
-        penalty: RANKING_VARIANCE_WEIGHT * variance,
-        error,
+
+    /// Appends each of the `blocks` of `replicas`, preceded by its positions.
+    fn write_replicas(&self, output: &mut Vec<u8>, replicas: &[u32], blocks: &[u8]) {
+        let blocks = blocks.chunks(get_block_length(self.encoder.size.bit_count));
+        for (indexes, block) in replicas.chunks(BLOCK_ROW_COUNT).zip(blocks) {
+            let positions = indexes.iter().map(|&index| self.source_positions[index as usize]);
+            let padded = positions.chain(repeat(u32::MAX)).take(BLOCK_ROW_COUNT);
+            output.extend(padded.flat_map(u32::to_le_bytes));
+            output.extend(block);
+        }
     }
 }

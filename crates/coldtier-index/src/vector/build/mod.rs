@@ -19,7 +19,7 @@ use std::io::Write;
 use std::ops::Range;
 
 use self::calibration::{Calibration, Calibrator};
-use self::encoding::{Encoder, encode_vectors};
+use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
 use self::ordered_copy::CopyOrder;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
@@ -190,17 +190,22 @@ impl VectorLayout {
         });
         let contents: Vec<_> = positions.zip(&self.replicas).collect();
         let source_positions = invert_permutation(&self.order);
+        let cluster_encoder = ClusterEncoder {
+            loader,
+            center: &center,
+            encoder: &encoder,
+            source_positions: &source_positions,
+        };
         let mut clusters = Vec::with_capacity(contents.len());
         let batch_length = ENCODING_BATCH_ROW_COUNT_MAX * contents.len() / clustered.len().max(1);
         for batch in contents.chunks(batch_length.clamp(1, ENCODING_BATCH_LENGTH_MAX)) {
             let results = loader.parallelism.map_items(batch, |(positions, replicas)| {
                 let members = &clustered[positions.start as usize..positions.end as usize];
-                let mut vectors = loader.load_rotated(&[members, replicas].concat(), &center)?;
-                let member_vectors = &vectors[..members.len() * loader.bit_count];
-                let matches = calibrator.find_matches(member_vectors, positions.start);
-                let replicas: Vec<_> =
-                    replicas.iter().map(|&i| source_positions[i as usize]).collect();
-                let cluster = encode_vectors(&mut vectors, &replicas, &encoder);
+                let (mut matches, mut position) = (Vec::new(), positions.start);
+                let cluster = cluster_encoder.encode_vectors(members, replicas, |vectors| {
+                    matches.extend(calibrator.find_matches(vectors, position));
+                    position += (vectors.len() / loader.bit_count) as u32;
+                })?;
                 Ok::<_, IndexError>((cluster, matches))
             });
             for (result, (positions, replicas)) in results.into_iter().zip(batch) {
@@ -214,7 +219,12 @@ impl VectorLayout {
                     penalty: cluster.penalty,
                 });
                 let code = cluster.centroid_code.as_ref();
-                directory.add_cluster(cluster.row_count, &cluster.centroid, code, cluster.penalty);
+                directory.add_cluster(
+                    positions.len() as u32,
+                    &cluster.centroid,
+                    code,
+                    cluster.penalty,
+                );
                 directory.add_replicas(replicas.len());
                 calibrator.add_matches(matches);
                 errors.extend(cluster.error);

@@ -30,9 +30,6 @@ const GAIN_THRESHOLDS: [f32; 3] = [0.4, 0.1, 0.0];
 const ROW_NORM_MAX: f32 = 24_000.0;
 const DIAGONAL_MAX: f32 = 512.0;
 
-/// The residuals that descend together. Their state fits the second-level cache.
-const BATCH_LENGTH: usize = 128;
-
 /// The number of signs that the descent tests together.
 const LANE_COUNT: usize = 64;
 
@@ -103,11 +100,6 @@ impl NoiseShaper {
 
     /// Finds a code for each of the consecutive `residuals`, unless its descent diverges.
     pub(super) fn shape_codes(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
-        let batches = residuals.chunks(BATCH_LENGTH * self.diagonal.len());
-        batches.flat_map(|batch| self.shape_batch(batch)).collect()
-    }
-
-    fn shape_batch(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
         let (simd, size) = (Simd::detect(), self.diagonal.len());
         let mean_weight = simd.sum_terms(&self.diagonal, &self.diagonal, |x, _| x) / size as f32;
         let mut descents = self.start_descents(residuals);
