@@ -271,12 +271,13 @@ impl FollowerState<'_> {
         self.is_loaded || self.working_set.has_loaded_first_head()
     }
 
-    /// Starts loading the staged objects, and returns the names of the loaded ones.
+    /// Starts loading the staged objects, and returns the names of those whose commit need not wait.
+    /// During a reload the queries miss the cache anyway, so small objects do not delay writes.
     fn load_staged_objects(&mut self) -> Vec<SegmentName> {
-        let objects = self.staged_objects.iter();
-        objects
-            .filter(|object| self.working_set.load_staged_object(object))
-            .map(|o| o.name)
-            .collect()
+        let is_ready = |object: &&SegmentObject| {
+            self.working_set.load_staged_object(object)
+                || self.is_reloading && object.length <= MISSING_BYTES_MAX
+        };
+        self.staged_objects.iter().filter(is_ready).map(|object| object.name).collect()
     }
 }

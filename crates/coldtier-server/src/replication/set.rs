@@ -51,7 +51,7 @@ pub(super) struct Report {
     pub(super) is_loaded: bool,
     /// The reads wait long for a core.
     pub(super) has_backlog: bool,
-    /// The staged objects that are cached.
+    /// The staged objects whose commit need not wait for the replica.
     pub(super) loaded_names: Vec<SegmentName>,
 }
 
