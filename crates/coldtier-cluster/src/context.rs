@@ -1,5 +1,6 @@
 //! The state and the dependencies that a node's tasks share, and their access to the stored map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -12,11 +13,11 @@ use tokio::sync::Notify;
 
 use crate::forwarded_writes::ForwardedWrites;
 use crate::map::{Incarnation, MapDecodeError, PREFIX_BYTES, RoutingMap};
-use crate::peer::Peers;
+use crate::peer::{Message, Peers};
 use crate::state::State;
 use crate::successor::SuccessorCache;
 use crate::tasks::coordinator::Inbox;
-use crate::timing::LEASE_DURATION;
+use crate::timing::{ADOPTION_DELAY_MAX, LEASE_DURATION, VETO_TIMEOUT};
 
 /// An edit that loses this many races is abandoned. Its requesters submit it again.
 const EDIT_ATTEMPT_COUNT: usize = 3;
@@ -134,20 +135,17 @@ impl Context {
     }
 
     /// Swaps in the result of `edit`, which runs again on the newer map after a lost race. Returns
-    /// the replaced version, or `None` if `edit` declined or no swap is known to have committed.
-    pub(crate) async fn edit_map(
-        &self,
-        edit: impl Fn(&RoutingMap) -> Option<RoutingMap>,
-    ) -> Option<Arc<RoutingMap>> {
+    /// `false` if `edit` declined or no swap is known to have committed.
+    pub(crate) async fn edit_map(&self, edit: impl Fn(&RoutingMap) -> Option<RoutingMap>) -> bool {
         for _ in 0..EDIT_ATTEMPT_COUNT {
             let (map, etag) = self.get_map_version();
-            let next = edit(&map)?;
+            let Some(next) = edit(&map) else { return false };
             let sent_at = self.runtime.now();
             let request_context = create_request_context(sent_at);
             match self.storage.swap(MAP_KEY, next.encode(), etag.as_ref(), &request_context).await {
                 SwapOutcome::Committed(etag) => {
-                    self.accept_map(next, etag, sent_at);
-                    return Some(map);
+                    self.publish_map(&map, &next, etag, sent_at).await;
+                    return true;
                 }
                 SwapOutcome::Rejected => self.read_map().await,
                 // Edits are idempotent and conditional, so an unknown outcome needs no resolution.
@@ -157,7 +155,38 @@ impl Context {
                 }
             }
         }
-        None
+        false
+    }
+
+    /// Adopts `map`, which has replaced `old_map`, and saves the members whose slots or membership
+    /// have changed the wait for a poll.
+    async fn publish_map(
+        &self,
+        old_map: &RoutingMap,
+        map: &RoutingMap,
+        etag: ETag,
+        sent_at: Instant,
+    ) {
+        let incarnation = self.get_incarnation();
+        let mut affected: BTreeSet<_> = (old_map.list_changed_slots(map))
+            .flat_map(|(old_slot, slot)| [old_slot.owner, slot.owner])
+            .flatten()
+            .collect();
+        let joined = map.members.iter().map(|member| member.incarnation);
+        affected.extend(joined.filter(|&member| !old_map.has_member(member)));
+        affected.remove(&incarnation);
+        let members = affected.into_iter().filter_map(|member| map.find_member(member)).collect();
+        let adopt_map = async {
+            // Reads of a slot wait from when its owner sees the map until the next owner does. So
+            // this node stays the owner for as long as a read of the map takes.
+            if !old_map.list_lost_slots(incarnation, map).is_empty() {
+                let deadline = self.runtime.now() + ADOPTION_DELAY_MAX;
+                let _ = self.runtime.run_until(deadline, self.read_map()).await;
+            }
+            self.accept_map(map.clone(), etag, sent_at);
+        };
+        let message = Message::Refresh { epoch: map.epoch };
+        futures::join!(adopt_map, self.peers.send_to_all(map, members, &message, VETO_TIMEOUT));
     }
 
     fn get_map_version(&self) -> (Arc<RoutingMap>, Option<ETag>) {

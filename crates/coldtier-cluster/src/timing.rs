@@ -77,6 +77,9 @@ pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// keeps its port open for as long.
 pub(crate) const SUCCESSION_DURATION: Duration = Duration::from_secs(1);
 
+/// An editor that gives up slots adopts its own map after at most this long.
+pub(crate) const ADOPTION_DELAY_MAX: Duration = Duration::from_millis(200);
+
 /// While several members lack storage, one that answers is evicted only at this lease age. A sign
 /// of such a fault also counts for this long.
 pub(crate) const SHARED_FAULT_TIMEOUT: Duration = Duration::from_secs(10);

@@ -200,9 +200,7 @@ impl Coordinator {
         let edit = |map: &RoutingMap| {
             map.has_member(editor).then(|| map.apply_changes(editor, changes, may_move)).flatten()
         };
-        if let Some(replaced_map) = self.context.edit_map(edit).await {
-            notify_affected_members(&self.context, &replaced_map).await;
-        }
+        self.context.edit_map(edit).await;
     }
 }
 
@@ -212,19 +210,4 @@ fn is_movable(index: usize, slot: &Slot, statuses: &BTreeMap<Incarnation, Status
     status.is_some_and(|status| {
         slot.epoch <= status.active_epoch && status.pinned_slot_index != Some(index)
     })
-}
-
-/// Saves the members whose slots or membership changed since `old_map` the wait for a poll.
-pub(super) async fn notify_affected_members(context: &Context, old_map: &RoutingMap) {
-    let map = context.get_map();
-    let mut affected: BTreeSet<_> = (old_map.list_changed_slots(&map))
-        .flat_map(|(old_slot, slot)| [old_slot.owner, slot.owner])
-        .flatten()
-        .collect();
-    let joined = map.members.iter().map(|member| member.incarnation);
-    affected.extend(joined.filter(|&incarnation| !old_map.has_member(incarnation)));
-    affected.remove(&context.get_incarnation());
-    let message = Message::Refresh { epoch: map.epoch };
-    let members = affected.into_iter().filter_map(|incarnation| map.find_member(incarnation));
-    context.peers.send_to_all(&map, members.collect(), &message, VETO_TIMEOUT).await;
 }

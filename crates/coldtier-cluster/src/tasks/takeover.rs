@@ -3,7 +3,6 @@
 //! A node cannot tell whether the others are gone or whether it is cut off from them. It asks
 //! through the store: a member that has a majority clears the request.
 
-use super::coordinator::notify_affected_members;
 use crate::context::Context;
 use crate::map::{Change, RoutingMap};
 use crate::timing::{LEASE_DURATION, PROBE_TIMEOUT, TAKEOVER_DELAY};
@@ -55,8 +54,7 @@ async fn complete_takeover(context: &Context, map: &RoutingMap) {
         let is_valid = current.takeover == map.takeover && !current.is_retired(&identity);
         is_valid.then(|| current.apply_changes(incarnation, &changes, |_, _| false)).flatten()
     };
-    if let Some(replaced_map) = context.edit_map(edit).await {
+    if context.edit_map(edit).await {
         tracing::warn!(removed_count = others.len() - statuses.len(), "completed a takeover");
-        notify_affected_members(context, &replaced_map).await;
     }
 }

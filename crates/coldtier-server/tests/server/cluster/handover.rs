@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use coldtier_cluster::LEASE_DURATION;
 use coldtier_storage::keys::{compute_slot, get_head_key};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::{ProcessState, StorageFault};
-use crate::cluster::harness::TestCluster;
+use crate::cluster::harness::{TestCluster, format_address};
 
 const NAMESPACE_COUNT: u64 = 24;
 
@@ -129,4 +129,24 @@ async fn successor_without_a_lease_does_not_inherit() {
         assert!(!has_predecessor());
     };
     tokio::join!(cluster.get_node(1).drain(), lose_storage);
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
+    let cluster = TestCluster::start(3).await;
+    let address = cluster.read_map().get_members()[0].address.clone();
+    let index = (0..3).find(|&index| format_address(index) == address).unwrap();
+    let slot = compute_slot(&cluster.find_namespace(index));
+    let count_unleased_milliseconds = async {
+        let mut count = 0;
+        for _ in 0..1000 {
+            sleep(Duration::from_millis(1)).await;
+            let is_leased = |index| cluster.get_cluster(index).get_activation_time(slot).is_some();
+            count += usize::from(!(0..3).any(is_leased));
+        }
+        count
+    };
+    let count = tokio::join!(cluster.get_node(index).drain(), count_unleased_milliseconds).1;
+    assert_eq!(cluster.get_cluster(index).get_activation_time(slot), None);
+    assert!(count < 40, "{count} ms is not below half of a storage round trip");
 }
