@@ -9,6 +9,11 @@ pub(crate) fn count_reads(round: &Round) -> (u64, u64) {
     let length: u64 = round.values().flatten().map(|range| range.end - range.start).sum();
     let request_cost = (length / 32).clamp(100_000, 800_000);
     let length_max = (length * 340_000).isqrt().clamp(1 << 20, 8 << 20);
+    let reads = merge_ranges(round, request_cost, length_max);
+    if reads.1 <= 2 * length { reads } else { merge_ranges(round, 100_000, length_max) }
+}
+
+fn merge_ranges(round: &Round, request_cost: u64, length_max: u64) -> (u64, u64) {
     let (mut request_count, mut byte_count) = (0, 0);
     for ranges in round.values() {
         let mut extents = ranges.clone();

@@ -14,7 +14,8 @@ use crate::keys::MEMBER_COUNT;
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
-/// In a large round a request costs this fraction of the needed bytes, up to a limit.
+/// In a large round a request costs this fraction of the needed bytes, up to a limit, unless its
+/// ranges are so scattered that the gaps would exceed those bytes.
 const REQUEST_COST_DIVISOR: u64 = 32;
 const REQUEST_COST_BYTES_MAX: u64 = 800_000;
 /// A further GET is worth it if it shortens the longest one by this, which is 4 ms at 90 MB/s. The
@@ -63,14 +64,20 @@ pub(super) fn plan_round(
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
 fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
     let needed_bytes = sum_lengths(ranges);
-    let (request_cost, length_min) = if is_throttled {
-        (THROTTLED_REQUEST_COST_BYTES, THROTTLED_REQUEST_COST_BYTES * 3 / 2)
-    } else {
-        let cost = needed_bytes / REQUEST_COST_DIVISOR;
-        (cost.clamp(REQUEST_COST_BYTES, REQUEST_COST_BYTES_MAX), SPLIT_LENGTH_MIN)
+    let plan_with_cost = |request_cost: u64| {
+        let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().max(request_cost * 3 / 2);
+        let length = length.clamp(SPLIT_LENGTH_MIN, READ_LENGTH_MAX);
+        CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
+            .plan_reads(ranges)
     };
-    let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().clamp(length_min, READ_LENGTH_MAX);
-    CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }.plan_reads(ranges)
+    if is_throttled {
+        return plan_with_cost(THROTTLED_REQUEST_COST_BYTES);
+    }
+    let large_round_cost = (needed_bytes / REQUEST_COST_DIVISOR).min(REQUEST_COST_BYTES_MAX);
+    (large_round_cost > REQUEST_COST_BYTES)
+        .then(|| plan_with_cost(large_round_cost))
+        .filter(|reads| sum_lengths(reads) <= 2 * needed_bytes)
+        .unwrap_or_else(|| plan_with_cost(REQUEST_COST_BYTES))
 }
 
 /// The parameters of a plan.
@@ -231,13 +238,14 @@ mod tests {
 
     #[test]
     fn gaps_are_read_only_in_proportion_to_the_round() {
-        let count_requests = |page_count: u64| {
-            let starts = (0..40).map(|index| index * (page_count + 30) * PAGE_SIZE);
+        let count_requests = |range_count: u64, page_count: u64| {
+            let starts = (0..range_count).map(|index| index * (page_count + 30) * PAGE_SIZE);
             let ranges = Vec::from_iter(starts.map(|start| start..start + page_count * PAGE_SIZE));
             plan_foreground_reads(&ranges, false).len()
         };
-        assert_eq!(count_requests(18), 40);
-        assert!(count_requests(36) <= 10);
+        assert_eq!(count_requests(40, 18), 40);
+        assert!(count_requests(40, 36) <= 10);
+        assert_eq!(count_requests(2000, 4), 2000);
     }
 
     proptest! {
