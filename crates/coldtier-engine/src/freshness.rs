@@ -42,6 +42,27 @@ impl Engine {
         Ok(self.load_head(namespace, Consistency::default(), context).await?.stored)
     }
 
+    /// Under a lease, only this node acknowledges writes, and it installs their head first. So a head
+    /// that was confirmed after the returned time is current, if it is read after this call.
+    fn get_leased_activation(&self, namespace: &Namespace) -> Option<Instant> {
+        let activated_at = self.ownership.get_activation_time(namespace.slot);
+        activated_at.filter(|_| !self.config.validate_reads && !namespace.is_head_in_doubt())
+    }
+
+    /// Like [`Self::confirm_head`], but returns `None` instead of reading storage.
+    pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
+        let namespace = self.registry.open_namespace(name);
+        let activated_at = self.get_leased_activation(&namespace)?;
+        let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
+        (confirmed_at? > activated_at).then_some(stored.head.log.sequence)
+    }
+
+    /// Reports whether a read with this `confirmed_sequence` needs no head from storage.
+    pub fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
+        let cached = self.registry.open_namespace(name).get_cached_head();
+        cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence
+    }
+
     /// Returns a head that satisfies `consistency` for a request that arrived before this call.
     pub(crate) async fn load_head(
         self: &Arc<Self>,
@@ -50,12 +71,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<LoadedHead> {
         let arrived_at = self.runtime.now();
-        // Under a lease, only this node acknowledges writes, and it installs their head first. So
-        // a head that was confirmed after the activation is current. Check the lease first.
-        let activated_at = self
-            .ownership
-            .get_activation_time(namespace.slot)
-            .filter(|_| !self.config.validate_reads && !namespace.is_head_in_doubt());
+        let activated_at = self.get_leased_activation(namespace);
         let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
         let is_recent = |confirmed_at: Instant| {
             consistency.max_staleness.is_some_and(|staleness| {

@@ -267,6 +267,10 @@ impl<'a> Read<'a> {
             is_relayed: self.received.is_some(),
             is_fallback,
             read_timeout: Some(request.get_ticket().get_deadline() - routing.runtime.now()),
+            confirmed_sequence: self
+                .is_owner()
+                .then(|| routing.engine.confirm_leased_head(&request.name))
+                .flatten(),
             write: None,
         };
         let mut read = routing.send_read(request, peer.clone(), header).boxed();
@@ -300,12 +304,23 @@ impl<'a> Read<'a> {
         if !self.is_query() || self.is_owner() {
             return Attempt::Failed;
         }
+        if let Some(sequence) = self.get_forwarded_sequence() {
+            self.routing.metrics.replica_read_count.fetch_add(1, Ordering::Relaxed);
+            return Attempt::Answered(self.run_handler(Some(sequence)).await);
+        }
         let confirmed_sequence = match self.routing.wait_for_head_check(&self.request.name).await {
             CheckOutcome::Confirmed(sequence) => Some(sequence),
             CheckOutcome::Behind => return Attempt::Failed,
             CheckOutcome::Failed => None,
         };
         Attempt::Answered(self.run_handler(confirmed_sequence).await)
+    }
+
+    /// Returns the sequence that the owner sent with this read, if that saves this replica a check.
+    fn get_forwarded_sequence(&self) -> Option<u64> {
+        let (Self { routing, request, .. }, sequence) = (self, self.received?.confirmed_sequence?);
+        let is_listed = self.get_server_list()?.has_server(routing.cluster.get_incarnation());
+        (is_listed && routing.engine.has_cached_head(&request.name, sequence)).then_some(sequence)
     }
 
     /// Answers as the owner or in its place, once this node has seen the sender's tenure.

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use tower::ServiceExt;
 
-const NETWORK_DELAY: Duration = Duration::from_millis(1);
+pub(crate) const NETWORK_DELAY: Duration = Duration::from_millis(1);
 /// The mean of half a storage round trip.
 const STORAGE_DELAY: Duration = Duration::from_millis(40);
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::environment::{NETWORK_DELAY, ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster, format_address};
 
 const NODE_COUNT: usize = 4;
@@ -68,6 +68,20 @@ async fn replicas_see_every_acknowledged_write_without_storage() {
         assert_eq!(cluster.take_requested_keys(), [""; 0]);
     }
     assert!(cluster.get_counter(1, "replica_reads").await > 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_that_the_owner_forwards_needs_a_check_only_after_a_write() {
+    let (_cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    let count_round_trips = async |expected_value| {
+        let started_at = Instant::now();
+        assert_eq!(clients[0].read_value().await, Ok(expected_value));
+        started_at.elapsed().as_micros() / (2 * NETWORK_DELAY).as_micros()
+    };
+    assert_eq!(count_round_trips(0).await, 2);
+    clients[0].write_value(1).await.unwrap();
+    assert_eq!(count_round_trips(1).await, 3);
 }
 
 /// Writes one object of over 6 MB, which is too large to accompany a head.
