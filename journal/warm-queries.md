@@ -214,7 +214,7 @@ commit `570153f` both answered 700 queries per CPU second; such a machine about 
 | Admission | 9 |
 
 No function other than the code scan reaches 3%. Huge pages (`thp:always`) gave 741 against 722: the scan fell from 163 to 135 microseconds and the kernel rose from 136
-to 161. They stay off, since they also inflate resident memory.
+to 161. They stay off, since they also inflate resident memory. [warm-throughput.md](warm-throughput.md) continues this.
 
 ## Open
 

@@ -64,7 +64,7 @@ class Result:
 
 
 def measure_coldtier(corpus_directory: Path) -> tuple[tuple[float, float], float]:
-    """Return the prose and code recalls and the microseconds per query."""
+    """Return the prose and code recalls and the microseconds of a search without attributes."""
     options = [
         str(corpus_directory.resolve()),
         "--class",
@@ -73,8 +73,8 @@ def measure_coldtier(corpus_directory: Path) -> tuple[tuple[float, float], float
         str(PASS_COUNT),
     ]
     output = subprocess.check_output(BENCHMARK_COMMAND + options, cwd=REPOSITORY, text=True)
-    columns = output.splitlines()[-1].split()
-    return (float(columns[1]), float(columns[2])), float(columns[-1])
+    _, search_line, *_, class_line = (line.split() for line in output.splitlines())
+    return (float(class_line[1]), float(class_line[2])), float(search_line[-2])
 
 
 def measure_recalls(
