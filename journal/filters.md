@@ -143,3 +143,22 @@ With the model forced, those are 0.982 and 0.974, and the farthest files take 2.
 Random requests run on random layouts with deletions, against a linear scan: 40 seeds of 100 requests in the suite,
 and 600 seeds once. Round counts are asserted on 50,000 rows, in one segment and in six. To check the tests, the
 MAXSCORE bound was made too small and the early read of result rows was removed; five tests failed.
+
+## A cutoff that deletions leave
+
+A review compared about 9,000 random filtered searches with a scan, on 15,000 to 319,000 real embeddings, with both metrics, two columns, missing values, deletions and up to six segments.
+No result was short, repeated a row, had a row outside its filter or had a wrong distance. But deleting the rows nearest to a query, as a client does that removes its search results, is a cutoff too,
+and only a filter without a key range could start the second pass. Earlier churn tests deleted files and directories, which leave no such edge.
+
+Recall@10 of 60 queries, each on its own branch, before and after:
+
+| Rows | Nearest rows deleted | Without a filter | With random filters |
+|--:|--:|---|---|
+| 50,000 | 100 | 0.954, 0.998 | 0.986, 0.987 |
+| 50,000 | 3,500 | 0.923, 0.996 | 0.920, 0.989 |
+| 319,000 | 1,000 | 0.897, 0.996 | 0.961, 0.971 |
+| 319,000 | 22,330 | 0.664, 0.996 | 0.865, 0.970 |
+
+Each column is the gain of one change. Without a filter, the pass is permitted if the leading clusters lack matches. With a key range, they lack matches for other reasons,
+so it is permitted if over half of the nearest cluster is deleted. The tests on the exact distances still decide. After 4% of the files were deleted, none of 1,200 unfiltered queries took a second pass,
+although a third of them were vectors of deleted rows. Nor did any of 800 queries, most of them filtered, of `bench run cold --edits 200 --directory-deletes 3`.

@@ -115,16 +115,23 @@ impl<'a> ApproximateSearch<'a> {
     /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
     /// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
     /// largest errors. The exact distances then refute its threshold, and give a second pass a true
-    /// one. Ranges of keys cannot express such a filter, so a search by their bounds takes one pass.
+    /// one. Ranges of keys cannot express such a filter, but deletions can.
     async fn find_nearest(&self, probes: Probes<'a>) -> Result<(Vec<Neighbor>, bool)> {
         let Self { rows, search, .. } = *self;
         let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-        let may_have_cutoff = self.is_filtered && probes.iter().all(Option::is_none);
+        let are_counts_exact = probes.iter().all(Option::is_none);
         let probes = self.complete_probes(probes, neighbor_count, true).await?;
         let oppositions = probes.iter().flatten().map(|probe| probe.opposition);
-        let is_opposed = oppositions.clone().any(|opposition| opposition.is_opposed);
+        let is_among_deletions = !are_counts_exact
+            && (probes.iter().zip(rows))
+                .any(|(probe, rows)| probe.as_ref().is_some_and(|p| p.is_among_deletions(rows)));
+        let is_opposed =
+            is_among_deletions || oppositions.clone().any(|opposition| opposition.is_opposed);
         let temperature =
             oppositions.filter_map(|opposition| opposition.temperature).reduce(f32::max);
+        // Deleting the results of a search leaves a cutoff too.
+        let may_have_cutoff =
+            is_among_deletions || (are_counts_exact && (self.is_filtered || temperature.is_some()));
 
         let scan_codes = |error_count| {
             self.scan_probes(

@@ -220,6 +220,16 @@ impl MatchingRows<'_> {
         self.mask.as_ref().map_or(positions.len(), |mask| mask.count_bits(positions))
     }
 
+    pub(super) fn count_deleted(&self, positions: Range<u32>) -> usize {
+        let get_ordinal = |position: u32| match &self.ordinals {
+            Some(ordinals) => u32::from_le_bytes(ordinals.as_chunks().0[position as usize]),
+            None => position,
+        };
+        positions
+            .filter(|&position| self.column.live.deleted.contains(get_ordinal(position)))
+            .count()
+    }
+
     pub(super) fn count_clustered_matches(&self) -> usize {
         self.count_matches(0..self.column.index.header.clustered_count)
     }

@@ -73,6 +73,21 @@ impl<'a> Probe<'a> {
         matches!(self.source, Source::Copy(_))
     }
 
+    /// Reports whether most rows of the cluster nearest to the query are deleted.
+    pub(super) fn is_among_deletions(&self, rows: &MatchingRows<'_>) -> bool {
+        let header = &rows.column.index.header;
+        if rows.column.are_rows_free || rows.column.get_live_share() == 1.0 {
+            return false;
+        }
+        let nearest = (0..).zip(&self.query.cluster_scores).min_by(|a, b| a.1.total_cmp(b.1));
+        let positions = nearest.and_then(|(index, _)| {
+            let directory = self.query.get_directory();
+            directory.get_positions(index, header.clustered_count, header.block_count).ok()
+        });
+        positions
+            .is_some_and(|positions| 2 * rows.count_deleted(positions.clone()) > positions.len())
+    }
+
     /// Offers the near matches to `collector`, and returns those that have no estimate.
     pub(super) fn scan_codes(
         &self,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_index::model::*;
+use coldtier_index::vector::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -113,4 +114,40 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
     for (filter, share_max) in cases {
         assert_filtered_reads(&namespace, &filter, share_max);
     }
+}
+
+#[test]
+fn recall_holds_after_the_nearest_rows_are_deleted() {
+    let mut namespace = create_namespace(3);
+    let original = namespace.snapshot.clone();
+    let filters = [None, Some(create_glob("3/**")), Some(Filter::Not(create_glob("0/**").into()))];
+    let mut found_counts = [0; 3];
+    for seed in 0..QUERY_COUNT {
+        let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
+        let search = VectorSearch {
+            attribute_id: original.schema.attributes["vector"].id,
+            vector: &vector,
+            metric: DistanceMetric::EuclideanSquared,
+            top_k: ROW_COUNT as usize / 14,
+            is_exact: true,
+        };
+        let snapshot = &original;
+        let (nearest, _) = namespace
+            .run_plan(|reader| async move { search_vectors(snapshot, &reader, &search).await });
+        let ordinals = nearest.unwrap().iter().map(|neighbor| neighbor.ordinal).collect();
+        namespace.snapshot.segments[0] = original.segments[0].without_rows(&ordinals);
+
+        let vector = VectorQuery { attribute: "vector".into(), vector };
+        for (filter, found_count) in filters.iter().zip(&mut found_counts) {
+            let [expected, rows] =
+                [Ranking::ExactNearest, Ranking::ApproximateNearest].map(|rank| {
+                    namespace
+                        .query_rows(create_query(rank(vector.clone()), filter.clone()))
+                        .unwrap()
+                });
+            *found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        }
+    }
+    let recalls = found_counts.map(|count| count as f64 / (10 * QUERY_COUNT) as f64);
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
 }
