@@ -109,20 +109,14 @@ impl<'a> Call<'a> {
 
     async fn send_with_retries(&self) -> Outcome {
         let (mut failure_count, mut unanswered_count, mut kept_permit) = (0, 0, None);
-        let mut first_throttled_at = None;
         loop {
             let permits = self.acquire_permits(kept_permit).await?;
-            let sent_at = self.runtime.now();
             let idle_timeout = policy::compute_timeout(&self.operation, unanswered_count);
             let outcome = match self.operation {
                 Operation::Get { .. } => self.send_read(idle_timeout).await,
                 _ => self.send_attempt(idle_timeout).await,
             };
             let Err(error) = outcome else { return outcome };
-            if error == BackendError::Throttled {
-                let duration = sent_at - *first_throttled_at.get_or_insert(sent_at);
-                self.limiter.record_throttled_duration(self.key, duration);
-            }
             failure_count += 1;
             unanswered_count += u32::from(!policy::is_answer(&error));
             // A throttled request occupies its partition's window during the backoff, which paces

@@ -30,9 +30,9 @@ const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
 const THROTTLING_DURATION: Duration = Duration::from_secs(3);
-/// A store counts requests by the second, so one that throttles a request for this long gets about
-/// twice its limit. The wait also equals the cost of the remedy: two rounds of long reads.
-const SATURATION_DURATION: Duration = Duration::from_millis(400);
+/// A partition is saturated after this many 503s: those of one round that waits for half a second,
+/// which is what two rounds of long reads cost.
+const SATURATION_COUNT: u32 = 24;
 const ROUND_TRIPS_PER_SECOND: f64 = 12.0;
 /// For this long after its first 503, a window queues as many seconds of work instead of one. That
 /// absorbs the burst after a cache loss.
@@ -66,8 +66,7 @@ struct Throttling {
     start: Instant,
     last_throttled_at: Instant,
     expiry: Instant,
-    /// Whether one request has been throttled for [`SATURATION_DURATION`].
-    is_saturated: bool,
+    throttled_count: u32,
 }
 
 /// The right to send one attempt.
@@ -159,20 +158,16 @@ impl RequestLimiter {
         self.select_partition(key).is_throttled(now) || self.bucket.is_throttled(now)
     }
 
+    /// While the whole bucket is throttled, one saturated partition counts for all.
     pub(super) fn is_saturated(&self, key: &str) -> bool {
         let now = self.runtime.now();
-        [self.select_partition(key), &self.bucket]
-            .iter()
-            .any(|window| window.get_throttling(now).is_some_and(|state| state.is_saturated))
-    }
-
-    /// Records the time between the first and the last throttled attempt of one request.
-    pub(super) fn record_throttled_duration(&self, key: &str, duration: Duration) {
-        for window in [self.select_partition(key), &self.bucket] {
-            if let Some(throttling) = &mut *window.throttling.lock() {
-                throttling.is_saturated |= duration >= SATURATION_DURATION;
-            }
-        }
+        let is_saturated = |window: &RequestWindow| {
+            window
+                .get_throttling(now)
+                .is_some_and(|state| state.throttled_count >= SATURATION_COUNT)
+        };
+        is_saturated(self.select_partition(key))
+            || (self.bucket.is_throttled(now) && self.partitions.iter().any(is_saturated))
     }
 
     /// Records a success. A window settles where half of the attempts are throttled, which keeps
@@ -291,7 +286,7 @@ impl RequestWindow {
             start,
             last_throttled_at: now,
             expiry: now + THROTTLING_DURATION,
-            is_saturated: throttling.is_some_and(|old| old.is_saturated),
+            throttled_count: throttling.map_or(0, |old| old.throttled_count).saturating_add(1),
         });
         self.gate.update_limit(|_| size as u64);
         size <= min_size
