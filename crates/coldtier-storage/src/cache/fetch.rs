@@ -23,10 +23,8 @@ use crate::{BackendError, RequestClass, RequestContext, StorageError};
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
 /// After this time the store is faster than a stalled disk.
 const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
-/// A round of long reads has about this many bytes. They are worth at most the mean wait for the
-/// store's next second.
+/// The typical bytes of a round of long reads.
 const LONG_ROUND_BYTES: u64 = 64 << 20;
-const LONG_ROUND_DURATION_MAX: Duration = Duration::from_millis(500);
 /// Exceeds a round trip, so that a round without a 503 is never planned again.
 const REPLANNING_INTERVAL: Duration = Duration::from_millis(110);
 
@@ -101,7 +99,7 @@ impl CachedObject {
         let scheduler = self.tiers.storage.get_scheduler();
         let byte_count = self.object.get_length().min(LONG_ROUND_BYTES);
         scheduler.is_saturated(&self.object.stored_keys)
-            && scheduler.estimate_transfer_time(byte_count) < LONG_ROUND_DURATION_MAX
+            && scheduler.is_transfer_faster(&self.object.stored_keys, byte_count)
     }
 
     /// Returns the parts of `ranges` that no tier holds.
@@ -246,6 +244,9 @@ impl CachedObject {
         // Only a round that reads units waits for a load. A throttled round joins no short read,
         // which would keep that from being cancelled.
         let (kind, joined_kinds) = match (is_throttled, grid.is_some()) {
+            (false, false) if scheduler.is_saturated(&self.object.stored_keys) => {
+                (Round, Round..=ThrottledRound)
+            }
             (false, false) => (Round, Round..=Round),
             (false, true) => (Unit, Round..=Load),
             (true, false) => (ThrottledRound, ThrottledRound..=ThrottledRound),

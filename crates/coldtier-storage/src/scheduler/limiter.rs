@@ -170,6 +170,16 @@ impl RequestLimiter {
             || (self.bucket.is_throttled(now) && self.partitions.iter().any(is_saturated))
     }
 
+    /// Returns the seconds for which a new request of `key` would wait for the windows.
+    pub(super) fn estimate_queue_seconds(&self, key: &str) -> f64 {
+        let now = self.runtime.now();
+        let estimate = |window: &RequestWindow| {
+            let rate = window.success_rate.lock().get_rate(now).max(ROUND_TRIPS_PER_SECOND);
+            window.gate.count_queued() as f64 / rate
+        };
+        estimate(self.select_partition(key)) + estimate(&self.bucket)
+    }
+
     /// Records a success. A window settles where half of the attempts are throttled, which keeps
     /// uneven partitions full, or a quarter if the lease competes with them.
     pub(super) fn widen_windows(&self, key: &str) {

@@ -16,7 +16,6 @@ mod policy;
 mod transfer;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
@@ -36,6 +35,8 @@ use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics}
 
 /// The GETs of a cold query at the throttled request cost.
 const READS_PER_QUERY: u64 = 8;
+/// The mean wait of a throttled request for the store's next second.
+const THROTTLED_WAIT_SECONDS: f64 = 0.5;
 
 type Outcome = Result<Response, BackendError>;
 
@@ -121,21 +122,27 @@ impl Scheduler {
 
     /// Returns whether the partition of any of `keys` throttled a read recently.
     pub(crate) fn is_throttled(&self, keys: &[String]) -> bool {
-        keys.iter().any(|key| self.buckets[self.backend.select_bucket(key)].reads.is_throttled(key))
+        keys.iter().any(|key| self.select_read_limiter(key).is_throttled(key))
     }
 
     /// Returns whether the partition of any of `keys` is far over its request limit.
     pub(crate) fn is_saturated(&self, keys: &[String]) -> bool {
-        keys.iter().any(|key| self.buckets[self.backend.select_bucket(key)].reads.is_saturated(key))
+        keys.iter().any(|key| self.select_read_limiter(key).is_saturated(key))
     }
 
-    /// Returns how long the node needs to receive its pending foreground bytes and `byte_count` more.
-    /// It is zero unless reads are late.
-    pub(crate) fn estimate_transfer_time(&self, byte_count: u64) -> Duration {
-        let bandwidth = self.bandwidth.get_bandwidth(self.runtime.now()).unwrap_or(f64::INFINITY);
-        Duration::from_secs_f64(
-            (self.count_pending_bytes() + byte_count) as f64 / bandwidth.max(1.0),
-        )
+    /// Returns whether the node would receive `byte_count` more bytes before the partitions of `keys`
+    /// admit more requests. The bandwidth counts as unlimited unless reads are late.
+    pub(crate) fn is_transfer_faster(&self, keys: &[String], byte_count: u64) -> bool {
+        let Some(bandwidth) = self.bandwidth.get_bandwidth(self.runtime.now()) else { return true };
+        let transfer_seconds = (self.count_pending_bytes() + byte_count) as f64 / bandwidth;
+        keys.iter().any(|key| {
+            transfer_seconds
+                < THROTTLED_WAIT_SECONDS + self.select_read_limiter(key).estimate_queue_seconds(key)
+        })
+    }
+
+    fn select_read_limiter(&self, key: &str) -> &RequestLimiter {
+        &self.buckets[self.backend.select_bucket(key)].reads
     }
 
     /// Returns the bytes of the foreground reads that are queued or in flight, in all buckets.

@@ -89,7 +89,7 @@ impl Client {
 
     /// Lets `store` throttle one read of `key` until its partition counts as saturated.
     pub(crate) async fn saturate_partition(&self, store: &ModelStore, key: &str) {
-        store.set_behaviors([(); 6].map(|()| Behavior::Fail(BackendError::Throttled)));
+        store.set_behaviors([(); 24].map(|()| Behavior::Fail(BackendError::Throttled)));
         let context = self.create_context(RequestClass::Foreground);
         self.storage.contains_object(key, &context).await.unwrap();
         store.take_requests();
