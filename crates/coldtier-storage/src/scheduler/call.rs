@@ -21,6 +21,8 @@ const LEASE_CONCURRENCY_MAX: u32 = 8;
 const LEASE_ESCALATION_INTERVAL: Duration = Duration::from_millis(170);
 /// A queued caller is refused this soon after a backlog has formed.
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(400);
+/// Leaves time to deliver a refusal within a second.
+const REFUSAL_DURATION_MAX: Duration = Duration::from_millis(900);
 
 pub(super) struct Call<'a> {
     scheduler: &'a Scheduler,
@@ -140,7 +142,9 @@ impl<'a> Call<'a> {
             (Caller::new(context, self.created_at), policy::estimate_bytes(&self.operation));
         let mut acquire =
             pin!(limiter.acquire_permits(key, byte_count, context.class, caller, kept_permit));
-        while !is_refused() {
+        // A caller that is still queued at `refusal_deadline` is served, so every refusal is prompt.
+        let refusal_deadline = self.created_at + REFUSAL_DURATION_MAX;
+        while runtime.now() > refusal_deadline || !is_refused() {
             let deadline = context.deadline.min(runtime.now() + REFUSAL_INTERVAL);
             match runtime.run_until(deadline, &mut acquire).await {
                 Ok(permits) => return Ok(permits),

@@ -65,22 +65,13 @@ async fn limit_serves_answered_queries_and_every_lease() {
         let (results, lease_ages, last_result) =
             tokio::join!(queries, join_all(clients.iter().map(renew_lease)), query_after_overload);
 
-        // The queries of the first 10 s are queued as a burst, before the overload is known to last.
-        let is_prompt = |(result, duration): &(Result<_, _>, Duration)| {
-            result.is_ok() || duration.as_secs() < 1
-        };
-        let slow_count = results[2000..].iter().filter(|result| !is_prompt(result)).count();
-        assert!(
-            slow_count < 100,
-            "{slow_count} of 10,000 queries were refused after over a second"
-        );
         let (answered, refused): (Vec<_>, Vec<_>) =
             results.into_iter().partition(|(result, _)| result.is_ok());
         let useful_count = answered.len() * ROUND_REQUEST_COUNTS.iter().sum::<usize>();
         let share = useful_count as f64 / f64::from(OVERLOAD_SECONDS) / requests_per_second as f64;
         assert!(share >= 0.8, "answered queries used {share} of {requests_per_second} requests/s");
         for (result, duration) in refused {
-            assert!(duration.as_secs() < 5, "refused after {duration:?}");
+            assert!(duration.as_secs() < 1, "refused after {duration:?}");
             assert!(matches!(result, Err(StorageError::Overloaded { .. })), "{result:?}");
         }
         assert!(lease_ages.iter().all(|age| age.as_secs() < 2), "{lease_ages:?}");
