@@ -125,7 +125,7 @@ impl BodyReader {
         route: &Route,
         ticket: &Ticket,
     ) -> Result<BufferedBody> {
-        ticket.admit_write(body.size_hint().lower() > SMALL_BODY_BYTES as u64)?;
+        ticket.admit_write(is_large_body(body))?;
         if body.is_end_stream() {
             return Ok(BufferedBody { bytes: Bytes::new(), _reservation: None });
         }
@@ -285,6 +285,11 @@ impl BodyReader {
             )),
         }
     }
+}
+
+/// Reports whether the declared size of an unread `body` exceeds that of a query or a file save.
+pub(super) fn is_large_body(body: &Body) -> bool {
+    body.size_hint().lower() > SMALL_BODY_BYTES as u64
 }
 
 /// Runs `function`, whose cost is proportional to `input_bytes`, on a suitable thread.

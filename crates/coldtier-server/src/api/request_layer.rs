@@ -13,7 +13,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 
 use super::auth::Grant;
-use super::body::{BodyStage, BufferedBody};
+use super::body::{BodyStage, BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
 use super::usage::RequestSample;
 use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
@@ -48,6 +48,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let tenant = tenant.map_or(0, NamespaceName::compute_tenant);
 
     let (mut parts, mut body) = request.into_parts();
+    let is_bulk = is_large_body(&body);
     let result = async { admit_request(api, route?, tenant, &mut parts, &mut body).await }.await;
     api.bodies.discard_body(body);
     let client_grant = parts.extensions.get::<Arc<Grant>>().filter(|_| !is_forwarded).cloned();
@@ -74,9 +75,11 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     if status == StatusCode::TOO_MANY_REQUESTS && is_read && !is_rate_limited {
         api.admission.record_refused_read(tenant);
     }
-    // Other refused writes are always retried, which a bulk load relies on.
-    let is_retry_limited =
-        || if is_read { !is_forwarded } else { api.admission.is_overload_source(tenant) };
+    // A bulk load relies on its retries.
+    let is_retry_limited = || match is_read {
+        true => !is_forwarded,
+        false => !(is_forwarded || is_bulk) || api.admission.is_overload_source(tenant),
+    };
     if status == StatusCode::TOO_MANY_REQUESTS
         && is_retry_limited()
         && !is_rate_limited

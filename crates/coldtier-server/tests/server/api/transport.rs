@@ -106,6 +106,20 @@ async fn stalled_uploads_do_not_delay_another_namespace() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_flood_of_small_writes_is_told_not_to_retry() {
+    let node = TestNode::start().await;
+    let stall_upload = |_| {
+        let body = Body::from_stream(stream::pending::<Result<Bytes, Infallible>>());
+        node.send_unchecked_request("POST", NAMESPACE_PATH, &[], body)
+    };
+    let mut replies = futures::future::join_all((0..4040).map(stall_upload)).await;
+    replies.retain(|reply| reply.status == 429);
+    assert_eq!(replies.len(), 4000);
+    replies.retain(|reply| !reply.headers.contains_key("x-should-retry"));
+    assert_eq!(replies.len(), 500);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
     let node = TestNode::start_with_documents().await;
     let padding = Bytes::from(vec![b' '; 1 << 20]);
