@@ -122,9 +122,74 @@ The gains were not separated further, and the versions did not alternate. The la
 The second row's build took about a third more CPU time. Its previous run, which got no fault and still had 429s, was aborted before it restored the corpus. That is the presumed cause of the
 second row's 76 violations against the oracle, which began with its first queries; its recorded history had none.
 
-**What still fails.** Three of the six faults exceeded 750 ms, and one exceeded 1.5 s. Why a pause took 4.1 s is unknown. The step from no load to 2,200 queries a second fails 1,500 to 3,200 queries
+**What still failed.** Three of the six faults exceeded 750 ms, and one exceeded 1.5 s. Why a pause took 4.1 s was unknown. The step from no load to 2,200 queries a second fails 1,500 to 3,200 queries
 in its first 8 s, before any fault, until the replicas have loaded. One run also failed 11 queries 12 s after the resume, outside the counted period.
-A slot that moves back discards the interim owner's running merges, so leaving a hot slot with its new owner is the next thing to try.
+
+## Keeping queries away from the owner
+
+Five new machines of 4 cores, with the same load. Each round has a new store and new processes: the load starts at second 0, the owner is killed at 18 and restarted at 28, and the
+owner of that time is paused from 43 to 53. Temporary log lines recorded each decision about replicas, slow check and slow forwarded read, and a sampler each thread's CPU time and
+wait for a core. All builds lack LTO. Clients' queries through the failed node are not counted.
+
+**The cause of the slow queries.** A replica that lacked any object of the current head relayed its queries to the owner, on the assumption that this is faster. It was not.
+The replicas lacked an object for 0.1 to 0.4 s, often at the same time, while the relayed queries took up to 2.3 s: the owner's cores were full of merges, and its memory cache no longer
+had the namespace, since it had answered no queries. Their backlog then delayed the checks, and so every other query. Each of the three returns of an owner with a query over 1 s began this way,
+because the new owner had no record of the replicas yet and staged nothing for them. It also happened without any fault. The run with 4,085 ms left no logs, so that it had this cause is an inference.
+
+| # | Evidence | Change |
+|--:|---|---|
+| 1 | As above | A replica keeps its queries while it lacks at most 32 MiB. A larger object's commit waits longer if others share the link. |
+| 2 | A new owner listed only the first replica that reported. | It takes the previous list as its set of loaded replicas, which replaces a special case. |
+| 3 | A busy owner answered checks in 100 to 750 ms. A query waits for up to two, and each was sent twice. | After 150 ms a query also reads the head from storage. The hedge follows the last check's duration. |
+| 4 | The smaller namespace became hot only at second 4.8, since a saturated owner gave it 0.4 cores. | The threshold fell from a sixth to a fifteenth of the cores. |
+| 5 | Both namespaces chose one node within 10 ms, which then loaded for 9 s while two nodes idled. | An owner places one replica at a time. |
+| 6 | A slot that moved back discarded merges of 47 and 64 MB, and repeating them delayed checks by up to 750 ms. | A node's status names its busiest replicated slot, which no rebalancing moves. Pinning all hot slots would keep new members from relieving a node. |
+| 7 | The successor was one of two replicas, so the other had 1.8 cores of queries for several seconds. | A spare replica |
+| 8 | A new replica took 4 s instead of 1, because it loads 50 MB/s and the writes add 20. | It takes queries once it has the objects of its first head. |
+| 9 | The remaining 429s lasted under 2 s, while a replica was loading. | Queries then wait up to 3 s, as cache misses do. |
+| 10 | A namespace without a replica starts cold on the successor. At 550 queries a second, a cold start took 0.7 to 2 s. | A hot namespace has a replica even if its owner is idle. |
+
+| Changes | Failed before the faults | Kill: failed; slowest ms | Pause: failed; slowest ms | Queries over 300 ms, of about 350,000 |
+|---|--:|---|---|--:|
+| None (`9f956fd`) | 1,494 | 724 | 0; 602 | 24,438 |
+| | 0 | 54 | 0; 1,396 | 10,695 |
+| 1 to 5, and a larger pool of peer connections | 0 | 0; 378 | 0; 491 | 438 |
+| And 6 | 99 | 0; 593 | 0; 1,031 | 3,006 |
+| | 0 | 0; 361 | 0; 504 | 848 |
+| And 7 to 9, with the first form of 8 | 0 | 0; 438 | 0; 516 | 581 |
+| | 0 | 0; 506 | 0; 581 | 749 |
+| **All** (`9e20786`) | 0 | 0; 642 | 0; 624 | 2,215 |
+| | 0 | 0; 593 | 0; 512 | 1,004 |
+| | 0 | 0; 548 | 0; 498 | 490 |
+
+Writes resumed after 3.8 to 4.1 s. The versions did not alternate, and the host withheld up to a third of one node's CPU time in the third-last run. So the table shows the gain of 1 to 5 together,
+and **no gain of 6 by itself**: it stays because it avoids a second handover and the repeated merges. Change 10 does not affect this workload.
+A round ended 17 s after its traffic, often before its checks. The recorded history was checked in the last two runs and five earlier ones, with no violation.
+
+**What failed.**
+
+- The first form of 8 listed a replica that lacked a fifth of the bytes. For a namespace of 150,000 rows without any backlog, that raised the p99 to 98 ms.
+- During a merge, the owner's request threads use 0.7 cores and wait for a core for 1.7 to 2.1 s each second. The network tunnel runs at a higher priority, and the kernel finds no idle core for them.
+  With `SCHED_IDLE` for merges they waited 1.1 s, and with merges confined to two cores 1.5 s (one run each, after change 6). The slowest queries were the same, 550 ms, and the second run failed 457 before the faults.
+  Neither was kept: `SCHED_IDLE` would starve merges under overload.
+- Not built: sending the excess to a replica that is still loading. Cold queries there would take the link from its load.
+
+### A hot namespace loses its caches
+
+The same machines, one namespace of 50,000 rows, 1,100 queries and 55 writes a second, and three losses of all caches 20 s apart.
+
+Replicas used to resign, so that 32 of them would not load from one bucket. The owner then had every cold query beside its writes, and afterwards every warm one until new replicas had loaded.
+Now the first two keep their queries and load again, and change 9 covers them too.
+
+| Version | Failed queries | Slowest ms | Writes with a 429, of 3,900 |
+|---|--:|--:|--:|
+| `9f956fd` | 5,896 | 3,633 | 563 |
+| `9e20786`, two runs | 0, 0 | 3,008, 3,433 | 179, 311 |
+
+The first second's median is still 0.8 to 1.5 s. A thousand queries touch most of the namespace, so each replica needs about 150 MB, and got 50 to 140 MB/s.
+The writes wait for the owner's own cold lookups. Since these runs, small commits no longer wait for a reloading replica; that was not measured.
+
+The first run also found a bug. Heads were dropped before the disk cache, so a replica could count a staged object as loaded just before it vanished, and was cold again at its commit.
 
 ## Connections
 
@@ -136,7 +201,8 @@ simulated store, which has no bound, did run out. That run also showed that an e
 
 ## Still open
 
-A namespace with a few hundred queries a second and no loaded replica starts cold on its successor. At 60 MB/s, such a start took 1.7 to 2.1 s at the beginning of these runs.
+A namespace below a fifteenth of its owner's cores has no replica and starts cold on its successor. On a node with many cores that can be thousands of queries a second.
+At 60 MB/s, a start at a few hundred took 1.7 to 2.1 s.
 
 ## Another server at a dead member's address
 

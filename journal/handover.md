@@ -46,8 +46,10 @@ its own lease holds, and that it has not committed yet. A timestamp of each name
 memory was added for the last condition and removed again: a confirmation from before the activation
 already proves it.
 
-The coordinator still sees a map 80 ms before the others. When it is the old owner, reads wait for the
-new one to catch up, which explains maximums of 60 to 90 ms.
+The coordinator saw its map 80 ms before the others. When it was the old owner, reads waited for the
+new one to catch up: about 0.5% of the queries in a deploy of three nodes, or half of what a p99 allows. A coordinator that
+gives up slots now reads the map like everybody else before it adopts it. That is the same as a slow reply to its swap, so no rule changes.
+An old owner whose regular poll lands within those 80 ms is still early.
 
 ## Several nodes at once
 

@@ -1,5 +1,7 @@
 # Read replicas and warm standbys
 
+Later runs changed several of these decisions: when replicas start, what one does without an object, and what a cache loss does. See [failover](failover.md#keeping-queries-away-from-the-owner).
+
 ## Problem
 
 One owner serves a namespace, so its throughput ends at one node: `baseline` answered 2,190 to 2,610
@@ -87,6 +89,11 @@ fewer replicas it asked for. Now a wait of over 50 ms for a core that lasts 500 
 
 By itself, in one run, this took failover from 31 to 5,279 failed queries to none, but the slowest query still took 1,630 ms. That run does not separate the
 gain from the variation between runs. It was the first guess at the cause; the overload itself came from [the allocator](memory.md#jemalloc-instead-of-mimalloc).
+
+## A busy node declines
+
+On three saturated nodes of one core, replicas added no throughput (1,681 queries a second against 1,651) and cost 14% more CPU time a query. A candidate tested only its reads,
+which are about 60% of its process. It now also declines if its process has less than a third of the cores to spare. The gain was not measured.
 
 ## A warm standby is not worth its disk
 

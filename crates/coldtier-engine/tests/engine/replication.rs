@@ -83,3 +83,17 @@ async fn replaced_object_leaves_the_memory_of_a_replica_after_one_second() {
         assert_eq!(replica.engine.get_cached_bytes() > loaded_bytes / 2, is_cached);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_head_counts_as_loaded_while_newer_objects_are_missing() {
+    let owner = TestNode::start_owner().await;
+    let replica = owner.start_peer(create_config());
+    let mut working_set = replica.engine.create_working_set(&replica.name);
+    for (ids, is_loaded) in [(0..2000, false), (2000..4000, true)] {
+        owner.write_rows(create_upsert(ids)).await.unwrap();
+        replica.engine.confirm_head(&replica.name).await.unwrap();
+        assert!(working_set.load_head_objects(&[]) > 0);
+        assert_eq!(working_set.has_loaded_first_head(), is_loaded);
+        sleep_seconds(1).await;
+    }
+}

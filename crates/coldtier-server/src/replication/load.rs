@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::NamespaceName;
-use coldtier_runtime::LoadConfig;
+use coldtier_runtime::{Admission, LoadConfig};
 
 use crate::routing::Routing;
 
@@ -42,17 +42,43 @@ impl Routing {
     }
 
     /// Returns whether a new read of namespace `name` would wait long for a core, or be refused.
-    /// A standing queue is kept short, so its delay does not show the backlog.
     pub(crate) fn has_read_backlog(&self, name: &NamespaceName) -> bool {
-        let tenant = name.compute_tenant();
-        self.admission.get_read_delay(tenant) > BACKLOG_DELAY
-            || self.admission.is_refusing_reads()
-                && self.get_read_load(name) > self.admission.get_config().get_heavy_load() / 2.0
+        has_backlog(&self.admission, name.compute_tenant())
     }
 
     /// Returns whether the reads of namespace `name` use many cores, or would if they got them.
     pub(crate) fn is_namespace_hot(&self, name: &NamespaceName) -> bool {
         self.get_read_load(name) > get_hot_load(self.admission.get_config())
             || self.has_read_backlog(name)
+    }
+}
+
+/// A standing queue is kept short, so its delay does not show the backlog.
+fn has_backlog(admission: &Admission, tenant: u64) -> bool {
+    admission.get_read_delay(tenant) > BACKLOG_DELAY
+        || admission.is_refusing_reads()
+            && admission.get_read_load(tenant) > admission.get_config().get_heavy_load() / 2.0
+}
+
+#[cfg(test)]
+mod tests {
+    use coldtier_runtime::{RequestKind, Runtime, VirtualPlatform};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_is_a_backlog_of_the_busy_tenant_although_no_read_waits() {
+        let runtime = Runtime::new(VirtualPlatform::new(0));
+        let admission = Admission::new(runtime, LoadConfig::new(1), 0);
+        let issue_ticket = || admission.issue_ticket(0, RequestKind::Read, Duration::from_secs(60));
+        for _ in 0..10_000 {
+            issue_ticket().run_handler(async {}).await.unwrap();
+        }
+        let holder = issue_ticket();
+        holder.reserve_thread().await.unwrap();
+        assert!(!has_backlog(&admission, 0));
+        issue_ticket().reserve_thread().await.unwrap_err();
+        assert_eq!(admission.get_read_delay(0), Duration::ZERO);
+        assert_eq!([0, 1].map(|tenant| has_backlog(&admission, tenant)), [true, false]);
     }
 }

@@ -315,3 +315,16 @@ async fn hot_slot_stays_with_its_new_owner_when_the_previous_one_returns() {
     assert!(cluster.read_map().is_balanced());
     assert_eq!(cluster.read_map().get_slot(slot), expected_tenure);
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_pins_only_its_busiest_slot_and_only_while_it_is_busy() {
+    let cluster = TestCluster::start(1).await;
+    let (node, map) = (cluster.get_cluster(0), cluster.read_map());
+    for (slot, load, expected_slot) in [(0, 2.0, 0), (9999, 1.0, 0), (0, 0.5, 0), (9999, 1.0, 9999)]
+    {
+        node.pin_slot(slot, load);
+        assert_eq!(node.get_pinned_slot_index(), Some(map.get_slot_index(expected_slot)));
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(node.get_pinned_slot_index(), None);
+}
