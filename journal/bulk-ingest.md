@@ -136,33 +136,7 @@ The last version had 7.9 ms in two runs on a machine without other users. On the
 
 ## Format version 2
 
-Version 2 made a load of 500,000 rows about 28% slower: 11,349 rows/s instead of 15,611, in one run at a load average of 90. **That loss has not been recovered.**
-One run of `scripts/measure_writes.py one` at 66157e4, under `perf record` and starting at a load average of 120, settled at 10,260 rows/s and 2,718 rows per CPU second. Its profile is flat:
-
-| Symbol | Share of the samples |
-|---|--:|
-| Byte matrix products, for all callers | 13.1% |
-| Other vectorized loops, the 8 largest | 12.5% |
-| Insertion into the term table | 4.8% |
-| `memmove` | 4.7% |
-| The kernel's copies for reads, and page cache lookups | 5.9% |
-| String compression | 3.0% |
-| Packing points into matrices | 1.7% |
-
-So no single kernel can return the 28%. The code shows the following costs, none of which was timed alone:
-
-- The choice of a replica's cluster evaluates up to 512 losses a row in a scalar loop, and `bucket_attributes` reads every staged row on one thread.
-- Each pass of `visit_clusters` reads, normalizes and quantizes every vector twice: 6 more loads above 87,000 rows, and 2 below. Centroids updated from the moved points would save most of two.
-- Ordered copies are assembled on one thread, one after another.
-- Calibration ranks all clusters for each sample query twice, with and without replicas.
-- Intermediate merges build replicas and copies too. Omitting them needs a rule that rewrites such a segment if it outlives the load.
-
-## What would close the gaps
-
-- Writes wait for merges of 20,000 to 30,000 rows, which take 0.7 s; 0.3 s of that are the last part and the completion of the upload. A higher object limit would hide them, at a cost to cold queries.
-- Noise shaping is a fifth of a merge, and tokenizing and compressing another fifth. Intermediate merges could skip the first, at a cost in GETs, and reuse the second.
-- The last merge waits for a running one, which could be cancelled.
-- A base of several objects with shared centroids would need no last merge, but a new format and query plan.
+Version 2 made ingest a quarter slower. [build-cost.md](build-cost.md) describes how that was recovered, and what remains.
 
 ## The first attempt
 

@@ -9,7 +9,7 @@ use tikv_jemallocator::Jemalloc;
 const COPIED_BYTES_MAX: usize = 8 << 10;
 
 /// jemalloc reads its options from this symbol. By default it has four arenas for each core, and a
-/// thread cannot reuse the freed pages of another arena. See `journal/bulk-ingest.md`.
+/// thread cannot reuse the freed pages of another arena. See `journal/build-cost.md`.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &u8 = &b"narenas:4\0"[0];
 

@@ -22,7 +22,8 @@ const WEIGHT_SATURATION: f32 = 2.0;
 const WEIGHT_FLOOR: f32 = 0.03;
 
 /// The least gain of an inversion in each pass, relative to that of an isolated wrong sign. Taking
-/// the large gains first reaches the same error with half of the inversions.
+/// the large gains first reaches the same error with half of the inversions. See
+/// `journal/build-cost.md`.
 const GAIN_THRESHOLDS: [f32; 3] = [0.4, 0.1, 0.0];
 
 /// Bounds on a row's norm times the square root of its length, and on a diagonal element, in steps of

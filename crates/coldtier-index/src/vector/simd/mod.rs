@@ -23,7 +23,7 @@ pub(super) const PRODUCT_BATCH_LENGTH: usize = 8;
 pub(super) const PANEL_WIDTH: usize = 16;
 
 /// The largest magnitude of an element in a matrix product. AVX2 then sums eight products in 16
-/// bits, which doubles its rate. See `journal/bulk-ingest.md`.
+/// bits, with 5 multiplications instead of 8. See `journal/build-cost.md`.
 pub(super) const PRODUCT_ELEMENT_MAX: i8 = 45;
 
 /// Four consecutive elements of each column of a panel.
