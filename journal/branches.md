@@ -70,3 +70,8 @@ load average of 85 to 490 on 32 cores, so the rows that compute are upper bounds
 
 A second run of 50,000 rows, on a later build at a load average near 100, took 255 ms for a branch (at most 266), 9.6 s for the load, 23 s for the patches and 4.2 s for the purge.
 12,000 seeds of the simulation passed on that build.
+
+## Copies above 5 GiB
+
+S3 refuses such a CopyObject with a 400, and the bytes then pass through the node, as between buckets. `object_above_5_gib_is_copied` does that with 5.4 GB against a mock server.
+UploadPartCopy would save the transfer, but was not built: it is a second path, for unstriped segments of over 2M rows only.

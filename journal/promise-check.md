@@ -346,3 +346,25 @@ After a timeout, the recorder finds the request's socket in the kernel's table. 
 the socket leaves that state. Otherwise it ends at the timeout, as before. A paused node's kernel acknowledges the FIN or closes its window, so no record without packet
 loss on the client's link is judged more leniently. The 16 violations of run 1 had their loss between two nodes, and would still be reported. Retries do not wait for the close,
 so the traffic is the same; only a round of the second part waits before its final reads. A test drops a socket's packets with a filter, and two falsified records differ by 1 µs around the bound.
+A local run with kills, pauses and store faults abandoned 415 writes and calls, and none of their closes counted as delayed.
+
+## The weaker tests, reviewed again
+
+A reviewer who wrote none of these changes judged each row that the table of changes up to `2346149` calls weaker.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `limit_serves_answered_queries_and_every_lease` | Not acceptable: a fault test's bound was loosened to fit the product, which refused queries after up to 5 s | The product refuses only in the first second, and the original bound is back |
+| `first_queries_are_correct_and_within_their_storage_budget` | Was not acceptable, since it moved a target | Already restored: 16 GETs (24), with 2 MB |
+| `record_in_use_survives_passes_of_the_ring` | Accepted | `object_in_use_survives_passes_of_the_ring` has the same counts. It does not restart, because uses are not stored |
+| `overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant` | Accepted | The 101 ms apply again, to arrivals at a standing queue. Every refusal meets the target of 1 s |
+| `token_sequence_adds_one_round` | Changing its input hid a regression of one round for a ranked query with a common sequence | That query is asserted again, at its 3 rounds. The regression remains, as the price of not verifying every candidate |
+| `queries_of_a_popular_object_share_their_requests` | Accepted as the test of a new mechanism, not as an equal | It permits a round of 180 ms at 1,400 or more queries a second on one cold object, which is slower than a cold query. `busy_node_loads_a_large_object_while_its_queries_take_one_round_trip` keeps 100 ms at the original rate |
+| `many_segments_share_their_candidates` | Accepted: the bound counted blocks, which became smaller | It has an absolute bound again, of 120, beside the ratio |
+| `slow_reads_are_hedged_within_a_budget` | Accepted: it checks that the budget holds, and the budget changed from 16 initial and at most 64 tokens to 40 | 40 and the refill |
+| `filters_on_ordering_attributes_read_few_codes_in_one_round` | Accepted: only the case that reads all clusters changed, by their 40% of replicas | |
+| `patterns_read_few_rows_of_a_large_segment` | Accepted: a measured trade of bytes for two rounds, and the test bounds both | |
+
+Later changes, up to `38cc622`, weaken no assertion. The test of overdue merges left with its mechanism. The tests of throttling saturate a partition instead of sending one 503, and one
+now also requires that a single 503 changes nothing. Two replica tests expect other exact counts, after a change of the policy. The rewritten `code` tokenizer gave the same results as its
+predecessor for 3,000 queries on 4,000 random strings of several scripts.

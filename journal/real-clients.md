@@ -110,3 +110,9 @@ Prometheus scraped three nodes under one write and one query a second, while the
 was active before. `LeaseExpired`, `WritesFailing` and `QueriesFailing` fired; the first cleared within 15 s of the
 store's return, and writes succeeded again. Every dashboard query returned data. The other five alerts were not
 triggered, and the dashboard was not opened in Grafana.
+
+## Rows without a vector
+
+`import` stopped at a row without a vector. The wire protocol requires one in every upsert, and a missing embedding is usually a fault of the pipeline, so that stays the default.
+But adding or dropping a vector column leaves such rows, so an export could not always be restored. `allow_missing_vectors` permits them. Accepting an explicit `null` instead was
+rejected, because `upsert_columns` and Parquet use it for an absent value. The same check found that `VectorDist` on such a row was a 500 that reported corruption; the label is now omitted.

@@ -90,3 +90,9 @@ An outage of one bucket now fails the cold reads and the compactions of the larg
 
 Stripes of 1 MiB are the default with several buckets: they shorten the fleet's cache loss, and under throttling they cost 12 to 46% more reads and double the median latency of first queries.
 With one bucket they add no bandwidth, so they are off. `--stripe-size 16MiB` suits a store that throttles often.
+
+## Review with branches, collection and erasure
+
+Reading found no path that deletes a member in use or overlooks one. Three processes on three buckets, with stripes of 64 KiB, a grace period of 2 s and sweeps every 30 s, then ran 3,183 random
+operations with 11 kills: 1,023 branches (with cycles), 366 copies, 380 purges, and writes and deletions. Draws that named an absent namespace are included. All 3,208 scans equaled a model.
+After purges, no file of the store or the caches had any of 1,443 deleted vectors, while the same search found live ones. 100 s after all namespaces were deleted, no member or reference remained.
