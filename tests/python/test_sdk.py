@@ -5,6 +5,7 @@ import random
 from collections.abc import Sequence
 from datetime import datetime
 from typing import Any
+from urllib.request import Request, urlopen
 
 import pytest
 import turbopuffer
@@ -160,3 +161,13 @@ def test_invalid_write_applies_nothing(chunks: Namespace) -> None:
     with pytest.raises(turbopuffer.BadRequestError, match="vector"):
         chunks.write(upsert_rows=[{"id": 4, "vector": [1.0, 2.0, 3.0]}], deletes=[1])
     assert list_ids(chunks) == [1, 2, 3]
+
+
+def test_every_node_answers_head_with_the_length_of_get(
+    cluster: Cluster, namespace: Namespace
+) -> None:
+    namespace.write(upsert_rows=[{"id": 1}])
+    for node_url in cluster.node_urls:
+        url = f"{node_url}/v1/namespaces/{namespace.id}/schema"
+        with urlopen(Request(url, method="HEAD")) as head, urlopen(url) as get:
+            assert head.headers.get_all("Content-Length") == [str(len(get.read()))]

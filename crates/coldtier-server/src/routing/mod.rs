@@ -96,9 +96,11 @@ impl Service<Request> for NodeService {
     }
 }
 
+/// The response to a forwarded `HEAD` has its length already, and no body.
 fn remove_body(mut response: Response) -> Response {
-    let length = std::mem::take(response.body_mut()).size_hint().exact();
-    response.headers_mut().extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+    if let Some(length) = std::mem::take(response.body_mut()).size_hint().exact() {
+        response.headers_mut().entry(header::CONTENT_LENGTH).or_insert(length.into());
+    }
     response
 }
 
