@@ -164,10 +164,10 @@ def test_invalid_write_applies_nothing(chunks: Namespace) -> None:
 
 
 def test_every_node_answers_head_with_the_length_of_get(
-    cluster: Cluster, namespace: Namespace
+    cluster: Cluster, namespace: Namespace, namespace_name: str
 ) -> None:
     namespace.write(upsert_rows=[{"id": 1}])
     for node_url in cluster.node_urls:
-        url = f"{node_url}/v1/namespaces/{namespace.id}/schema"
+        url = f"{node_url}/v1/namespaces/{namespace_name}/schema"
         with urlopen(Request(url, method="HEAD")) as head, urlopen(url) as get:
             assert head.headers.get_all("Content-Length") == [str(len(get.read()))]
