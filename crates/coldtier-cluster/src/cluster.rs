@@ -94,6 +94,7 @@ impl Cluster {
             state: RwLock::new(State::new(identity, map, runtime.now())),
             state_changed: Notify::new(),
             forwarded_writes: ForwardedWrites::default(),
+            download_lock: Default::default(),
             successors: Mutex::default(),
             inbox: Mutex::default(),
             inbox_changed: Notify::new(),

@@ -1,7 +1,9 @@
 //! The state and the dependencies that a node's tasks share, and their access to the stored map.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::keys::MAP_KEY;
@@ -17,7 +19,10 @@ use crate::peer::{Message, Peers};
 use crate::state::State;
 use crate::successor::SuccessorCache;
 use crate::tasks::coordinator::Inbox;
-use crate::timing::{ADOPTION_DELAY_MAX, LEASE_DURATION, VETO_TIMEOUT};
+use crate::timing::{
+    ADOPTION_DELAY_MAX, DOWNLOAD_TIMEOUT, HEDGED_DOWNLOAD_DURATION_MAX, LEASE_DURATION,
+    VETO_TIMEOUT,
+};
 
 /// An edit that loses this many races is abandoned. Its requesters submit it again.
 const EDIT_ATTEMPT_COUNT: usize = 3;
@@ -41,6 +46,8 @@ pub(crate) struct Context {
     pub(crate) state: RwLock<State>,
     /// Signaled after each change of `state`, which includes each lease renewal.
     pub(crate) state_changed: Notify,
+    /// Held while the whole map is read after its prefix.
+    pub(crate) download_lock: tokio::sync::Mutex<()>,
     pub(crate) successors: Mutex<SuccessorCache>,
     pub(crate) inbox: Mutex<Inbox>,
     pub(crate) inbox_changed: Notify,
@@ -97,41 +104,65 @@ impl Context {
         }
     }
 
-    /// Reads the prefix if that is likely to suffice, and otherwise or after it the whole map.
+    /// Reads the prefix, and the whole map if that does not suffice. All nodes then download it at
+    /// once, so each has one download in flight and lets it finish. See `journal/thousand-nodes.md`.
     async fn try_read_map(&self) -> Result<(), ReadError> {
-        let mut range = self.get_map().is_prefix_sufficient().then_some(0..PREFIX_BYTES as u64);
-        loop {
-            let (known_map, etag) = self.get_map_version();
-            let (sent_at, is_prefix) = (self.runtime.now(), range.is_some());
-            let request_context = create_request_context(sent_at);
-            let read =
-                self.storage.get_part(MAP_KEY, range.take(), etag.as_ref(), &request_context);
-            let (bytes, etag) = match read.await? {
-                GetOutcome::Found { bytes, etag } => (bytes, etag),
-                GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
-                GetOutcome::NotFound | GetOutcome::NotModified => {
-                    self.update_state(|state, _| {
-                        if state.map.epoch == known_map.epoch {
-                            state.confirm_map(sent_at);
-                        }
-                    });
-                    return Ok(());
-                }
-            };
-            let map = match is_prefix {
-                true => known_map.apply_prefix(&bytes),
-                false => Some(RoutingMap::decode(&bytes)?),
-            };
-            let Some(map) = map else { continue };
-            if known_map.epoch > 0 && map.secret != known_map.secret {
-                return Err(ReadError::Replaced);
-            }
-            if map.format_version > self.format_version_max {
-                return Err(MapDecodeError::Version(map.format_version).into());
-            }
-            self.accept_map(map, etag, sent_at);
-            return Ok(());
+        let (map, is_member, has_lease) = {
+            let state = self.state.read();
+            (state.map.clone(), state.is_member(), state.leases.is_valid(self.runtime.now()))
+        };
+        if is_member && !map.is_prefix_sufficient() {
+            return self.read_range(None, LEASE_DURATION, true).await.map(drop);
         }
+        while !self.read_range(Some(0..PREFIX_BYTES as u64), LEASE_DURATION, has_lease).await? {
+            if let Ok(_guard) = self.download_lock.try_lock() {
+                // The number of nodes outside the map is unknown.
+                let is_hedged =
+                    is_member && map.estimate_download_duration() < HEDGED_DOWNLOAD_DURATION_MAX;
+                return self.read_range(None, DOWNLOAD_TIMEOUT, is_hedged).await.map(drop);
+            }
+            drop(self.download_lock.lock().await);
+        }
+        Ok(())
+    }
+
+    /// Returns false if the map has changed by more than `range` shows.
+    async fn read_range(
+        &self,
+        range: Option<Range<u64>>,
+        timeout: Duration,
+        is_hedged: bool,
+    ) -> Result<bool, ReadError> {
+        let (known_map, etag) = self.get_map_version();
+        let (sent_at, is_prefix) = (self.runtime.now(), range.is_some());
+        let request_context =
+            RequestContext { is_hedged, ..create_request_context(sent_at + timeout) };
+        let read = self.storage.get_part(MAP_KEY, range, etag.as_ref(), &request_context);
+        let (bytes, etag) = match read.await? {
+            GetOutcome::Found { bytes, etag } => (bytes, etag),
+            GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
+            GetOutcome::NotFound | GetOutcome::NotModified => {
+                self.update_state(|state, _| {
+                    if state.map.epoch == known_map.epoch {
+                        state.confirm_map(sent_at);
+                    }
+                });
+                return Ok(true);
+            }
+        };
+        let map = match is_prefix {
+            true => known_map.apply_prefix(&bytes),
+            false => Some(RoutingMap::decode(&bytes)?),
+        };
+        let Some(map) = map else { return Ok(false) };
+        if known_map.epoch > 0 && map.secret != known_map.secret {
+            return Err(ReadError::Replaced);
+        }
+        if map.format_version > self.format_version_max {
+            return Err(MapDecodeError::Version(map.format_version).into());
+        }
+        self.accept_map(map, etag, sent_at);
+        Ok(true)
     }
 
     /// Swaps in the result of `edit`, which runs again on the newer map after a lost race. Returns
@@ -141,7 +172,7 @@ impl Context {
             let (map, etag) = self.get_map_version();
             let Some(next) = edit(&map) else { return false };
             let sent_at = self.runtime.now();
-            let request_context = create_request_context(sent_at);
+            let request_context = create_request_context(sent_at + LEASE_DURATION);
             match self.storage.swap(MAP_KEY, next.encode(), etag.as_ref(), &request_context).await {
                 SwapOutcome::Committed(etag) => {
                     self.publish_map(&map, &next, etag, sent_at).await;
@@ -185,6 +216,11 @@ impl Context {
             }
             self.accept_map(map.clone(), etag, sent_at);
         };
+        tracing::debug!(
+            epoch = map.epoch,
+            moved_count = old_map.list_changed_slots(map).count(),
+            "edited the routing map"
+        );
         let message = Message::Refresh { epoch: map.epoch };
         futures::join!(adopt_map, self.peers.send_to_all(map, members, &message, VETO_TIMEOUT));
     }
@@ -212,7 +248,6 @@ impl Context {
     }
 }
 
-/// A reply that takes longer than a lease duration would give an expired lease.
-fn create_request_context(sent_at: Instant) -> RequestContext {
-    RequestContext::new(RequestClass::Lease, 0, sent_at + LEASE_DURATION)
+fn create_request_context(deadline: Instant) -> RequestContext {
+    RequestContext::new(RequestClass::Lease, 0, deadline)
 }

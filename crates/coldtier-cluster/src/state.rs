@@ -68,6 +68,8 @@ pub(crate) struct State {
     /// Since when this node has seen the map's takeover request without interruption.
     pub(crate) takeover_seen_at: Instant,
     pub(crate) takeover_allowed_at: Instant,
+    /// When all members are expected to have read the edits so far.
+    pub(crate) propagated_at: Instant,
 }
 
 impl State {
@@ -94,6 +96,7 @@ impl State {
             suspicion_resumes_at: now,
             takeover_seen_at: now,
             takeover_allowed_at: now,
+            propagated_at: now,
         }
     }
 
@@ -133,6 +136,8 @@ impl State {
                 self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
             }
         }
+        self.propagated_at =
+            self.propagated_at.max(now + self.map.estimate_propagation_duration(&map));
         self.leases.apply_map(&map, self.identity.incarnation, now);
         self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
     }

@@ -16,6 +16,13 @@ pub(crate) const ACTIVATION_DELAY: Duration = Duration::from_millis(2500);
 /// The interval between map reads. A lease survives two lost reads in a row.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A download of the whole map may outlast the lease that it would give, since the next poll then
+/// needs only the prefix.
+pub(crate) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// If the downloads of all members take longer, a late one is more likely queued than lost.
+pub(crate) const HEDGED_DOWNLOAD_DURATION_MAX: Duration = Duration::from_millis(100);
+
 /// The interval between heartbeats to each observed member.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -35,6 +35,8 @@ pub struct RequestContext {
     pub tenant: u64,
     /// Every call returns by this instant.
     pub deadline: Instant,
+    /// Whether a read that stalls may be sent again before it times out.
+    pub is_hedged: bool,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
 }
@@ -42,7 +44,7 @@ pub struct RequestContext {
 impl RequestContext {
     /// Creates a context with new counters.
     pub fn new(class: RequestClass, tenant: u64, deadline: Instant) -> Self {
-        Self { class, tenant, deadline, counters: Arc::default() }
+        Self { class, tenant, deadline, is_hedged: true, counters: Arc::default() }
     }
 }
 

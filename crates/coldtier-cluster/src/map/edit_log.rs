@@ -2,6 +2,7 @@
 //! that prefix and replays them. See `journal/thousand-nodes.md`.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,13 @@ const LOG_BYTES_MAX: usize = PREFIX_BYTES - 32;
 /// The bytes of an edit's length, and those of one move.
 const LENGTH_BYTES: usize = 2;
 const MOVE_BYTES: usize = 4;
+
+/// The approximate stored size of a slot, and that of a member.
+const SLOT_BYTES: usize = 4;
+const MEMBER_BYTES: usize = 50;
+
+/// The budget of all members together for reading the map, which one server of the store may hold.
+const BYTES_PER_SECOND_MAX: f64 = 50e6;
 
 /// The difference between two consecutive versions of the map.
 #[derive(Serialize, Deserialize)]
@@ -58,7 +66,23 @@ impl RoutingMap {
 
     /// Returns whether the log can hold the move of one member's slots, which is the usual edit.
     pub(crate) fn is_prefix_sufficient(&self) -> bool {
-        self.has_edit_log() && self.slots.len() * MOVE_BYTES < self.members.len() * LOG_BYTES_MAX
+        self.slots.len() * MOVE_BYTES < self.members.len() * LOG_BYTES_MAX
+    }
+
+    /// Returns how long the store takes to send the whole map to all members.
+    pub(crate) fn estimate_download_duration(&self) -> Duration {
+        let map_bytes = self.slots.len() * SLOT_BYTES + self.members.len() * MEMBER_BYTES;
+        Duration::from_secs_f64((self.members.len() * map_bytes) as f64 / BYTES_PER_SECOND_MAX)
+    }
+
+    /// Returns the share of that duration that equals the share of the log which the edits up to
+    /// `next` fill. At this pace, a member that downloads the map can catch up from the log.
+    pub(crate) fn estimate_propagation_duration(&self, next: &Self) -> Duration {
+        let joined = next.members.iter().filter(|member| !self.has_member(member.incarnation));
+        let edit_bytes =
+            self.list_changed_slots(next).count() * MOVE_BYTES + joined.count() * MEMBER_BYTES;
+        next.estimate_download_duration() * edit_bytes.min(LOG_BYTES_MAX) as u32
+            / LOG_BYTES_MAX as u32
     }
 
     /// Returns the later version whose stored form starts with `bytes`, or `None` if those are

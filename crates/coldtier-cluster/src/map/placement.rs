@@ -158,6 +158,11 @@ impl RoutingMap {
 
     /// Returns whether the slot counts of the members that are not draining differ by at most one.
     pub fn is_balanced(&self) -> bool {
-        Placement::new(self).is_none_or(|placement| placement.targets.is_empty())
+        self.count_members_below_quota() == 0
+    }
+
+    /// The cost of [`compute_moves`] is proportional to this number.
+    pub(super) fn count_members_below_quota(&self) -> usize {
+        Placement::new(self).map_or(0, |placement| placement.targets.len())
     }
 }

@@ -6,6 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Change, Incarnation, Member, RoutingMap, Slot};
 
+/// A joiner predicts nothing while more members wait for slots, as when a cluster starts. It would
+/// compute all their moves, at 50 ms for 1,000 members, and the result would not hold.
+const PENDING_MEMBER_COUNT_MAX: usize = 64;
+
 /// The slots that move between this node and one other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotTransfer {
@@ -18,6 +22,9 @@ pub struct SlotTransfer {
 impl RoutingMap {
     /// Returns the slots that `joiner` would take from members that stay.
     pub(crate) fn predict_join(&self, joiner: &Member) -> Vec<SlotTransfer> {
+        if self.count_members_below_quota() > PENDING_MEMBER_COUNT_MAX {
+            return Vec::new();
+        }
         let changes = [Change::Join(joiner.clone())];
         let next = self.apply_changes(joiner.incarnation, &changes, |_, _| true);
         next.map_or_else(Vec::new, |next| next.group_slots(joiner.incarnation, self, &next))

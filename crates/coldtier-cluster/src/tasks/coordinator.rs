@@ -26,6 +26,12 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    fn has_join(&self, incarnation: Incarnation) -> bool {
+        (self.changes.iter()).any(
+            |change| matches!(change, Change::Join(member) if member.incarnation == incarnation),
+        )
+    }
+
     /// Returns the number of unexpired reports by members about each member.
     fn count_reports(&mut self, map: &RoutingMap, now: Instant) -> BTreeMap<Incarnation, usize> {
         self.reports.retain(|&(suspect, observer), &mut reported_at| {
@@ -45,6 +51,10 @@ impl Inbox {
 pub(crate) async fn receive_change(context: &Context, mut change: Change) {
     // A node that its peers cannot reach would join and be evicted in an endless cycle.
     if let Change::Join(member) = &mut change {
+        let is_queued = context.inbox.lock().has_join(member.incarnation);
+        if is_queued || context.get_map().has_member(member.incarnation) {
+            return;
+        }
         let Some(status) = context.peers.probe(&context.get_map(), member).await else {
             tracing::warn!(member.name, member.address, "refused a join: the node is unreachable");
             return;
@@ -92,9 +102,12 @@ pub(super) async fn coordinate(context: Arc<Context>) {
         balanced_epoch: 0,
     };
     loop {
+        let started_at = context.runtime.now();
         coordinator.run_round().await;
+        let propagated_at = context.state.read().propagated_at;
         tokio::select! {
             biased;
+            () = context.runtime.sleep_until(propagated_at), if started_at < propagated_at => {}
             () = context.inbox_changed.notified() => {}
             () = context.state_changed.notified() => {}
         }
@@ -114,6 +127,13 @@ impl Coordinator {
         let mut changes = self.eviction_policy.decide_evictions(&map, &report_counts).await;
         let is_evicting = !changes.is_empty();
         changes.extend(self.eviction_policy.check_takeover(&map, member_index).await);
+        // Only evictions and the veto of a takeover are urgent. The rest forms a larger batch.
+        if self.context.runtime.now() < self.context.state.read().propagated_at {
+            if !changes.is_empty() {
+                self.commit_changes(&changes, &BTreeMap::new()).await;
+            }
+            return;
+        }
         if member_index == 0 && !is_evicting {
             changes.extend(self.probe_format_versions(&map).await);
         }

@@ -235,7 +235,8 @@ impl<'a> Call<'a> {
 
     fn try_spend_hedge(&self) -> bool {
         let class = self.context.class;
-        let is_allowed = (class == RequestClass::Lease || !self.limiter.is_saturated(self.key))
+        let is_allowed = self.context.is_hedged
+            && (class == RequestClass::Lease || !self.limiter.is_saturated(self.key))
             && self.bucket.budgets[class as usize].lock().try_spend_hedge(self.runtime.now());
         self.scheduler.metrics.lock().classes[class as usize].hedge_count += u64::from(is_allowed);
         is_allowed

@@ -32,16 +32,21 @@ pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
 pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
 
 /// Creates a connector for `endpoint`. With TLS, it obeys `HTTPS_PROXY` and `NO_PROXY`.
-pub(super) fn create_connector(endpoint: &Uri) -> Result<Connector, rustls::Error> {
+pub(super) fn create_connector(
+    endpoint: &Uri,
+    is_hedged: bool,
+) -> Result<Connector, rustls::Error> {
     let mut tcp = HttpConnector::new_with_resolver(service_fn(resolve_host));
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_keepalive(Some(KEEPALIVE_INTERVAL));
-    let tcp = Connector::new(tcp.map_err(BoxError::from));
-    let mut tcp = Connector::new(service_fn(move |uri: Uri| {
-        let tcp = tcp.clone();
-        hedge_connect(move || tcp.clone().oneshot(uri.clone()))
-    }));
+    let mut tcp = Connector::new(tcp.map_err(BoxError::from));
+    if is_hedged {
+        tcp = Connector::new(service_fn(move |uri: Uri| {
+            let tcp = tcp.clone();
+            hedge_connect(move || tcp.clone().oneshot(uri.clone()))
+        }));
+    }
     if endpoint.scheme() == Some(&Scheme::HTTP) {
         let plaintext = tcp.map_response(MaybeHttpsStream::Http);
         return Ok(Connector::new(Timeout::new(plaintext, CONNECT_TIMEOUT)));

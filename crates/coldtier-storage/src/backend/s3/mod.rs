@@ -85,7 +85,7 @@ impl S3Backend {
         let endpoint = (config.endpoint.clone())
             .unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", config.region));
         let uri: Uri = endpoint.parse()?;
-        let connector = create_connector(&uri)?;
+        let connector = create_connector(&uri, true)?;
         let builder = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_allow_http(config.allow_http)
@@ -105,7 +105,8 @@ impl S3Backend {
                 &uri,
                 config.spare_connection_count,
             ))?,
-            lease_client: create_client(connector.clone())?,
+            // All nodes reconnect together if the map's server is slow, and would flood it with SYNs.
+            lease_client: create_client(create_connector(&uri, false)?)?,
             bulk_client: create_client(connector)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })

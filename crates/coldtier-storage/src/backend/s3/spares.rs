@@ -102,11 +102,12 @@ mod tests {
                 }
             }
         };
-        let connector = create_connector(&endpoint).unwrap().map_response(move |connection| {
-            let Connection::Http(stream) = &connection else { unreachable!() };
-            sender.send(stream.inner().local_addr().unwrap().port()).unwrap();
-            connection
-        });
+        let connector =
+            create_connector(&endpoint, true).unwrap().map_response(move |connection| {
+                let Connection::Http(stream) = &connection else { unreachable!() };
+                sender.send(stream.inner().local_addr().unwrap().port()).unwrap();
+                connection
+            });
         let connector = add_spares(Connector::new(connector), &endpoint, 1);
 
         drop(accept_connection().await);
