@@ -132,6 +132,8 @@ struct Run {
     driver: Arc<Driver>,
     history: History,
     check: CheckReport,
+    /// Set by a workload that reads its writes back before the other checks.
+    read_back_result: Option<Result<CheckReport>>,
     /// Lines that precede the headline.
     headline_details: Vec<String>,
 }
@@ -175,6 +177,10 @@ impl Run {
         }
         let edited: BTreeSet<_> = self.history.writes.iter().map(|w| w.namespace_index).collect();
         copy_namespaces(&self.target, &self.corpus, Vec::from_iter(edited)).await
+    }
+
+    async fn read_back_writes(&self) -> Result<CheckReport> {
+        read_back_writes(&self.target.client, &self.corpus, &self.history.writes).await
     }
 
     /// Moves the driver's records to `self.history`, and checks them.
@@ -223,6 +229,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         driver,
         history: History::default(),
         check: CheckReport::default(),
+        read_back_result: None,
         headline_details: Vec::new(),
     };
     let measurement = match workload {
@@ -243,8 +250,10 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
 
     run.report_file.write_report(&measurement, &run.history, None)?;
     // The report is also the evidence of a cluster that did not recover.
-    let read_back_result =
-        read_back_writes(&run.target.client, &run.corpus, &run.history.writes).await;
+    let read_back_result = match run.read_back_result.take() {
+        Some(result) => result,
+        None => run.read_back_writes().await,
+    };
     match &read_back_result {
         Ok(report) => run.check = run.check.merge_report(report.clone()),
         Err(error) => run.check.add_violation(format!("{error:#}")),

@@ -122,6 +122,10 @@ pub(super) async fn measure_scenario(
     };
     let ((), (records, history)) = tokio::join!(traffic.run_open_loop(start..end), record_phases);
     (run.target.local_cluster, run.history) = (cluster.into_inner(), history);
+    // The oracle can take minutes, and does not need the cluster.
+    run.history.append_history(run.driver.take_history());
+    run.read_back_result = Some(run.read_back_writes().await);
+    eprintln!("the read-back has ended; checking the answers");
     run.check_answers().await;
     let reports = records.iter().map(|record| report_phase(&traffic, &run.history, record));
     Ok(summarize_phases(&Vec::from_iter(reports)))
