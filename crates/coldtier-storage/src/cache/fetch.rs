@@ -181,9 +181,9 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> Result<Option<StorageError>, StorageError> {
         let (scheduler, key) = (self.tiers.storage.get_scheduler(), &self.object.key);
-        let mut is_throttled = self.is_request_limited();
+        let mut is_request_limited = self.is_request_limited();
         loop {
-            let round = self.start_round(ranges, is_throttled, token, context, blocks);
+            let round = self.start_round(ranges, is_request_limited, token, context, blocks);
             tokio::select! {
                 biased;
                 result = round.collect_blocks(ranges, blocks) => return result,
@@ -192,7 +192,7 @@ impl CachedObject {
                     return Err(StorageError::from_backend(key, error));
                 }
                 // The unfinished GETs are cancelled, and replaced by fewer and longer ones.
-                () = self.wait_for_request_limit(), if !is_throttled => is_throttled = true,
+                () = self.wait_for_request_limit(), if !is_request_limited => is_request_limited = true,
             }
         }
     }
@@ -232,7 +232,7 @@ impl CachedObject {
     fn start_round(
         &self,
         ranges: &[Range<u64>],
-        is_throttled: bool,
+        is_request_limited: bool,
         token: &FillToken,
         context: &RequestContext,
         blocks: &mut Vec<Block>,
@@ -240,10 +240,10 @@ impl CachedObject {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
         let is_resident = self.is_resident();
         let mut pending = self.object.pending_reads.lock();
-        let grid = UnitGrid::select(&self.object, &mut pending, is_throttled, is_resident);
+        let grid = UnitGrid::select(&self.object, &mut pending, is_request_limited, is_resident);
         // Only a round that reads units waits for a load. A throttled round joins no short read,
         // which would keep that from being cancelled.
-        let (kind, joined_kinds) = match (is_throttled, grid.is_some()) {
+        let (kind, joined_kinds) = match (is_request_limited, grid.is_some()) {
             (false, false) if scheduler.is_saturated(&self.object.stored_keys) => {
                 (Round, Round..=ThrottledRound)
             }
@@ -257,7 +257,7 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
-            None => plan_round(&self.object, &missing, is_throttled),
+            None => plan_round(&self.object, &missing, is_request_limited),
             Some(grid) => {
                 let units =
                     self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);

@@ -22,10 +22,8 @@ const REQUEST_COST_BYTES_MAX: u64 = 800_000;
 /// best length is then the geometric mean of this and the round's bytes.
 const SPLIT_GAIN_BYTES: u64 = 340_000;
 const SPLIT_LENGTH_MIN: u64 = 1 << 20;
-/// A throttled request is repeated 80 ms later, in which a connection delivers over twice as much.
-const THROTTLED_REQUEST_COST_BYTES: u64 = 3_000_000;
-/// A load or a throttled round reads this much of a member with one GET. The window of a busy node
-/// then spans four buckets.
+/// A load or a throttled round reads this much of a member with one GET, which takes 47 ms more
+/// than a short one. A throttled round treats an object without stripes as one member.
 const MEMBER_READ_LENGTH: u64 = 4 << 20;
 /// The length of a unit: 15 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
@@ -38,8 +36,8 @@ const EXTENT_REQUEST_COUNT_MAX: u64 = 8;
 const UNIT_COUNT_MAX: u64 = 256;
 
 /// Returns the length of a load's reads. Under throttling, a GET is worth a longer wait.
-pub(super) fn select_chunk_length(object: &Object, is_throttled: bool) -> u64 {
-    match (is_throttled, object.stripe_length) {
+pub(super) fn select_chunk_length(object: &Object, is_request_limited: bool) -> u64 {
+    match (is_request_limited, object.stripe_length) {
         (true, _) => 2 * READ_LENGTH_MAX,
         (false, None) => READ_LENGTH_MAX,
         (false, Some(_)) => MEMBER_READ_LENGTH,
@@ -53,16 +51,16 @@ pub(super) type ReadRanges = Vec<Range<u64>>;
 pub(super) fn plan_round(
     object: &Object,
     ranges: &[Range<u64>],
-    is_throttled: bool,
+    is_request_limited: bool,
 ) -> Vec<ReadRanges> {
-    if is_throttled && object.stripe_length.is_some() {
+    if is_request_limited {
         return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
     }
-    plan_foreground_reads(ranges, is_throttled).into_iter().map(|range| vec![range]).collect()
+    plan_foreground_reads(ranges).into_iter().map(|range| vec![range]).collect()
 }
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
-fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range<u64>> {
+fn plan_foreground_reads(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
     let needed_bytes = sum_lengths(ranges);
     let plan_with_cost = |request_cost: u64| {
         let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().max(request_cost * 3 / 2);
@@ -70,9 +68,6 @@ fn plan_foreground_reads(ranges: &[Range<u64>], is_throttled: bool) -> Vec<Range
         CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
             .plan_reads(ranges)
     };
-    if is_throttled {
-        return plan_with_cost(THROTTLED_REQUEST_COST_BYTES);
-    }
     let large_round_cost = (needed_bytes / REQUEST_COST_DIVISOR).min(REQUEST_COST_BYTES_MAX);
     (large_round_cost > REQUEST_COST_BYTES)
         .then(|| plan_with_cost(large_round_cost))
@@ -152,16 +147,19 @@ impl UnitGrid {
     pub(super) fn select(
         object: &Object,
         pending: &mut PendingReads,
-        is_throttled: bool,
+        is_request_limited: bool,
         is_resident: bool,
     ) -> Option<Self> {
-        let unit_length =
-            if is_throttled { select_chunk_length(object, true) } else { FOREGROUND_READ_LENGTH };
+        let unit_length = if is_request_limited {
+            select_chunk_length(object, true)
+        } else {
+            FOREGROUND_READ_LENGTH
+        };
         let object_length = object.get_length();
         let unit_count = object_length.div_ceil(unit_length);
         let pending_count = pending.count_reads(..ReadKind::Load) as u64;
         let has_unit_reads = pending.count_reads(ReadKind::Unit..=ReadKind::Unit) > 0;
-        let is_popular = match is_throttled {
+        let is_popular = match is_request_limited {
             true => is_resident || pending_count >= unit_count,
             false => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
         };
@@ -241,7 +239,7 @@ mod tests {
         let count_requests = |range_count: u64, page_count: u64| {
             let starts = (0..range_count).map(|index| index * (page_count + 30) * PAGE_SIZE);
             let ranges = Vec::from_iter(starts.map(|start| start..start + page_count * PAGE_SIZE));
-            plan_foreground_reads(&ranges, false).len()
+            plan_foreground_reads(&ranges).len()
         };
         assert_eq!(count_requests(40, 18), 40);
         assert!(count_requests(40, 36) <= 10);

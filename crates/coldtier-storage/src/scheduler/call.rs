@@ -19,8 +19,6 @@ const HEDGE_COUNT_MAX: u32 = 2;
 /// A throttled lease read makes about 70 attempts in the 1.5 s before the lease expires.
 const LEASE_CONCURRENCY_MAX: u32 = 8;
 const LEASE_ESCALATION_INTERVAL: Duration = Duration::from_millis(170);
-/// A queued caller is refused this soon after a backlog has formed.
-const REFUSAL_INTERVAL: Duration = Duration::from_millis(400);
 /// Leaves time to deliver a refusal within a second.
 const REFUSAL_DURATION_MAX: Duration = Duration::from_millis(900);
 
@@ -145,7 +143,7 @@ impl<'a> Call<'a> {
         // A caller that is still queued at `refusal_deadline` is served, so every refusal is prompt.
         let refusal_deadline = self.created_at + REFUSAL_DURATION_MAX;
         while runtime.now() > refusal_deadline || !is_refused() {
-            let deadline = context.deadline.min(runtime.now() + REFUSAL_INTERVAL);
+            let deadline = context.deadline.min(runtime.now() + REFUSAL_DURATION_MAX / 4);
             match runtime.run_until(deadline, &mut acquire).await {
                 Ok(permits) => return Ok(permits),
                 Err(_) if deadline == context.deadline => break,

@@ -33,8 +33,8 @@ use self::outage::OutageDetector;
 use crate::backend::{BodySink, Operation, Response};
 use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics};
 
-/// The GETs of a cold query at the throttled request cost.
-const READS_PER_QUERY: u64 = 8;
+/// The GETs that a queued query has left: half of those of a cold query under throttling.
+const READS_PER_QUERY: u64 = 4;
 /// The mean wait of a throttled request for the store's next second.
 const THROTTLED_WAIT_SECONDS: f64 = 0.5;
 
