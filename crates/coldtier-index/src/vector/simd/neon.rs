@@ -3,7 +3,6 @@
 use std::arch::aarch64::*;
 use std::arch::{asm, is_aarch64_feature_detected};
 
-pub(super) use super::portable::{pack_panel, pack_sign_bits};
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
     ScoreCoefficients, TableGroup, compute_terms, portable,
@@ -19,6 +18,17 @@ pub(super) fn is_supported() -> bool {
 #[target_feature(enable = "dotprod")]
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
+}
+
+#[target_feature(enable = "dotprod")]
+pub(super) fn pack_panel(columns: [&[[i8; 64]]; PANEL_WIDTH], panel: &mut [PanelGroup]) {
+    portable::pack_panel(columns, panel);
+}
+
+#[inline]
+#[target_feature(enable = "dotprod")]
+pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
+    portable::pack_sign_bits(bytes)
 }
 
 #[inline(always)]
