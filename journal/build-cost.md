@@ -105,6 +105,8 @@ A changed rounding made a test of 334 equal vectors find only 331. A point whose
 
 - **Cheaper intermediate merges.** Without replicas in its four segments of 25,000 rows, a namespace of 250,000 in nine segments took 43.0 GETs and 10.5 MB instead of 45.6 and 10.2, at equal recall.
   That would save an estimated 4% of a load, for a second kind of segment. It was not built.
+- **One pass for replicas and the last moves across partitions** (`experiments/bulk-ingest/fused-passes.patch`) built 160,000 rows in 6% less time. But over nine builds of 318,000 real rows,
+  prose read 4.77 MB for a recall of 0.954, instead of 4.55 for 0.953. Single builds without it ranged from 0.945 to 0.958.
 - **Resolving a row's tokens before adding their postings,** so that cache misses overlap, gained nothing measurable.
 - **Descending one chunk of all residuals at a time,** to keep the matrix rows in the first-level cache, did not lower the descent's share either. It remains because it costs nothing.
 - Training the string compressor takes 1.2 ms, a fifth of a build of 300 rows and of the ingest of 75-row namespaces. Reusing a namespace's symbols would help only the first.
