@@ -15,6 +15,7 @@ mod context;
 mod forwarded_writes;
 mod lease;
 mod map;
+mod map_access;
 mod peer;
 mod readiness;
 mod slot_pin;

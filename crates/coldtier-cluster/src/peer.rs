@@ -27,7 +27,7 @@ pub const CONTROL_PATH: &str = "/internal/cluster";
 
 /// A message to many members is sent in batches of this size. Each may need a new connection, whose
 /// handshake occupies the thread that renews the lease.
-const FAN_OUT_BATCH_SIZE: usize = 64;
+pub(crate) const FAN_OUT_BATCH_SIZE: usize = 64;
 
 /// Returns the delay of the request at `index` in a message to many members.
 fn compute_fan_out_delay(index: usize) -> Duration {

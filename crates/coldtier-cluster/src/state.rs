@@ -10,7 +10,8 @@ use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::slot_pin::SlotPin;
 use crate::timing::{
-    LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD, TAKEOVER_BACKOFF,
+    EDIT_DELAY_MAX, LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD,
+    TAKEOVER_BACKOFF,
 };
 
 /// The reason why a node refuses a new write.
@@ -136,8 +137,8 @@ impl State {
                 self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
             }
         }
-        self.propagated_at =
-            self.propagated_at.max(now + self.map.estimate_propagation_duration(&map));
+        let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
+        self.propagated_at = self.propagated_at.max(now + duration);
         self.leases.apply_map(&map, self.identity.incarnation, now);
         self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
     }

@@ -23,6 +23,10 @@ pub(crate) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(8);
 /// If the downloads of all members take longer, a late one is more likely queued than lost.
 pub(crate) const HEDGED_DOWNLOAD_DURATION_MAX: Duration = Duration::from_millis(100);
 
+/// The longest delay of an edit while the members read the previous one. A drain still completes
+/// within [`DRAIN_TIMEOUT`].
+pub(crate) const EDIT_DELAY_MAX: Duration = Duration::from_secs(2);
+
 /// The interval between heartbeats to each observed member.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::edit_log::{EditLog, Prefix};
+use super::edit_log::{EditLog, LogHeader};
 use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
 use crate::wire::encode_message;
 
@@ -65,9 +65,8 @@ impl RoutingMap {
     pub fn encode(&self) -> Bytes {
         let (mut bytes, state) = (vec![self.format_version], self.encode_state());
         if self.has_edit_log() {
-            let (state_checksum, edit_log) = (xxh3_64(&state), self.edit_log.clone());
-            let prefix = Prefix { epoch: self.epoch, state_checksum, edit_log };
-            bytes.extend_from_slice(&encode_message(&prefix));
+            let header = LogHeader { epoch: self.epoch, state_checksum: xxh3_64(&state) };
+            bytes.extend_from_slice(&encode_message(&(header, &self.edit_log)));
         }
         bytes.extend_from_slice(&state);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
@@ -109,7 +108,7 @@ impl RoutingMap {
                 (EditLog::default(), version, state)
             }
             [version @ LATEST_FORMAT_VERSION, ref records @ ..] => {
-                let (Prefix { edit_log, .. }, state) = postcard::take_from_bytes(records)?;
+                let ((LogHeader { .. }, edit_log), state) = postcard::take_from_bytes(records)?;
                 (edit_log, version, state)
             }
             [version, ..] => return Err(MapDecodeError::Version(version)),

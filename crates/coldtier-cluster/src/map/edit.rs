@@ -78,7 +78,7 @@ impl RoutingMap {
             self.slots.get_mut(slot_index)?.assign(owner, self.epoch);
         }
         if self.has_edit_log() {
-            self.edit_log.append_edit(edit);
+            self.edit_log.add_edit(edit);
         }
         Some(())
     }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use codec::MapDecodeError;
 pub(crate) use edit::Change;
 use edit_log::EditLog;
-pub(crate) use edit_log::PREFIX_BYTES;
+pub(crate) use edit_log::{InsufficientPrefix, POLL_BYTES};
 pub use transfer::SlotTransfer;
 
 /// The format version of release 0.1, whose nodes do not report one.

@@ -10,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Incarnation, Member, RoutingMap, Slot};
 
+/// The members below their quota for which a rebalancing takes a few milliseconds.
+const PENDING_MEMBER_COUNT_MAX: usize = 64;
+
 /// The slot counts of the members that are not draining. In a balanced map, `extra_count` of them
 /// have `base_count + 1` slots and the others have `base_count`.
 struct Quotas {
@@ -161,8 +164,13 @@ impl RoutingMap {
         self.count_members_below_quota() == 0
     }
 
-    /// The cost of [`compute_moves`] is proportional to this number.
-    pub(super) fn count_members_below_quota(&self) -> usize {
+    /// Returns whether a rebalancing is expensive, as when a large cluster starts. It computes an
+    /// affinity for each slot and each member that waits for slots.
+    pub(crate) fn has_many_pending_members(&self) -> bool {
+        self.count_members_below_quota() > PENDING_MEMBER_COUNT_MAX
+    }
+
+    fn count_members_below_quota(&self) -> usize {
         Placement::new(self).map_or(0, |placement| placement.targets.len())
     }
 }

@@ -136,19 +136,44 @@ fn decoding_rejects_every_truncation_and_bit_flip() {
 }
 
 fn encode_prefix(map: &RoutingMap) -> Vec<u8> {
-    map.encode().into_iter().take(PREFIX_BYTES).collect()
+    map.encode().into_iter().take(POLL_BYTES).collect()
+}
+
+/// Returns the lengths of the prefixes that update `old_map`, or `None` if none does.
+fn list_prefix_lengths(old_map: &RoutingMap, map: &RoutingMap) -> Option<Vec<usize>> {
+    let (bytes, mut lengths) = (map.encode(), vec![POLL_BYTES]);
+    loop {
+        match old_map.apply_prefix(&bytes[..*lengths.last()?]) {
+            Ok(replayed) => break assert_eq!(&replayed, map),
+            Err(error) => lengths.push(error.required_bytes?),
+        }
+    }
+    Some(lengths)
 }
 
 #[test]
 fn prefix_updates_only_the_versions_that_its_log_reaches() {
     let mut maps = vec![create_map(16384, 100)];
-    for index in 0..20 {
+    for index in 0..60 {
         let removal = Change::Remove(create_member(index, 0).incarnation);
         maps.push(apply_changes(&maps[index], &[removal]));
     }
-    let updates = maps.iter().filter_map(|map| map.apply_prefix(&encode_prefix(&maps[20])));
-    let update_count = updates.inspect(|map| assert_eq!(map, &maps[20])).count();
-    assert!((4..10).contains(&update_count), "{update_count}");
+    let updates = Vec::from_iter(maps.iter().filter_map(|map| list_prefix_lengths(map, &maps[60])));
+    assert!((25..40).contains(&updates.len()), "{updates:?}");
+    assert_eq!(updates.iter().filter(|lengths| lengths.len() == 1).count(), 4);
+}
+
+#[test]
+fn change_of_a_tenth_of_the_members_takes_a_second_read_of_a_sixth_of_the_map() {
+    let mut map = create_map(16384, 1000);
+    let removals = (0..100).map(|index| Change::Remove(create_member(index, 0).incarnation));
+    let joins = (0..100).map(|index| Change::Join(create_member(index, 1)));
+    for changes in [Vec::from_iter(removals), Vec::from_iter(joins)] {
+        let next = apply_changes(&map, &changes);
+        let lengths = list_prefix_lengths(&map, &next).unwrap();
+        assert!(lengths.len() == 2 && lengths[1] < next.encode_state().len() / 6, "{lengths:?}");
+        map = next;
+    }
 }
 
 #[test]
@@ -159,7 +184,7 @@ fn corrupt_prefix_never_yields_a_wrong_map() {
     for bit_index in 0..bytes.len() * 8 {
         let mut corrupt_bytes = bytes.clone();
         corrupt_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
-        assert!(old_map.apply_prefix(&corrupt_bytes).is_none_or(|result| result == map));
+        assert!(old_map.apply_prefix(&corrupt_bytes).ok().is_none_or(|result| result == map));
     }
 }
 
@@ -204,7 +229,7 @@ proptest! {
         for changes in batches {
             let map = apply_changes(&old_map, &changes);
             prop_assert_eq!(&RoutingMap::decode(&map.encode()).unwrap(), &map);
-            let replayed = old_map.apply_prefix(&encode_prefix(&map));
+            let replayed = old_map.apply_prefix(&encode_prefix(&map)).ok();
             prop_assert_eq!(replayed.as_ref(), (map.epoch > 0).then_some(&map));
             let slot_counts: Vec<_> = (map.members.iter().filter(|member| !member.is_draining))
                 .map(|member| list_slots(&map, member).len())

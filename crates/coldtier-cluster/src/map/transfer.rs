@@ -6,10 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Change, Incarnation, Member, RoutingMap, Slot};
 
-/// A joiner predicts nothing while more members wait for slots, as when a cluster starts. It would
-/// compute all their moves, at 50 ms for 1,000 members, and the result would not hold.
-const PENDING_MEMBER_COUNT_MAX: usize = 64;
-
 /// The slots that move between this node and one other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotTransfer {
@@ -20,9 +16,10 @@ pub struct SlotTransfer {
 }
 
 impl RoutingMap {
-    /// Returns the slots that `joiner` would take from members that stay.
+    /// Returns the slots that `joiner` would take from members that stay. While many members wait
+    /// for slots, a prediction would be expensive and would not hold, so there is none.
     pub(crate) fn predict_join(&self, joiner: &Member) -> Vec<SlotTransfer> {
-        if self.count_members_below_quota() > PENDING_MEMBER_COUNT_MAX {
+        if self.has_many_pending_members() {
             return Vec::new();
         }
         let changes = [Change::Join(joiner.clone())];

@@ -11,7 +11,7 @@ use coldtier_runtime::Instant;
 use super::eviction::EvictionPolicy;
 use crate::context::Context;
 use crate::map::{Change, Incarnation, RoutingMap, Slot};
-use crate::peer::{Message, Status};
+use crate::peer::{FAN_OUT_BATCH_SIZE, Message, Status};
 use crate::timing::{PROBE_TIMEOUT, SUSPICION_TIMEOUT, VETO_TIMEOUT};
 
 /// The rounds of probes before a rebalancing. Each replaces the owners that the last ruled out.
@@ -26,12 +26,6 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    fn has_join(&self, incarnation: Incarnation) -> bool {
-        (self.changes.iter()).any(
-            |change| matches!(change, Change::Join(member) if member.incarnation == incarnation),
-        )
-    }
-
     /// Returns the number of unexpired reports by members about each member.
     fn count_reports(&mut self, map: &RoutingMap, now: Instant) -> BTreeMap<Incarnation, usize> {
         self.reports.retain(|&(suspect, observer), &mut reported_at| {
@@ -47,11 +41,19 @@ impl Inbox {
     }
 }
 
+fn list_joiners(changes: &[Change]) -> impl Iterator<Item = Incarnation> {
+    changes.iter().filter_map(|change| match change {
+        Change::Join(member) => Some(member.incarnation),
+        _ => None,
+    })
+}
+
 /// Queues `change` for the next edit.
 pub(crate) async fn receive_change(context: &Context, mut change: Change) {
     // A node that its peers cannot reach would join and be evicted in an endless cycle.
     if let Change::Join(member) = &mut change {
-        let is_queued = context.inbox.lock().has_join(member.incarnation);
+        let is_queued =
+            list_joiners(&context.inbox.lock().changes).any(|joiner| joiner == member.incarnation);
         if is_queued || context.get_map().has_member(member.incarnation) {
             return;
         }
@@ -128,10 +130,7 @@ impl Coordinator {
         let is_evicting = !changes.is_empty();
         changes.extend(self.eviction_policy.check_takeover(&map, member_index).await);
         // Only evictions and the veto of a takeover are urgent. The rest forms a larger batch.
-        if self.context.runtime.now() < self.context.state.read().propagated_at {
-            if !changes.is_empty() {
-                self.commit_changes(&changes, &BTreeMap::new()).await;
-            }
+        if changes.is_empty() && now < self.context.state.read().propagated_at {
             return;
         }
         if member_index == 0 && !is_evicting {
@@ -161,14 +160,16 @@ impl Coordinator {
             .collect()
     }
 
-    /// A join rebalances at once. The first member finishes what was not movable then.
+    /// A join rebalances at once. The first member finishes what was not movable then, and does so
+    /// alone while many members wait for slots.
     fn needs_rebalancing(
         &mut self,
         map: &RoutingMap,
         member_index: usize,
         changes: &[Change],
     ) -> bool {
-        if changes.iter().any(|change| matches!(change, Change::Join(_))) {
+        let has_joiner = list_joiners(changes).any(|joiner| !map.has_member(joiner));
+        if has_joiner && (member_index == 0 || !map.has_many_pending_members()) {
             return true;
         }
         if member_index != 0 || self.balanced_epoch == map.epoch {
@@ -198,10 +199,13 @@ impl Coordinator {
             let moved: Vec<_> = (map.slots.iter().enumerate())
                 .filter(|&(index, slot)| *slot != next.slots[index])
                 .collect();
-            let owners = (moved.iter().filter(|(_, slot)| probed.insert(slot.owner)))
+            let owners: Vec<_> = (moved.iter().filter(|(_, slot)| probed.insert(slot.owner)))
                 .filter_map(|(_, slot)| next.find_member(slot.owner?))
                 .collect();
-            statuses.extend(context.collect_statuses(map, owners, usize::MAX, VETO_TIMEOUT).await);
+            // Many probes delay each other, and each late owner would need a further edit.
+            let timeout =
+                if owners.len() > FAN_OUT_BATCH_SIZE { PROBE_TIMEOUT } else { VETO_TIMEOUT };
+            statuses.extend(context.collect_statuses(map, owners, usize::MAX, timeout).await);
             let is_owned = |slot: &Slot| slot.owner.is_some_and(|owner| next.has_member(owner));
             if moved
                 .into_iter()

@@ -14,12 +14,7 @@ use crate::peer::{Message, Status};
 use crate::timing::{LEASE_DURATION, POLL_INTERVAL};
 
 pub(super) async fn poll_map(context: Arc<Context>) {
-    let read_unless_downloading = || async {
-        if context.download_lock.try_lock().is_ok() {
-            context.read_map().await;
-        }
-    };
-    run_periodically(&context.runtime, POLL_INTERVAL, read_unless_downloading).await;
+    run_periodically(&context.runtime, POLL_INTERVAL, || context.poll_map()).await;
 }
 
 /// Reads the map ahead of the next poll when a peer has reported a newer epoch. Reports that

@@ -57,6 +57,10 @@ impl Routing {
                 let epoch = self.cluster.get_map().get_epoch();
                 let mut namespaces = self.collect_namespaces(transfers).await;
                 namespaces.retain(|namespace| loaded_names.insert(namespace.name.clone()));
+                // Many joiners would otherwise ask up to 128 owners each after every edit.
+                if namespaces.is_empty() {
+                    break;
+                }
                 self.preload_namespaces(namespaces, deadline).await;
                 if !self.should_predict_again(epoch, deadline) {
                     break;
