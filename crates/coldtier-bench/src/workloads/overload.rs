@@ -72,6 +72,8 @@ struct OverloadReport {
     #[serde(flatten)]
     load: LoadReport,
     goodput_percent: f64,
+    /// The goodput in percent of the capacity at the end of the run.
+    final_goodput_percent: f64,
     /// Absent if the cluster did not recover within `--recovery`.
     recovery_seconds: Option<usize>,
     /// Of any node, in the overload or its recovery.
@@ -89,10 +91,10 @@ pub(super) async fn measure_overload(
     ensure!(common.corpus.shard.count == 1, "--shard does not apply to the overload workload");
     ensure!(warmup.min(duration) >= SECOND, "--warmup and --duration must be at least 1s");
     run.prepare_corpus(common).await?;
-    let traffic = run.prepare_traffic(traffic_arguments).await?;
+    let closed_loop = run.prepare_traffic(traffic_arguments).await?;
     let capacity = match rate {
         Some(rate) => rate,
-        None => measure_capacity(run, &traffic, arguments).await?,
+        None => measure_capacity(run, &closed_loop, arguments).await?,
     };
     println!("capacity: {capacity:.0} queries/s");
 
@@ -110,6 +112,12 @@ pub(super) async fn measure_overload(
         recordings.push(UsageSeries::record_usage(run, overload.start..end));
     }
     let ((), series) = tokio::join!(traffic.run_open_loop(start..end), join_all(recordings));
+    // Edits have now added segments and merges, which the first measurement lacked.
+    let final_capacity = match rate {
+        Some(rate) => rate,
+        None => measure_capacity(run, &closed_loop, arguments).await?,
+    };
+    println!("final capacity: {final_capacity:.0} queries/s");
     run.check_answers().await;
 
     // The first half can still have the compactions that the capacity's measurement caused.
@@ -127,6 +135,7 @@ pub(super) async fn measure_overload(
         OverloadReport {
             factor,
             goodput_percent: 100.0 * load.goodput / capacity,
+            final_goodput_percent: 100.0 * load.goodput / final_capacity,
             load,
             recovery_seconds,
             resident_bytes_max: series
@@ -139,7 +148,12 @@ pub(super) async fn measure_overload(
     print_table(&reports);
     let value = reports.iter().map(|report| report.goodput_percent).fold(f64::NAN, f64::min);
     Ok(Measurement {
-        results: json!({"capacity": capacity, "baseline": baseline, "overloads": reports}),
+        results: json!({
+            "capacity": capacity,
+            "final_capacity": final_capacity,
+            "baseline": baseline,
+            "overloads": reports,
+        }),
         headline: Headline { name: "lowest goodput", value, unit: "% of the capacity" },
     })
 }
@@ -232,15 +246,16 @@ fn summarize_first_send_delays(
 
 fn print_table(reports: &[OverloadReport]) {
     println!(
-        "factor offered/s goodput/s goodput % writes/s refusals  p99 ms  max ms other failures \
-         peak MiB recovery s send delay ms"
+        "factor offered/s goodput/s goodput % % of final writes/s refusals  p99 ms  max ms \
+         other failures peak MiB recovery s send delay ms"
     );
     for report in reports {
-        let OverloadReport { factor, load, goodput_percent, .. } = report;
+        let OverloadReport { factor, load, goodput_percent, final_goodput_percent, .. } = report;
         let LoadReport { offered_rate, goodput, other_failure_count, send_delay_p99_ms, .. } = load;
         let Latency { count, p99_ms, max_ms, .. } = load.refusals;
         println!(
-            "{factor:>6} {offered_rate:>9.0} {goodput:>9.0} {goodput_percent:>9.1} {:>8.1} {count:>8} \
+            "{factor:>6} {offered_rate:>9.0} {goodput:>9.0} {goodput_percent:>9.1} \
+             {final_goodput_percent:>10.1} {:>8.1} {count:>8} \
              {p99_ms:>7.0} {max_ms:>7.0} {other_failure_count:>14} {:>8.0} {:>10} \
              {send_delay_p99_ms:>13.1}",
             load.acknowledged_write_rate,
