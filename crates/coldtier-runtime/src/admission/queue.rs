@@ -25,6 +25,9 @@ const STANDING_DURATION_MAX: Duration = Duration::from_secs(4);
 /// three times the CPU time, which matters only in a queue of this length.
 const LONG_QUEUE_LENGTH: usize = 512;
 
+/// Fewer grants do not show the rate of a slow queue.
+const SAMPLE_GRANT_COUNT_MIN: u64 = 4;
+
 /// A resource that tenants share, and the requests that wait for it.
 ///
 /// Requests that have started go first, the oldest first, and are never refused. New requests take
@@ -45,6 +48,7 @@ struct State {
     /// Counts arrivals and grants.
     sequence: u64,
     waiter_count: usize,
+    total_grant_count: u64,
     /// The grants since `measured_from`, during which there has always been a waiter.
     grant_count: u32,
     measured_from: Instant,
@@ -81,6 +85,8 @@ type WaiterKey = (RequestPhase, u64);
 struct Waiter {
     amount: u64,
     queued_at: Instant,
+    /// The queue's `total_grant_count` at `queued_at`.
+    earlier_grant_count: u64,
     /// Dropping it signals the grant.
     _sender: oneshot::Sender<()>,
 }
@@ -105,6 +111,7 @@ impl FairQueue {
             ranking: BTreeSet::new(),
             sequence: 0,
             waiter_count: 0,
+            total_grant_count: 0,
             grant_count: 0,
             measured_from: Instant::default(),
             standing_since: None,
@@ -118,6 +125,17 @@ impl FairQueue {
     pub fn get_held_amount(&self) -> u64 {
         let state = self.state.lock();
         state.capacity - state.free_amount
+    }
+
+    /// Returns the wait of a request behind all others, at the rate since the first one arrived.
+    pub fn predict_drain_time(&self, now: Instant) -> Option<Duration> {
+        let state = self.state.lock();
+        let first = state.tenants[&state.ranking.first()?.1].waiters.values().next()?;
+        let grant_count = state.total_grant_count - first.earlier_grant_count;
+        (grant_count >= SAMPLE_GRANT_COUNT_MIN).then(|| {
+            let interval = (now - first.queued_at).div_f64((grant_count - 1) as f64);
+            interval * (state.waiter_count as u32 + 1)
+        })
     }
 
     /// Returns whether a request was refused within the time that another may wait, or during the
@@ -157,7 +175,9 @@ impl FairQueue {
         }
         state.sequence += 1;
         let (key, (sender, receiver)) = ((phase, state.sequence), oneshot::channel());
-        let waiter = Waiter { amount, queued_at: runtime.now(), _sender: sender };
+        let earlier_grant_count = state.total_grant_count;
+        let waiter =
+            Waiter { amount, queued_at: runtime.now(), earlier_grant_count, _sender: sender };
         state.update_tenant(tenant, |tenant| {
             if tenant.waiters.is_empty() {
                 tenant.turn = key.1;
@@ -216,6 +236,7 @@ impl State {
     fn grant_requests(&mut self) {
         while let Some((id, key)) = self.find_next_waiter() {
             self.sequence += 1;
+            self.total_grant_count += 1;
             self.grant_count = self.grant_count.saturating_add(1);
             let turn = self.sequence;
             self.update_tenant(id, |tenant| {

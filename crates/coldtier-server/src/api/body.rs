@@ -276,14 +276,18 @@ impl BodyReader {
         }
         let is_from_client = matches!(stage, BodyStage::FromClient);
         let timeout = if is_from_client { BULK_QUEUE_TIMEOUT } else { BUDGET_TIMEOUT };
+        let now = self.runtime.now();
+        // A body that would time out is refused at once, and its client waits instead.
+        let would_time_out =
+            is_from_client && budgets.large_bodies.predict_drain_time(now) > Some(timeout);
+        let deadline = if would_time_out { now } else { now + timeout };
         let acquisition = ticket.acquire_in_order(&budgets.large_bodies, size as u64);
-        match self.runtime.run_until(self.runtime.now() + timeout, acquisition).await {
-            Ok(reservation) => Ok(reservation),
-            _ => Err(ApiError::new(
-                ErrorKind::Overloaded,
+        self.runtime.run_until(deadline, acquisition).await.map_err(|_| {
+            ApiError::new(
+                if would_time_out { ErrorKind::BulkBacklog } else { ErrorKind::Overloaded },
                 format!("the node has no memory for a request body of {size} bytes"),
-            )),
-        }
+            )
+        })
     }
 }
 

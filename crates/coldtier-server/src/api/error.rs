@@ -15,6 +15,8 @@ use serde::Serialize;
 pub(super) type Result<T, E = ApiError> = std::result::Result<T, E>;
 
 const RETRY_AFTER_SECONDS: u16 = 1;
+/// With the usual delay, the SDKs would use up their four retries long before the backlog ends.
+const BULK_RETRY_AFTER_SECONDS: u16 = 30;
 
 /// The class of an error, which tells the client what to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub(crate) enum ErrorKind {
     WrongShape,
     /// The node or the namespace has too much work. A write was not applied.
     Overloaded,
+    /// The node has too many large bodies waiting. A write was not applied.
+    BulkBacklog,
     /// The API key exceeds its rate limit. A write was not applied.
     RateLimited,
     /// Stored data is corrupt, or an invariant is broken.
@@ -68,7 +72,9 @@ impl ErrorKind {
             Self::SnapshotExpired => (StatusCode::GONE, "snapshot_expired"),
             Self::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             Self::WrongShape => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_shape"),
-            Self::Overloaded | Self::RateLimited => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Self::Overloaded | Self::BulkBacklog | Self::RateLimited => {
+                (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+            }
             Self::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
             Self::Unavailable | Self::NotOwner => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::UnknownOutcome | Self::AmbiguousRetry => {
@@ -178,6 +184,9 @@ impl IntoResponse for ApiError {
         let mut response = (status, Json(body)).into_response();
         let headers = response.headers_mut();
         match status {
+            _ if self.kind == ErrorKind::BulkBacklog => {
+                headers.insert(header::RETRY_AFTER, BULK_RETRY_AFTER_SECONDS.into());
+            }
             StatusCode::CONFLICT
             | StatusCode::TOO_MANY_REQUESTS
             | StatusCode::SERVICE_UNAVAILABLE => {

@@ -120,6 +120,30 @@ async fn a_flood_of_small_writes_is_told_not_to_retry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_body_that_would_time_out_is_refused_on_arrival() {
+    let node = TestNode::start().await;
+    // Each holds most of the budget for 1 s, and 8 arrive in that time.
+    let send_upload = async |index| {
+        tokio::time::sleep(Duration::from_millis(125) * index).await;
+        let failure = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Err(std::io::Error::other("the client has left"))
+        };
+        let chunks = stream::iter([Ok(vec![b' '; 1 << 20])]).chain(stream::once(failure));
+        let sent_at = tokio::time::Instant::now();
+        let path = format!("/v2/namespaces/upload-{index}");
+        let reply = node.send_request("POST", &path, &[], Body::from_stream(chunks)).await;
+        (reply, sent_at.elapsed())
+    };
+    let mut results = futures::future::join_all((0..80).map(send_upload)).await;
+    results.retain(|(reply, _)| reply.status == 429);
+    assert!((25..35).contains(&results.len()), "{}", results.len());
+    for (reply, latency) in results {
+        assert_eq!((&reply.headers["retry-after"], latency), (&30.into(), Duration::ZERO));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
     let node = TestNode::start_with_documents().await;
     let padding = Bytes::from(vec![b' '; 1 << 20]);
