@@ -5,6 +5,7 @@
 
 mod queue;
 mod read_limit;
+mod shedding;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -19,29 +20,16 @@ use parking_lot::Mutex;
 use crate::system::THROTTLED_THREADS_PER_CORE;
 use crate::{Instant, MovingRate, Runtime};
 pub use queue::{FairQueue, Permit};
-use read_limit::ReadLimit;
+pub use shedding::ClientRead;
+use shedding::SheddingState;
 pub use ticket::{Overloaded, Ticket};
 
 /// The memory of queries is at least half of the 512 MiB that a node may use beside its caches. A
 /// node with a large cache allows a quarter of its size, since the cache holds the same buffers.
 const QUERY_MEMORY_BYTES_MIN: u64 = 256 << 20;
 
-/// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
-/// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
-const RETRY_RATE_MAX: f64 = 500.0;
-
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
-
-/// While reads are refused, their tenants get this many small writes for each
-/// CPU second of reads. With its commit and its merges, a write takes about 4 ms.
-const OVERLOAD_WRITES_PER_READ_SECOND: f64 = 40.0;
-
-/// Refused tenants are recorded by their hash. Collisions are common only if thousands are refused,
-/// and then any tenant is likely to be.
-const REFUSAL_BUCKET_COUNT: usize = 4096;
-/// It spans the time in which a queue tries the long timeout again.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,11 +82,8 @@ pub struct Admission {
     write_functions: Arc<FairQueue>,
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
-    read_limit: Mutex<ReadLimit>,
-    refused_until: Mutex<Vec<Instant>>,
     loads: Mutex<LoadTable>,
-    retry_rate: Mutex<MovingRate<1>>,
-    overload_write_rate: Mutex<MovingRate<1>>,
+    shedding: Mutex<SheddingState>,
     ticket_count: AtomicU64,
 }
 
@@ -126,11 +111,8 @@ impl Admission {
             read_functions: create_queue("a query thread", THROTTLED_THREADS_PER_CORE as u64),
             write_functions: create_queue("a write thread", 2),
             query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
-            read_limit: Mutex::new(ReadLimit::new(config.core_count)),
-            refused_until: Mutex::new(vec![Instant::default(); REFUSAL_BUCKET_COUNT]),
             loads: Mutex::default(),
-            retry_rate: Mutex::default(),
-            overload_write_rate: Mutex::default(),
+            shedding: Mutex::new(SheddingState::new(config.core_count)),
             ticket_count: AtomicU64::new(0),
         })
     }
@@ -144,22 +126,6 @@ impl Admission {
     ) -> Arc<Ticket> {
         let number = self.ticket_count.fetch_add(1, Ordering::Relaxed);
         Arc::new(Ticket::new(self.clone(), number, tenant, kind, self.runtime.now() + timeout))
-    }
-
-    /// Admits a client's read before it is routed.
-    pub fn admit_client_read(&self, tenant: u64) -> Result<ClientRead<'_>, Overloaded> {
-        let (mut limit, now) = (self.read_limit.lock(), self.runtime.now());
-        let is_counted = limit.is_active(now);
-        if is_counted && !limit.add_read(tenant, now) {
-            return Err(Overloaded { resource_name: "routing" });
-        }
-        Ok(ClientRead { admission: self, tenant, is_counted, is_refused: false })
-    }
-
-    /// Returns whether the client of a refused request should retry it.
-    pub fn allow_retry(&self) -> bool {
-        let rate_max = RETRY_RATE_MAX * self.config.core_count as f64;
-        self.retry_rate.lock().try_increment(rate_max, self.runtime.now())
     }
 
     /// Returns the settings.
@@ -185,44 +151,9 @@ impl Admission {
         self.read_polls.get_delay(tenant, now).max(self.read_functions.get_delay(tenant, now))
     }
 
-    /// Returns whether reads are being refused for lack of a thread.
-    pub fn is_refusing_reads(&self) -> bool {
-        let now = self.runtime.now();
-        self.is_executor_overloaded(now)
-            || self.read_functions.is_refusing(now)
-            || self.read_limit.lock().is_active(now)
-    }
-
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.query_memory.get_held_amount()
-    }
-
-    /// Records that a read of `tenant` got a 429, from this node or from a peer.
-    pub fn record_refused_read(&self, tenant: u64) {
-        self.refused_until.lock()[tenant as usize % REFUSAL_BUCKET_COUNT] =
-            self.runtime.now() + REFUSAL_LIFETIME;
-    }
-
-    /// Returns whether the node is overloaded, and `tenant` sends more than its share of the reads.
-    pub fn is_overload_source(&self, tenant: u64) -> bool {
-        self.is_refusing_reads()
-            && self.runtime.now()
-                < self.refused_until.lock()[tenant as usize % REFUSAL_BUCKET_COUNT]
-    }
-
-    /// Counts a small write of a tenant that overloads the node, unless it exceeds their share.
-    fn take_write_share(&self) -> bool {
-        let (table, now) = (self.loads.lock(), self.runtime.now());
-        let read_load = table.light_read_load.get_rate(now) + table.heavy_read_load.get_rate(now);
-        self.overload_write_rate
-            .lock()
-            .try_increment(OVERLOAD_WRITES_PER_READ_SECOND * read_load, now)
-    }
-
-    /// Returns whether the request threads are refusing reads.
-    fn is_executor_overloaded(&self, now: Instant) -> bool {
-        self.read_polls.is_refusing(now) || self.read_forwards.is_refusing(now)
     }
 
     /// Returns whether the light tenants together could overload the node. The threshold follows the
@@ -253,33 +184,6 @@ impl Admission {
                 false => &mut table.light_read_load,
             };
             total_load.add_amount(duration.as_secs_f64(), now);
-        }
-    }
-}
-
-/// A client's read in flight, until it is dropped.
-pub struct ClientRead<'a> {
-    admission: &'a Admission,
-    tenant: u64,
-    is_counted: bool,
-    is_refused: bool,
-}
-
-impl ClientRead<'_> {
-    /// Records that this node or a peer has refused the read.
-    pub fn record_refusal(mut self) {
-        let now = self.admission.runtime.now();
-        if self.admission.is_executor_overloaded(now) {
-            self.admission.read_limit.lock().activate_limit(now);
-        }
-        self.is_refused = true;
-    }
-}
-
-impl Drop for ClientRead<'_> {
-    fn drop(&mut self) {
-        if self.is_counted {
-            self.admission.read_limit.lock().remove_read(self.tenant, self.is_refused);
         }
     }
 }

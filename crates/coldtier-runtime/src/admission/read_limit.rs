@@ -11,12 +11,19 @@ use crate::Instant;
 /// The least limit for each core, which keeps the servers busy while replies are in transit.
 const LIMIT_PER_CORE_MIN: f64 = 32.0;
 
-/// Each answer raises the limit by this much, and each 429 lowers it by 1. So the servers refuse
-/// this many reads for each answer.
+/// Under overload, each answer raises the limit by this much, and each 429 lowers it by 1. So the
+/// servers refuse this many reads for each answer.
 const LIMIT_INCREMENT: f64 = 1.0 / 16.0;
 
 /// The limit ends after this time without a refusal.
 const LIMIT_DURATION: Duration = Duration::from_millis(250);
+
+pub(super) enum ReadOutcome {
+    Refused,
+    AnsweredUnderOverload,
+    /// The node has CPU time left, as when its reads wait for storage.
+    Answered,
+}
 
 /// An adaptive limit that tenants share. Each may have as many reads in flight as stay free.
 pub(super) struct ReadLimit {
@@ -63,12 +70,16 @@ impl ReadLimit {
         true
     }
 
-    pub(super) fn remove_read(&mut self, tenant: u64, is_refused: bool) {
+    pub(super) fn remove_read(&mut self, tenant: u64, outcome: ReadOutcome) {
         self.read_count -= 1;
         if let Some(own_count @ 2..) = self.read_counts_by_tenant.remove(&tenant) {
             self.read_counts_by_tenant.insert(tenant, own_count - 1);
         }
-        let change = if is_refused { -1.0 } else { LIMIT_INCREMENT };
+        let change = match outcome {
+            ReadOutcome::Refused => -1.0,
+            ReadOutcome::AnsweredUnderOverload => LIMIT_INCREMENT,
+            ReadOutcome::Answered => 1.0,
+        };
         self.limit = self.limit_min.max(self.limit + change);
     }
 }

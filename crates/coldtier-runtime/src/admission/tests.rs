@@ -132,6 +132,11 @@ async fn client_reads_are_limited_fairly_and_only_during_an_overload() {
     assert_eq!([(); 3].map(|()| admit_reads(0).len()), [17, 18, 18]);
     admit_reads(0).into_iter().for_each(ClientRead::record_refusal);
     assert_eq!(admit_reads(0).len(), 16);
+    // The limit grows faster once the request threads have stopped refusing.
+    for expected_count in [17, 18, 18, 19, 28] {
+        sleep(200 * MILLISECOND).await;
+        assert_eq!(admit_reads(0).len(), expected_count);
+    }
     sleep(250 * MILLISECOND).await;
     assert_eq!(admit_reads(0).len(), 100);
 }

@@ -52,3 +52,12 @@ async fn lasting_overload_is_refused_before_it_reads_storage_and_ends_with_its_c
     let results = send_cold_queries(&cluster, 200, Duration::from_millis(5)).await;
     assert!(results.iter().all(|(code, latency)| code == "not_found" && latency.as_millis() < 600));
 }
+
+#[tokio::test(start_paused = true)]
+async fn confirmations_of_forwarded_writes_are_bounded_for_each_forwarder() {
+    let cluster = TestCluster::start(2).await;
+    let (forwarder, started_at) = (cluster.get_cluster(1).get_incarnation(), Instant::now());
+    join_all((0..3200).map(|id| cluster.get_cluster(0).confirm_write(forwarder, id))).await;
+    // 32 at a time take 100 round trips.
+    assert!((200..400).contains(&started_at.elapsed().as_millis()), "{:?}", started_at.elapsed());
+}

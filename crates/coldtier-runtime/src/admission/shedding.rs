@@ -1,0 +1,121 @@
+//! What an overloaded node refuses on arrival: excess reads, their tenants' writes, and retries.
+
+use std::time::Duration;
+
+use super::read_limit::{ReadLimit, ReadOutcome};
+use super::{Admission, Overloaded};
+use crate::{Instant, MovingRate};
+
+/// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
+/// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
+const RETRY_RATE_MAX: f64 = 500.0;
+
+/// The sources of an overload get this many small writes for each CPU second of reads. With its
+/// commit and its merges, a write takes about 5 ms.
+const WRITES_PER_READ_SECOND: f64 = 40.0;
+
+/// Refused tenants are recorded by their hash. Collisions are common only if thousands are refused,
+/// and then any tenant is likely to be.
+const REFUSAL_BUCKET_COUNT: usize = 4096;
+/// It spans the time in which a queue tries the long timeout again.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
+
+pub(super) struct SheddingState {
+    read_limit: ReadLimit,
+    refused_until: Vec<Instant>,
+    retry_rate: MovingRate<1>,
+    write_rate: MovingRate<1>,
+}
+
+/// A client's read in flight, until it is dropped.
+pub struct ClientRead<'a> {
+    admission: &'a Admission,
+    tenant: u64,
+    is_counted: bool,
+    is_refused: bool,
+}
+
+impl SheddingState {
+    pub(super) fn new(core_count: usize) -> Self {
+        Self {
+            read_limit: ReadLimit::new(core_count),
+            refused_until: vec![Instant::default(); REFUSAL_BUCKET_COUNT],
+            retry_rate: MovingRate::default(),
+            write_rate: MovingRate::default(),
+        }
+    }
+}
+
+impl Admission {
+    /// Admits a client's read before it is routed.
+    pub fn admit_client_read(&self, tenant: u64) -> Result<ClientRead<'_>, Overloaded> {
+        let (mut state, now) = (self.shedding.lock(), self.runtime.now());
+        let is_counted = state.read_limit.is_active(now);
+        if is_counted && !state.read_limit.add_read(tenant, now) {
+            return Err(Overloaded { resource_name: "routing" });
+        }
+        Ok(ClientRead { admission: self, tenant, is_counted, is_refused: false })
+    }
+
+    /// Records that a read of `tenant` got a 429, from this node or from a peer.
+    pub fn record_refused_read(&self, tenant: u64) {
+        self.shedding.lock().refused_until[tenant as usize % REFUSAL_BUCKET_COUNT] =
+            self.runtime.now() + REFUSAL_LIFETIME;
+    }
+
+    /// Returns whether the client of a refused request should retry it.
+    pub fn allow_retry(&self) -> bool {
+        let rate_max = RETRY_RATE_MAX * self.config.core_count as f64;
+        self.shedding.lock().retry_rate.try_increment(rate_max, self.runtime.now())
+    }
+
+    /// Returns whether reads are being refused for lack of CPU time.
+    pub fn is_refusing_reads(&self) -> bool {
+        let now = self.runtime.now();
+        self.is_executor_overloaded(now)
+            || self.read_functions.is_refusing(now)
+            || self.shedding.lock().read_limit.is_active(now)
+    }
+
+    /// Returns whether the node is overloaded, and `tenant` sends more than its share of the reads.
+    pub fn is_overload_source(&self, tenant: u64) -> bool {
+        let until = self.shedding.lock().refused_until[tenant as usize % REFUSAL_BUCKET_COUNT];
+        self.runtime.now() < until && self.is_refusing_reads()
+    }
+
+    /// Counts a small write of a source of the overload, unless it exceeds their share.
+    pub(super) fn take_write_share(&self) -> bool {
+        let (table, now) = (self.loads.lock(), self.runtime.now());
+        let read_load = table.light_read_load.get_rate(now) + table.heavy_read_load.get_rate(now);
+        self.shedding.lock().write_rate.try_increment(WRITES_PER_READ_SECOND * read_load, now)
+    }
+
+    fn is_executor_overloaded(&self, now: Instant) -> bool {
+        self.read_polls.is_refusing(now) || self.read_forwards.is_refusing(now)
+    }
+}
+
+impl ClientRead<'_> {
+    /// Records that this node or a peer has refused the read.
+    pub fn record_refusal(mut self) {
+        let now = self.admission.runtime.now();
+        if self.admission.is_executor_overloaded(now) {
+            self.admission.shedding.lock().read_limit.activate_limit(now);
+        }
+        self.is_refused = true;
+    }
+}
+
+impl Drop for ClientRead<'_> {
+    fn drop(&mut self) {
+        let Self { admission, tenant, is_counted: true, is_refused } = *self else { return };
+        let outcome = if is_refused {
+            ReadOutcome::Refused
+        } else if admission.is_executor_overloaded(admission.runtime.now()) {
+            ReadOutcome::AnsweredUnderOverload
+        } else {
+            ReadOutcome::Answered
+        };
+        admission.shedding.lock().read_limit.remove_read(tenant, outcome);
+    }
+}
