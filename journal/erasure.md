@@ -49,3 +49,8 @@ One node ran with `--erasure-deadline 6m` on the `brief` profile, and was killed
 | One row of 2,000 | 261 s | 40 s |
 
 [Branches](branches.md#measurements) has the times of a purge.
+
+## The deadline on real processes
+
+Three nodes with `--erasure-deadline 6m`, three buckets and stripes ran 787 random writes, deletions, branches and copies with two kills, and no purge. Then one node was restarted every 45 s.
+Six minutes after the last operation, no file of the store or the caches had any of 353 deleted vectors, while the same search found live ones.

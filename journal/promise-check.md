@@ -368,3 +368,4 @@ A reviewer who wrote none of these changes judged each row that the table of cha
 Later changes, up to `38cc622`, weaken no assertion. The test of overdue merges left with its mechanism. The tests of throttling saturate a partition instead of sending one 503, and one
 now also requires that a single 503 changes nothing. Two replica tests expect other exact counts, after a change of the policy. The rewritten `code` tokenizer gave the same results as its
 predecessor for 3,000 queries on 4,000 random strings of several scripts.
+A rolling upgrade of four local nodes from `2fae0cf` to about `69b06b2`, with random faults, had no violation in 67,059 operations.
