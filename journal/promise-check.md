@@ -369,3 +369,5 @@ Later changes, up to `38cc622`, weaken no assertion. The test of overdue merges 
 now also requires that a single 503 changes nothing. Two replica tests expect other exact counts, after a change of the policy. The rewritten `code` tokenizer gave the same results as its
 predecessor for 3,000 queries on 4,000 random strings of several scripts.
 A rolling upgrade of four local nodes from `2fae0cf` to about `69b06b2`, with random faults, had no violation in 67,059 operations.
+The test changes up to `20805da` weaken nothing either. The overload benchmark's second measurement of the capacity changes neither its load nor its headline.
+It follows the overloads, so a failure to recover would lower it and raise the share that is based on it. Only the first one may judge the target.
