@@ -123,8 +123,6 @@ and the second form did not recover sooner.
 and at factor 1 the goodput is 66%. So factor 2 is about three times the sustainable rate, and the recovery has a fifth of a core for its debt.
 At factor 8, the request thread takes 85% of the core. In a profile of 13,000 refusals a second, the kernel had 26% of the samples, the index 28%, and no function over 4%.
 
-## Open
+## Later changes
 
-- **The mix with writes misses 80% at factor 8, mostly at factor 2 too, and the recovery in 5 s after factor 8.** See "Compaction debt". Refusals would have to be
-  cheaper or happen before the node, and the workload would have to measure a capacity that includes compaction. A write at the object limit can still wait for its deadline (20 s once).
-- A body above 512 KiB still waits up to 45 s, since the SDKs would give up on a bulk load after four prompt refusals.
+[Load shedding](load-shedding.md) replaced the write share and steps 2 and 3 of "Compaction debt".

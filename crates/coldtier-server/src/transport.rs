@@ -78,7 +78,7 @@ impl HttpTransport {
 ///
 /// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
 /// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
-/// its idle timeout, and a close is a reset. See `journal/admission.md`.
+/// its idle timeout, and a close is a reset. See `journal/load-shedding.md`.
 fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClient {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);

@@ -1,4 +1,5 @@
-//! What an overloaded node refuses on arrival: excess reads, their tenants' writes, and retries.
+//! What an overloaded node refuses on arrival: excess reads, their tenants' writes, and retries. See
+//! `journal/load-shedding.md`.
 
 use std::time::Duration;
 
