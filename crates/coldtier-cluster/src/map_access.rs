@@ -58,12 +58,14 @@ impl Context {
             let state = self.state.read();
             (state.map.clone(), state.is_member(), state.leases.is_valid(self.runtime.now()))
         };
-        if is_member && !map.is_prefix_sufficient() {
-            return self.read_prefix(None, LEASE_DURATION, has_lease).await;
+        // An expired lease may be due to congestion, so a read then starts short and is not hedged.
+        let may_skip_prefix = has_lease && !map.is_prefix_sufficient();
+        if is_member && may_skip_prefix {
+            return self.read_prefix(None, LEASE_DURATION, true).await;
         }
         let mut byte_count = Some(POLL_BYTES);
         let (mut result, _guard) = loop {
-            let result = match has_changed && !map.is_prefix_sufficient() {
+            let result = match has_changed && may_skip_prefix {
                 true => Err(InsufficientPrefix::default().into()),
                 false => self.read_prefix(byte_count, LEASE_DURATION, has_lease).await,
             };
@@ -76,8 +78,9 @@ impl Context {
             }
         };
         // The number of readers outside the map is unknown.
-        let is_hedged =
-            is_member && map.estimate_download_duration() < HEDGED_DOWNLOAD_DURATION_MAX;
+        let is_hedged = is_member
+            && has_lease
+            && map.estimate_download_duration() < HEDGED_DOWNLOAD_DURATION_MAX;
         while let Err(ReadError::Prefix(InsufficientPrefix { required_bytes })) = result {
             // A truncated object would otherwise be read forever.
             byte_count = required_bytes.filter(|_| required_bytes > byte_count);

@@ -23,6 +23,7 @@ use tower::ServiceExt;
 pub(crate) const NETWORK_DELAY: Duration = Duration::from_millis(1);
 /// The mean of half a storage round trip.
 const STORAGE_DELAY: Duration = Duration::from_millis(40);
+const HEADER_BYTES: usize = 300;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum ProcessState {
@@ -129,6 +130,9 @@ pub(crate) struct Environment {
     /// The keys of the storage requests other than those for the routing map.
     pub(crate) requested_keys: Mutex<Vec<String>>,
     pub(crate) control_traffic: Mutex<ControlTraffic>,
+    /// The bytes per second at which the store sends the routing map to all nodes, if limited.
+    pub(crate) map_bandwidth: Mutex<Option<f64>>,
+    map_link_idle_at: Mutex<Option<tokio::time::Instant>>,
     pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
     /// The pairs of source and target addresses between which requests are lost.
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
@@ -144,6 +148,16 @@ impl Environment {
     fn lose_message(&self, link: &(String, String)) -> bool {
         let mut counts = self.lost_message_counts.lock();
         counts.get_mut(link).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
+    /// Responses form one queue, in which a canceled one stays, as it does in a socket buffer.
+    async fn transmit_map_response(&self, body_bytes: usize) {
+        let Some(bandwidth) = *self.map_bandwidth.lock() else { return };
+        let duration = Duration::from_secs_f64((HEADER_BYTES + body_bytes) as f64 / bandwidth);
+        let now = tokio::time::Instant::now();
+        let received_at = self.map_link_idle_at.lock().unwrap_or(now).max(now) + duration;
+        *self.map_link_idle_at.lock() = Some(received_at);
+        tokio::time::sleep_until(received_at).await;
     }
 
     /// Delivers `request`. If the caller gives up, the receiver sees a closed connection but is not
@@ -246,8 +260,13 @@ impl Backend for Endpoint {
         }
         let is_map = request.key == MAP_KEY;
         let response = self.environment.store.apply_request(request);
-        if is_map && let Ok(backend::Response::Object { bytes, .. }) = &response {
-            self.environment.control_traffic.lock().map_bytes += bytes.len();
+        if is_map {
+            let body_bytes = match &response {
+                Ok(backend::Response::Object { bytes, .. }) => bytes.len(),
+                _ => 0,
+            };
+            self.environment.control_traffic.lock().map_bytes += body_bytes;
+            self.environment.transmit_map_response(body_bytes).await;
         }
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         response

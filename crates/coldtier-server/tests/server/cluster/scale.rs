@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::ProcessState;
 use crate::cluster::harness::{TestCluster, format_address};
@@ -99,11 +99,52 @@ async fn change_of_one_node_costs_each_node_a_bounded_amount() {
     }
 }
 
+/// Returns the costs of a start, a restart and a loss of 10%, if the store sends the map at
+/// `map_bandwidth` bytes per second. The processes start within 3 s.
+async fn measure_large_edits(node_count: usize, map_bandwidth: f64) -> [Cost; 3] {
+    let cluster = &mut TestCluster::new(0);
+    cluster.slot_count = 16384;
+    *cluster.environment.map_bandwidth.lock() = Some(map_bandwidth);
+    let start_nodes = async |cluster: &mut TestCluster| {
+        for index in 0..node_count {
+            cluster.start_nodes(index..index + 1);
+            sleep(Duration::from_secs(3) / node_count as u32).await;
+        }
+    };
+    let restart_nodes = async |cluster: &mut TestCluster| {
+        (0..node_count).for_each(|index| cluster.kill_node(index));
+        start_nodes(cluster).await;
+    };
+    let kill_tenth = async |cluster: &mut TestCluster| {
+        (0..node_count / 10).for_each(|index| cluster.kill_node(index));
+    };
+    let costs = [
+        measure_cost(cluster, "congested start", start_nodes).await,
+        measure_cost(cluster, "congested restart", restart_nodes).await,
+        measure_cost(cluster, "congested loss of 10%", kill_tenth).await,
+    ];
+    (node_count / 10..node_count).for_each(|index| cluster.kill_node(index));
+    costs
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_converges_although_its_map_downloads_outlast_a_lease() {
+    const NODE_COUNT: usize = 100;
+    const DOWNLOAD_BYTES: usize = NODE_COUNT * 60_000;
+    // A lease has 1.5 s left when a poll starts.
+    let map_bandwidth = DOWNLOAD_BYTES as f64 / 1.5;
+    let [start, restart, loss] = measure_large_edits(NODE_COUNT, map_bandwidth).await;
+    assert!(start.map_bytes < 12 * DOWNLOAD_BYTES, "{start:?}");
+    assert!(restart.map_bytes < 5 * DOWNLOAD_BYTES, "{restart:?}");
+    assert!(loss.map_bytes < DOWNLOAD_BYTES / 2, "{loss:?}");
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "prints the table of journal/thousand-nodes.md"]
 async fn report_membership_costs() {
     for node_count in [300, 1000] {
-        for cost in measure_events(node_count, 16384).await {
+        let costs = measure_events(node_count, 16384).await;
+        for cost in costs.into_iter().chain(measure_large_edits(node_count, 60e6).await) {
             let Cost { event, duration, edit_count, map_bytes, message_count, peer_count_max } =
                 cost;
             println!(
