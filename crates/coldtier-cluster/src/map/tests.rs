@@ -46,6 +46,16 @@ fn list_moved_slots(old_map: &RoutingMap, map: &RoutingMap) -> Vec<usize> {
 }
 
 #[test]
+fn joiner_predicts_nothing_while_many_members_wait_for_slots() {
+    for (pending_count, expects_transfers) in [(10, true), (100, false)] {
+        let joins =
+            Vec::from_iter((1..=pending_count).map(|index| Change::Join(create_member(index, 0))));
+        let map = create_map(1024, 1).apply_changes(EDITOR, &joins, |_, _| false).unwrap();
+        assert_eq!(!map.predict_join(&create_member(200, 0)).is_empty(), expects_transfers);
+    }
+}
+
+#[test]
 fn join_moves_only_the_share_of_the_joiner() {
     for member_count in [1, 2, 9, 100] {
         let (old_map, joiner) = (create_map(16384, member_count), create_member(member_count, 0));

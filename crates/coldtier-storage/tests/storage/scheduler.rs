@@ -109,6 +109,17 @@ async fn slow_reads_are_hedged_within_a_budget() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn caller_can_disable_hedging() {
+    let store = ModelStore::new();
+    store.set_script(|_| Behavior::Answer(6 * LATENCY));
+    let client = Client::new(store);
+    let mut context = client.create_context(RequestClass::Lease);
+    context.is_hedged = false;
+    client.storage.get(KEY, None, &context).await.unwrap();
+    assert_eq!(context.counters.get_request_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn constant_latency_causes_no_hedge() {
     let store = ModelStore::new();
     store.memory.put_object(KEY, "head".into());

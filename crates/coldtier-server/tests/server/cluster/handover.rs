@@ -131,9 +131,11 @@ async fn successor_without_a_lease_does_not_inherit() {
     tokio::join!(cluster.get_node(1).drain(), lose_storage);
 }
 
-#[tokio::test(start_paused = true)]
-async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
-    let cluster = TestCluster::start(3).await;
+/// Returns the milliseconds for which a slot of the draining coordinator is not leased.
+async fn measure_lease_gap(seed: u64) -> usize {
+    let mut cluster = TestCluster::new(seed);
+    cluster.start_nodes(0..3);
+    cluster.wait_until_converged().await;
     let address = cluster.read_map().get_members()[0].address.clone();
     let index = (0..3).find(|&index| format_address(index) == address).unwrap();
     let slot = compute_slot(&cluster.find_namespace(index));
@@ -148,5 +150,13 @@ async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
     };
     let count = tokio::join!(cluster.get_node(index).drain(), count_unleased_milliseconds).1;
     assert_eq!(cluster.get_cluster(index).get_activation_time(slot), None);
-    assert!(count < 40, "{count} ms is not below half of a storage round trip");
+    count
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
+    // One gap is the difference of two random latencies.
+    let gaps = futures::future::join_all((0..32).map(measure_lease_gap)).await;
+    let mean_gap = gaps.iter().sum::<usize>() / gaps.len();
+    assert!(mean_gap < 26, "the mean of {gaps:?} ms is not below a third of a storage round trip");
 }
