@@ -60,11 +60,11 @@ The last is safe for the same reason as a check: the owner reads its head under 
 |---|---|
 | Fat LTO (`--profile dist`) | Clusters: 658 to 725. Half of the calls in a release build go through the GOT. It takes 24 CPU minutes, so only deployed binaries use it |
 | Profile-guided optimization on top of that | 697 to 658. The instrumented build had another Cargo profile, so its symbols may not have matched; the question is open |
-| Huge pages (`thp:always`) | Plans: 5% to 24%. Clusters: 507 to 493, since page faults rose from 128 to 161 microseconds |
+| Huge pages (`thp:always`) | Plans: 5% to 24%. Clusters: 507 to 493, since page faults rose from 128 to 161 microseconds. But see the idle machine below |
 | `tcache_max:131072` | Clusters: 749 to 756 |
 | No replicas | 845 instead of 728 per CPU second, at the same 1,650 to 1,680 queries a second; consecutive runs. A node above two thirds of its cores now declines to be one. Below that, [failover](failover.md) needs them |
 | The owner always takes queries, and no server offloads | 741 instead of 728; consecutive runs |
-| Term lookups by 8-byte prefixes, without branches (`experiments/branch-free-term-lookup.patch`) | None. They wait for memory |
+| Term lookups by 8-byte prefixes, without branches (`experiments/branch-free-term-lookup.patch`) | None; they probably wait for memory |
 | Portable vectorized varints (`experiments/portable-varint-postings.patch`) | Keyword plans gain 2% to 3% with AVX2, and lose 4% with AVX-512 |
 | Independent lookups in a posting block, without a branch on the result; and then lookups from 0.75 of the threshold | None; 4% slower |
 | A counting sort of the clusters (`experiments/counting-sort-of-clusters.patch`) | None |
@@ -74,9 +74,23 @@ The last is safe for the same reason as a check: the owner reads its head under 
 
 **Wrong guess:** that mispredicted branches were the cost. Every change that only removed them gained nothing, and those that removed a dependency chain or a cache miss did.
 
+## On an idle machine
+
+Release builds alternated on a processor with only AVX2, where the new decoder does not apply. `2d1353e` also has cheaper builds and more eager replicas. No checked answer was wrong.
+
+| Build | Queries per CPU second | Queries a second on the three cores | p99 ms |
+|---|---|---|---|
+| `9f956fd` | 806, 750, 792 | 1,965, 1,918, 2,062 | 72, 43, 42 |
+| `2d1353e` | 898, 1,074, 910 | 2,261, 2,729, 2,279 | 39, 36, 42 |
+| The same with `_RJEM_MALLOC_CONF=thp:always` | 911, 1,153, 1,141 | 2,234, 2,865, 2,894 | 44, 35, 36 |
+
+Huge pages won each of these pairs, by 1% to 25%. They stay off until the bound on resident memory has been tested with them, and are the first thing to try next.
+
+From the disk cache, the p99 met its target in all six runs there. On the busy machine, whose device other jobs shared, it was 8, 17 and 65 ms, and 13, 28 and 35 with a memory cache of 64 MiB.
+
 ## Against faiss
 
-`scripts/compare_faiss.py` on Django, with the first three changes and AVX-512. Cells are microseconds in three alternating runs on the busy machine.
+`scripts/compare_faiss.py` on Django, with AVX-512, before the prefetching above. Cells are microseconds in three alternating runs on the busy machine.
 
 | Index | Recall@10, prose / code | Microseconds |
 |---|---|---|
@@ -93,6 +107,6 @@ Four times would be 47. The choice is what saves a cold query its bytes, and a w
 
 No part is large enough alone; all of these were not built.
 
-- Merges that reuse postings and codes. Cheaper merges would also allow fewer segments, which take as long as the base in a plan.
+- Merges that reuse postings and codes. Cheaper merges would also allow fewer segments, which add two thirds or more to the time of a plan.
 - One cluster selection for all segments, so that a small one does not scan 2,048 rows for ten neighbors of its own. It would save about 35 microseconds, and risks the recall of newly written rows.
 - Clients that send to the owner, or leases for replicas. Each removes about half of a query's one peer exchange.
