@@ -74,6 +74,8 @@ async fn replicas_see_every_acknowledged_write_without_storage() {
 async fn read_that_the_owner_forwards_needs_a_check_only_after_a_write() {
     let (_cluster, clients) = start_cluster().await;
     make_hot(&clients).await;
+    // The load decays to half a core. The replicas then suffice, so the owner forwards every read.
+    sleep(Duration::from_millis(750)).await;
     let count_round_trips = async |expected_value| {
         let started_at = Instant::now();
         assert_eq!(clients[0].read_value().await, Ok(expected_value));
