@@ -31,9 +31,9 @@ const MISSED_SHARE_MAX: f32 = 0.04;
 /// more than their calibrated depth and more than this many bytes may instead drop up to this share
 /// of its neighbors.
 const CAPPED_RANK_MAX: f32 = 40.0;
-const CAPPED_COST_SHARE: f32 = 0.22;
+const CAPPED_COST_SHARE: f32 = 0.27;
 const CAPPED_COST_MIN: f32 = 4e6;
-const CAPPED_MISSED_SHARE_MAX: f32 = 0.15;
+const CAPPED_MISSED_SHARE_MAX: f32 = 0.12;
 
 /// The missed share for matches that are scored without their codes, which is always reached.
 const DIRECT_MISSED_SHARE: f32 = 0.02;
