@@ -99,16 +99,19 @@ The same flood of creations, queries, metadata, listings, purges, metrics, statu
 
 | Mix, on one node | Result |
 |---|---|
+| The cold fleet, `--connections 128`, factors 2 and 8 | **58% and 46%** of 423 queries a second, with recovery in 4 s and **none**; 117% and 127% of 266, in 1 and 4 s. Refusal p99 0.85 s. Before: 65% and 13% of 395, no recovery, 3.4 s. |
 | Counts by regex at five times the capacity, two cores | At least 1.8 cores stay busy; no refusal takes 1 s; other queries keep a p99 of 24 ms. Retries take **7 s** to drain. |
 | File saves at five times the capacity | Refusals end after 4 s, but latency is high for **10 s** or more. |
 | Branch switches at 2.5 times the capacity | None is refused. They wait up to 18 s, while file saves keep a p99 of 0.4 s. |
 | A write per four queries, `--rate 500`, factors 2 and 8 | 653 and 741 queries a second; refusal p99 0.85 s; recovery in **7 and 6 s** |
+
+Three nodes with 100 namespaces of 1,500 rows answered 143% and 177% at factors 2 and 4, with a refusal p99 of 0.9 s, and recovered in 1 s.
 
 Large bodies still wait up to 45 s. A shorter bound fails bulk loads: 32 writers on one core have a minute of work queued, and the SDKs give up after four retries.
 A body that would time out is now refused on arrival, with a `Retry-After` of 30 s; the SDKs obey up to 30 minutes.
 
 ## Open
 
-- **Goodput misses 80% from factor 4 on,** and in some runs at factor 2. Closing that takes refusals before the node, as by a rate limit in the load balancer, and cheaper queries on many segments.
+- **On large namespaces, goodput misses 80% from factor 4 on,** and in some runs at factor 2. Closing that takes refusals before the node, as by a rate limit in the load balancer, and cheaper queries on many segments.
 - Two merges of whole namespaces can hold all permits of medium merges, so that short merges wait and segments accumulate. That lowers the capacity and delays a recovery.
 - The retry budget is a fixed rate, which exceeds the capacity for slow requests. One that follows the answers would end their overload sooner, but would fail bursts that retries serve today.
