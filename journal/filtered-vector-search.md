@@ -45,4 +45,4 @@ The copy by path adds 5.6% to the data, and the copy by language 2.1% on synthet
 - A suffix glob, a long list of scattered files, or a third attribute gets no help. At 1M rows, 0.1% by another attribute reads 28 MB.
 - A filter that excludes the query's own top-level directory reads 2.0 MB on Django and 3.3 MB on the second corpus: the neighbors are then far, and in many clusters.
 - Each segment chooses its attributes from a sample of values, not from the queries. Declaring `glob` on an attribute makes it the key.
-- 10M rows were not measured.
+- [cold-tail.md](cold-tail.md) has 10M rows.
