@@ -55,7 +55,7 @@ async fn verify_identities(buckets: &[Bucket], runtime: &Runtime) -> Result<(), 
     // Markers are written last and read first, so a marker implies that every record is visible.
     let read_all = |key| try_join_all(buckets.iter().map(move |bucket| bucket.read_text(key)));
     let markers = read_all(INITIALIZED_KEY).await?;
-    let records = read_all(IDENTITY_KEY).await?;
+    let mut records = read_all(IDENTITY_KEY).await?;
     let mut store_id = None;
     for (bucket, record) in buckets.iter().zip(&records) {
         match record {
@@ -64,17 +64,34 @@ async fn verify_identities(buckets: &[Bucket], runtime: &Runtime) -> Result<(), 
             None => return Err(bucket.build_mismatch(format!("{IDENTITY_KEY} is absent"))),
         }
     }
-    for (bucket, _) in buckets.iter().zip(&records).filter(|(_, record)| record.is_none()) {
-        let id = store_id.clone().unwrap_or_else(|| format!("{:032x}", runtime.generate_u128()));
-        let proposal = format!("{FORMAT} {id} {} {}", bucket.position, buckets.len());
-        bucket.swap(IDENTITY_KEY, proposal.into(), None).await?;
-        let record = bucket.read_text(IDENTITY_KEY).await?.unwrap_or_default();
-        bucket.check_record(&record, buckets.len(), &mut store_id)?;
+    if store_id.is_none()
+        && let Some(first) = buckets.first()
+    {
+        let id = format!("{:032x}", runtime.generate_u128());
+        let record = first.create_record(&id, buckets.len()).await?;
+        first.check_record(&record, buckets.len(), &mut store_id)?;
+        records[0] = Some(record);
     }
-    for (bucket, _) in buckets.iter().zip(&markers).filter(|(_, marker)| marker.is_none()) {
-        bucket.swap(INITIALIZED_KEY, Bytes::new(), None).await?;
-    }
+    let id = store_id.as_deref().unwrap_or_default();
+    try_join_all(select_absent(buckets, &records).map(|bucket| async move {
+        let record = bucket.create_record(id, buckets.len()).await?;
+        bucket.check_record(&record, buckets.len(), &mut Some(id.to_owned()))
+    }))
+    .await?;
+    try_join_all(
+        select_absent(buckets, &markers)
+            .map(|bucket| bucket.swap(INITIALIZED_KEY, Bytes::new(), None)),
+    )
+    .await?;
     Ok(())
+}
+
+/// Returns the `buckets` whose element of `texts` is `None`.
+fn select_absent<'a>(
+    buckets: &'a [Bucket],
+    texts: &[Option<String>],
+) -> impl Iterator<Item = &'a Bucket> {
+    buckets.iter().zip(texts).filter(|(_, text)| text.is_none()).map(|(bucket, _)| bucket)
 }
 
 struct Bucket {
@@ -84,6 +101,17 @@ struct Bucket {
 }
 
 impl Bucket {
+    /// Returns the stored identity record, which another node may have created first.
+    async fn create_record(
+        &self,
+        store_id: &str,
+        bucket_count: usize,
+    ) -> Result<String, SetupError> {
+        let proposal = format!("{FORMAT} {store_id} {} {bucket_count}", self.position);
+        self.swap(IDENTITY_KEY, proposal.into(), None).await?;
+        Ok(self.read_text(IDENTITY_KEY).await?.unwrap_or_default())
+    }
+
     /// Checks an identity record. The first record determines `store_id`.
     fn check_record(
         &self,

@@ -24,6 +24,17 @@ async fn concurrent_nodes_initialize_one_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn initialization_of_many_buckets_takes_seven_round_trips() {
+    let stores = [(); 256].map(|()| ModelStore::new());
+    let start = tokio::time::Instant::now();
+    verify_buckets(&stores.each_ref()).await.unwrap();
+    assert!(start.elapsed() < 8 * LATENCY, "{:?}", start.elapsed());
+    for store in stores {
+        assert_eq!(store.memory.list_keys(), ["store/identity", "store/initialized"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_a_changed_bucket_list() {
     let [a, b, other_a, other_b, empty] = &[(); 5].map(|()| ModelStore::new());
     verify_buckets(&[a, b]).await.unwrap();
