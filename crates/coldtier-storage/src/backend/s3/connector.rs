@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::hedge_connect;
+use futures::FutureExt;
 use http::Uri;
 use http::uri::Scheme;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
@@ -17,6 +18,7 @@ use hyper_util::rt::TokioIo;
 use rand::seq::SliceRandom;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::Semaphore;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{self, ClientConfig};
 use tower::timeout::Timeout;
@@ -27,6 +29,8 @@ use tower::{BoxError, ServiceExt, service_fn};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Below the time after which a NAT gateway (350 s on AWS) or a tunnel (30 s) forgets a silent peer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// Bounds the hedged TCP handshakes, and so the SYNs, to a bucket that does not answer them.
+const PENDING_CONNECT_COUNT_MAX: usize = 3;
 
 pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
 pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
@@ -42,10 +46,7 @@ pub(super) fn create_connector(
     tcp.set_keepalive(Some(KEEPALIVE_INTERVAL));
     let mut tcp = Connector::new(tcp.map_err(BoxError::from));
     if is_hedged {
-        tcp = Connector::new(service_fn(move |uri: Uri| {
-            let tcp = tcp.clone();
-            hedge_connect(move || tcp.clone().oneshot(uri.clone()))
-        }));
+        tcp = add_hedging(tcp);
     }
     if endpoint.scheme() == Some(&Scheme::HTTP) {
         let plaintext = tcp.map_response(MaybeHttpsStream::Http);
@@ -63,9 +64,41 @@ pub(super) fn create_connector(
     Ok(Connector::new(Timeout::new(HttpsConnector::from((tcp, tls)), CONNECT_TIMEOUT)))
 }
 
+fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
+    let permits = Arc::new(Semaphore::new(PENDING_CONNECT_COUNT_MAX));
+    Connector::new(service_fn(move |uri: Uri| {
+        let (connector, permits) = (connector.clone(), permits.clone());
+        async move {
+            let _permit = permits.acquire().await;
+            hedge_connect(move || connector.clone().oneshot(uri.clone()).boxed()).await
+        }
+    }))
+}
+
 /// Returns the addresses in random order, which spreads connections over the store's servers.
 async fn resolve_host(name: Name) -> io::Result<std::vec::IntoIter<SocketAddr>> {
     let mut addresses: Vec<_> = lookup_host((name.as_str(), 0)).await?.collect();
     addresses.shuffle(&mut rand::rng());
     Ok(addresses.into_iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join_all, pending};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_connects_are_bounded() {
+        let attempt_count = Arc::new(Mutex::new(0));
+        let counter = attempt_count.clone();
+        let connector = add_hedging(Connector::<()>::new(service_fn(move |_| {
+            *counter.lock() += 1;
+            pending()
+        })));
+        let connects = join_all((0..20).map(|_| connector.clone().oneshot(Uri::default())));
+        assert!(connects.now_or_never().is_none());
+        assert_eq!(*attempt_count.lock(), PENDING_CONNECT_COUNT_MAX);
+    }
 }

@@ -86,6 +86,8 @@ impl S3Backend {
             .unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", config.region));
         let uri: Uri = endpoint.parse()?;
         let connector = create_connector(&uri, true)?;
+        // If a server is slow, even idle nodes reconnect together, and would flood it with SYNs.
+        let unhedged_connector = create_connector(&uri, false)?;
         let builder = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_allow_http(config.allow_http)
@@ -102,11 +104,11 @@ impl S3Backend {
         Ok(Self {
             data_client: create_client(add_spares(
                 connector.clone(),
+                unhedged_connector.clone(),
                 &uri,
                 config.spare_connection_count,
             ))?,
-            // All nodes reconnect together if the map's server is slow, and would flood it with SYNs.
-            lease_client: create_client(create_connector(&uri, false)?)?,
+            lease_client: create_client(unhedged_connector)?,
             bulk_client: create_client(connector)?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })

@@ -10,13 +10,18 @@ use http::Uri;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tower::{ServiceExt, service_fn};
 
 use super::connector::{Connection, Connector};
 
-/// The least time between a slot's connections while the store refuses or closes them.
+/// The least time between a slot's connections while the store closes them, and the first backoff.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(16);
+
+/// Opens one connection at a time, and stays locked during a backoff. The SYNs of idle nodes would
+/// otherwise keep a slow server overloaded. See `journal/thousand-nodes.md`.
+type SerialConnector = tokio::sync::Mutex<Connector>;
 
 type Slot = Mutex<Option<Spare>>;
 
@@ -27,11 +32,17 @@ struct Spare {
 }
 
 /// Wraps `connector` in one that holds `spare_count` open connections, and replaces each in the
-/// background when a request takes it or the store closes it.
-pub(super) fn add_spares(connector: Connector, endpoint: &Uri, spare_count: usize) -> Connector {
+/// background when a request takes it or the store closes it. `spare_connector` opens those.
+pub(super) fn add_spares(
+    connector: Connector,
+    spare_connector: Connector,
+    endpoint: &Uri,
+    spare_count: usize,
+) -> Connector {
     let slots: Arc<[Arc<Slot>]> = (0..spare_count).map(|_| Arc::default()).collect();
+    let spare_connector = Arc::new(SerialConnector::new(spare_connector));
     for slot in slots.iter() {
-        tokio::spawn(refill_slot(Arc::downgrade(slot), connector.clone(), endpoint.clone()));
+        tokio::spawn(refill_slot(Arc::downgrade(slot), spare_connector.clone(), endpoint.clone()));
     }
     Connector::new(service_fn(move |endpoint| {
         let (slots, connector) = (slots.clone(), connector.clone());
@@ -45,16 +56,30 @@ pub(super) fn add_spares(connector: Connector, endpoint: &Uri, spare_count: usiz
     }))
 }
 
-async fn refill_slot(slot: Weak<Slot>, connector: Connector, endpoint: Uri) {
-    while slot.strong_count() > 0 {
+async fn refill_slot(slot: Weak<Slot>, connector: Arc<SerialConnector>, endpoint: Uri) {
+    while let mut connection @ Some(_) = open_connection(&slot, &connector, &endpoint).await {
         let start_time = Instant::now();
-        let mut connection = connector.clone().oneshot(endpoint.clone()).await.ok();
-        let was_taken = connection.is_some()
-            && poll_fn(|context| poll_slot(&slot, connection.take(), context)).await;
-        if !was_taken {
+        if !poll_fn(|context| poll_slot(&slot, connection.take(), context)).await {
             sleep_until(start_time + RECONNECT_INTERVAL).await;
         }
     }
+}
+
+/// Retries until it succeeds or `slot` is dropped.
+async fn open_connection(
+    slot: &Weak<Slot>,
+    connector: &SerialConnector,
+    endpoint: &Uri,
+) -> Option<Connection> {
+    let (connector, mut backoff) = (connector.lock().await, RECONNECT_INTERVAL);
+    while slot.strong_count() > 0 {
+        if let Ok(connection) = connector.clone().oneshot(endpoint.clone()).await {
+            return Some(connection);
+        }
+        sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+        backoff = BACKOFF_MAX.min(backoff * 2);
+    }
+    None
 }
 
 /// Stores `new_connection` in `slot`. Completes with `true` once a request has taken the slot's
@@ -103,12 +128,13 @@ mod tests {
             }
         };
         let connector =
-            create_connector(&endpoint, true).unwrap().map_response(move |connection| {
+            create_connector(&endpoint, false).unwrap().map_response(move |connection| {
                 let Connection::Http(stream) = &connection else { unreachable!() };
                 sender.send(stream.inner().local_addr().unwrap().port()).unwrap();
                 connection
             });
-        let connector = add_spares(Connector::new(connector), &endpoint, 1);
+        let connector = Connector::new(connector);
+        let connector = add_spares(connector.clone(), connector, &endpoint, 1);
 
         drop(accept_connection().await);
         let mut second = accept_connection().await;
@@ -116,5 +142,21 @@ mod tests {
         connection.write_u8(7).await.unwrap();
         assert_eq!(second.read_u8().await.unwrap(), 7);
         accept_connection().await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spares_of_an_unresponsive_store_share_one_attempt_that_backs_off() {
+        let attempt_count = Arc::new(Mutex::new(0));
+        let counter = attempt_count.clone();
+        let connector = Connector::new(service_fn(move |_| {
+            *counter.lock() += 1;
+            async {
+                sleep(Duration::from_secs(2)).await;
+                Err("timed out".into())
+            }
+        }));
+        let _connector = add_spares(connector.clone(), connector, &Uri::default(), 20);
+        sleep(Duration::from_secs(60)).await;
+        assert!((5..=10).contains(&*attempt_count.lock()), "{attempt_count:?}");
     }
 }
