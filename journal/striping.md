@@ -96,3 +96,5 @@ With one bucket they add no bandwidth, so they are off. `--stripe-size 16MiB` su
 Reading found no path that deletes a member in use or overlooks one. Three processes on three buckets, with stripes of 64 KiB, a grace period of 2 s and sweeps every 30 s, then ran 3,183 random
 operations with 11 kills: 1,023 branches (with cycles), 366 copies, 380 purges, and writes and deletions. Draws that named an absent namespace are included. All 3,208 scans equaled a model.
 After purges, no file of the store or the caches had any of 1,443 deleted vectors, while the same search found live ones. 100 s after all namespaces were deleted, no member or reference remained.
+
+The members of these measurements shared one or two partitions of a bucket by mistake. [throttling.md](throttling.md) has the fix, and loads that read several stripes with each GET.
