@@ -2,12 +2,13 @@
 
 use coldtier_runtime::Instant;
 
-/// Covers the 8% of reads that a store with a long latency tail has hedged.
-const HEDGES_PER_SUCCESS: f64 = 0.1;
+/// Covers the 13% of reads that a store with a long latency tail has hedged.
+const HEDGES_PER_SUCCESS: f64 = 0.15;
 /// Lets requests succeed while up to a third of the attempts fail.
 const RETRIES_PER_SUCCESS: f64 = 0.5;
-/// A full budget holds the tokens of this many successes, which is a full request window.
-const BURST_SUCCESS_COUNT: f64 = 400.0;
+/// A full budget covers a stall of three cold queries, and a failure of all reads of a busy node.
+const BURST_HEDGE_COUNT: f64 = 40.0;
+const BURST_RETRY_COUNT: f64 = 200.0;
 /// A second counts as this many successes, so that a budget refills while everything fails.
 const SUCCESSES_PER_SECOND: f64 = 20.0;
 
@@ -32,11 +33,11 @@ impl AttemptBudgets {
     }
 
     pub(super) fn try_spend_hedge(&mut self, now: Instant) -> bool {
-        self.hedges.try_spend_successes(1.0 / HEDGES_PER_SUCCESS, now)
+        self.hedges.try_spend_successes(1.0 / HEDGES_PER_SUCCESS, BURST_HEDGE_COUNT, now)
     }
 
     pub(super) fn try_spend_retry(&mut self, now: Instant) -> bool {
-        self.retries.try_spend_successes(1.0 / RETRIES_PER_SUCCESS, now)
+        self.retries.try_spend_successes(1.0 / RETRIES_PER_SUCCESS, BURST_RETRY_COUNT, now)
     }
 }
 
@@ -45,10 +46,10 @@ impl Budget {
         self.deficit = (self.deficit - success_count).max(0.0);
     }
 
-    fn try_spend_successes(&mut self, success_count: f64, now: Instant) -> bool {
+    fn try_spend_successes(&mut self, success_count: f64, burst_count: f64, now: Instant) -> bool {
         self.add_successes((now - self.refilled_at).as_secs_f64() * SUCCESSES_PER_SECOND);
         self.refilled_at = now;
-        let is_available = self.deficit + success_count <= BURST_SUCCESS_COUNT;
+        let is_available = self.deficit + success_count <= burst_count * success_count;
         if is_available {
             self.deficit += success_count;
         }

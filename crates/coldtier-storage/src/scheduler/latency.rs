@@ -12,8 +12,8 @@ const NOMINAL_LATENCY: Duration = Duration::from_millis(100);
 const TOLERATED_DELAY: Duration = Duration::from_millis(25);
 /// The lowest rate that S3 is reported to give one request without congestion.
 const BYTES_PER_SECOND_MIN: f64 = 25e6;
-/// The latest hedge, as a multiple of the median. With a p99 of 2.5 medians, 8% of reads are hedged.
-const HEDGE_DELAY_FACTOR: f64 = 1.75;
+/// The latest hedge, as a multiple of the median. With a p99 of 2.5 medians, 13% of reads are hedged.
+const HEDGE_DELAY_FACTOR: f64 = 1.55;
 
 pub(super) struct LatencyBaseline {
     samples: VecDeque<Duration>,
