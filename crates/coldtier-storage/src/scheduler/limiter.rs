@@ -30,9 +30,9 @@ const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
 const THROTTLING_DURATION: Duration = Duration::from_secs(3);
-/// A partition is saturated after this many 503s: those of one round that waits for half a second,
-/// which is what two rounds of long reads cost.
-const SATURATION_COUNT: u32 = 24;
+/// A partition is saturated at this many 503s a second, averaged over 10 s. One round has those 20
+/// after half a second, which is what two rounds of long reads cost.
+const SATURATION_RATE: f64 = 2.0;
 const ROUND_TRIPS_PER_SECOND: f64 = 12.0;
 /// For this long after its first 503, a window queues as many seconds of work instead of one. That
 /// absorbs the burst after a cache loss.
@@ -57,6 +57,7 @@ struct RequestWindow {
     max_size: f64,
     throttling: Mutex<Option<Throttling>>,
     success_rate: Mutex<MovingRate<1>>,
+    throttled_rate: Mutex<MovingRate<10>>,
 }
 
 /// The state of a window since its first recent 503.
@@ -66,7 +67,6 @@ struct Throttling {
     start: Instant,
     last_throttled_at: Instant,
     expiry: Instant,
-    throttled_count: u32,
 }
 
 /// The right to send one attempt.
@@ -162,9 +162,8 @@ impl RequestLimiter {
     pub(super) fn is_saturated(&self, key: &str) -> bool {
         let now = self.runtime.now();
         let is_saturated = |window: &RequestWindow| {
-            window
-                .get_throttling(now)
-                .is_some_and(|state| state.throttled_count >= SATURATION_COUNT)
+            window.is_throttled(now)
+                && window.throttled_rate.lock().get_rate(now) >= SATURATION_RATE
         };
         is_saturated(self.select_partition(key))
             || (self.bucket.is_throttled(now) && self.partitions.iter().any(is_saturated))
@@ -231,13 +230,14 @@ impl RequestLimiter {
 
 impl RequestWindow {
     fn new(min_size: f64, max_size: u64) -> Self {
-        let (throttling, success_rate) = Default::default();
+        let (throttling, success_rate, throttled_rate) = Default::default();
         Self {
             gate: Gate::new(max_size),
             min_size,
             max_size: max_size as f64,
             throttling,
             success_rate,
+            throttled_rate,
         }
     }
 
@@ -283,6 +283,7 @@ impl RequestWindow {
 
     /// Returns whether the window has its minimum size.
     fn record_throttling(&self, initial_min_size: f64, now: Instant) -> bool {
+        self.throttled_rate.lock().add_amount(1.0, now);
         let mut throttling = self.throttling.lock();
         throttling.take_if(|old| old.expiry <= now);
         let (size, start) =
@@ -296,7 +297,6 @@ impl RequestWindow {
             start,
             last_throttled_at: now,
             expiry: now + THROTTLING_DURATION,
-            throttled_count: throttling.map_or(0, |old| old.throttled_count).saturating_add(1),
         });
         self.gate.update_limit(|_| size as u64);
         size <= min_size
