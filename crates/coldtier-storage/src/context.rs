@@ -55,7 +55,7 @@ pub struct RequestCounters {
     shared_read_count: AtomicU64,
     storage_bytes: AtomicU64,
     disk_bytes: AtomicU64,
-    has_success: AtomicBool,
+    is_exempt: AtomicBool,
     pub(crate) first_request_at: OnceLock<Instant>,
 }
 
@@ -85,13 +85,13 @@ impl RequestCounters {
         self.disk_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns whether a refusal would waste a response of the store.
-    pub(crate) fn has_been_served(&self) -> bool {
-        self.has_success.load(Ordering::Relaxed)
+    /// Returns whether a refusal would waste a response of the store, or save no request.
+    pub(crate) fn is_exempt_from_refusal(&self) -> bool {
+        self.is_exempt.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn record_success(&self) {
-        self.has_success.store(true, Ordering::Relaxed);
+    pub(crate) fn exempt_from_refusal(&self) {
+        self.is_exempt.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn record_request(&self) {

@@ -241,6 +241,10 @@ impl CachedObject {
         let is_resident = self.is_resident();
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(&self.object, &mut pending, is_request_limited, is_resident);
+        if is_request_limited && is_resident && grid.is_some() {
+            // These few GETs end the object's demand, which a refusal would only postpone.
+            context.counters.exempt_from_refusal();
+        }
         // Only a round that reads units waits for a load. A throttled round joins no short read,
         // which would keep that from being cancelled.
         let (kind, joined_kinds) = match (is_request_limited, grid.is_some()) {

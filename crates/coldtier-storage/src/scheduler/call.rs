@@ -133,7 +133,7 @@ impl<'a> Call<'a> {
         let Self { key, context, limiter, runtime, .. } = *self;
         let is_refused = || {
             context.class == RequestClass::Foreground
-                && !context.counters.has_been_served()
+                && !context.counters.is_exempt_from_refusal()
                 && limiter.has_backlog(key, context.tenant)
         };
         let (caller, byte_count) =
@@ -284,7 +284,7 @@ impl<'a> Call<'a> {
         if is_throttled {
             self.limiter.narrow_windows(self.key);
         } else if !is_failure {
-            self.context.counters.record_success();
+            self.context.counters.exempt_from_refusal();
             self.limiter.widen_windows(self.key);
             self.bucket.budgets[class].lock().record_success();
             if matches!(self.operation, Operation::Get { .. }) {
