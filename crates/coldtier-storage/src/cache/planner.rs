@@ -23,7 +23,7 @@ const REQUEST_COST_BYTES_MAX: u64 = 800_000;
 const SPLIT_GAIN_BYTES: u64 = 340_000;
 const SPLIT_LENGTH_MIN: u64 = 1 << 20;
 /// A load or a throttled round reads this much of a member with one GET, which takes 47 ms more
-/// than a short one. A throttled round treats an object without stripes as one member.
+/// than a short one.
 const MEMBER_READ_LENGTH: u64 = 4 << 20;
 /// The length of a unit: 15 ms at 90 MB/s.
 const FOREGROUND_READ_LENGTH: u64 = 330 * PAGE_SIZE;
@@ -53,10 +53,12 @@ pub(super) fn plan_round(
     ranges: &[Range<u64>],
     is_request_limited: bool,
 ) -> Vec<ReadRanges> {
-    if is_request_limited {
-        return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
-    }
-    plan_foreground_reads(ranges).into_iter().map(|range| vec![range]).collect()
+    let reads = match (is_request_limited, object.stripe_length) {
+        (true, Some(_)) => return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges),
+        (true, None) => CostModel::THROTTLED.plan_reads(ranges),
+        (false, _) => plan_foreground_reads(ranges),
+    };
+    reads.into_iter().map(|range| vec![range]).collect()
 }
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
@@ -87,6 +89,8 @@ pub(super) struct CostModel {
 impl CostModel {
     pub(super) const BULK: Self =
         Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
+    /// A throttled request is repeated 80 ms later, in which a connection delivers 7 MB.
+    const THROTTLED: Self = Self { max_length: 1100 * PAGE_SIZE, request_cost: 3_000_000 };
 
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
