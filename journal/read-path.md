@@ -177,3 +177,6 @@ and 0.4 ms of search, its roofline is 1.6 ms. A release build on the busy machin
 
 A response is now verified as it arrives and copied once, into its block. That gain was not measured alone. The disk tier still hashes each page again with its own seed,
 since reusing the store's checksum would save under 1%. Transparent huge pages gave 8.6 and 10.1 ms against 7.4. The rest is spread over each request's HTTP work and wake-ups.
+
+A second profile, of 7.4 ms a query, was as flat: 44% in the kernel, of which 14 points clear the new pages of both caches and 12 switch and wake threads, and under 4% in this crate.
+Nothing was changed for it. Direct I/O would save the page cache's 8%, but needs aligned records.

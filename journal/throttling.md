@@ -37,7 +37,8 @@ The node takes its bandwidth from the bytes that it received while a read was la
 On the real machines, the design of `9792cf1` gave 335 ms for first queries and 532 ms for later ones. That build also had other changes.
 
 It failed on a shared local machine, where a stalled process makes reads late and the estimate too low. Production density then stayed with short reads and refused 5 to 27 queries in each of three runs.
-So the time of the long reads is now compared with the partition's queue, and none was refused.
+So the time of the long reads is now compared with the partition's queue, and none was refused. The final threshold is 20 503s within about 10 s, so that a partition that throttles in every burst
+is saturated at once. That made no difference by itself in the fleet run below.
 
 ## Production density stays slower than `2fae0cf`
 
@@ -67,3 +68,41 @@ Stripes stay off with one bucket. They gain 10 to 20% here and halve the p99 of 
 
 A queued request used to be refused whenever a backlog formed, even after seconds, and the overload test had been relaxed to 5 s for that. One that is still queued after 0.9 s is now served.
 The test again bounds every refusal at 1 s. Answered queries use 89 to 99% of a single partition's limit there, with a median of 1.1 to 2.1 s and at most 11.4 s.
+
+## Above the limit
+
+`bench run cache-loss --corpus fleet --sources 8 --method restart --profile throttled --duration 30s --write-ratio 0` on three nodes with disk caches of 1.4 GiB.
+The machine was shared, and each row is one run of 6,130 queries.
+
+| Variant | Refused | First queries: p50 ms, GETs | Share of the limit served |
+|---|--:|---|--:|
+| `9f956fd` | 438 | 576, 9.7 | 71% |
+| A queued query counts as 8 GETs | 385 | 552, 10.0 | 73% |
+| **As 4** | 300 | 685, 10.2 | 74% |
+| The same without the bandwidth estimate | 370 | 662, 9.8 | 72% |
+| As 4, and segments without stripes also use the grid of 4 MiB | 728 | 1,143, 12.0 | 74% |
+
+**Wrong guess:** that the grid could replace the throttled request cost. The share still misses 80%. Even without refusals, the demand would be about 78% of the limit, so they come from uneven and bursty partitions.
+
+With one partition, the store served 96% of its limit over 20 s, and no node logged a lease failure. The most popular namespace got the most refusals, since they kept it from loading.
+Exempting the unit reads of resident segments raised the answered queries from 729 to 1,026 of 4,058. With 16 partitions it changed nothing.
+
+## Hard cases
+
+One run each of `bench run cache-loss` on three nodes of a shared machine, at `9792cf1` or soon after. No query failed.
+
+| Case | Seconds | First queries, p99 ms | Later queries: p50, p99, slowest ms |
+|---|--:|--:|---|
+| One namespace of 1M rows at 50 queries a second | 30 | 398 | 15, 272, 398 |
+| One of 50,000 rows at 1,400 a second | 15 | 409 | 4, 274, 430 |
+| A fleet of 1,500 namespaces on three buckets, with disk caches of 400 MiB | 15 | 330 | 168, 235, 305 |
+| One of the buckets adds 200 ms | 15 | 865 | 288, 587, 859 |
+| One of them delays 3% of its reads by 1 s and truncates 2% | 15 | 472 | 168, 374, 695 |
+| The fleet, where half of the reads of its most popular namespace get a 503 | 15 | 295 | 4, 552, 1,538 |
+
+With stripes, most queries read from the slow bucket in every round.
+
+## Hedges on `s3`
+
+A hedge after 1.55 medians instead of 1.75 gave the local fleet a p99 of 542 and 544 ms for first queries, alternating with 565 and 559 ms, for 3% more requests.
+It was not measured on real machines, which had 617 ms.
