@@ -87,11 +87,12 @@ impl Client {
         run_background_tasks().await;
     }
 
-    /// Lets `store` throttle one read of `key` until its partition counts as saturated.
+    /// Lets `store` throttle two reads of `key` until its partition counts as saturated.
     pub(crate) async fn saturate_partition(&self, store: &ModelStore, key: &str) {
         store.set_behaviors([(); 24].map(|()| Behavior::Fail(BackendError::Throttled)));
         let context = self.create_context(RequestClass::Foreground);
-        self.storage.contains_object(key, &context).await.unwrap();
+        let send_read = || self.storage.contains_object(key, &context);
+        futures::try_join!(send_read(), send_read()).unwrap();
         store.take_requests();
     }
 
