@@ -40,6 +40,8 @@ It failed on a shared local machine, where a stalled process makes reads late an
 So the time of the long reads is now compared with the partition's queue, and none was refused. The final threshold is 20 503s within about 10 s, so that a partition that throttles in every burst
 is saturated at once. That made no difference by itself in the fleet run below.
 
+The comparison omits the bytes of loads in flight. In the test with a link of 100 MB/s, a partition window at its minimum gave a round 915 ms, probably for that reason.
+
 ## Production density stays slower than `2fae0cf`
 
 `production-20 --seeds=4`, with nodes of 1,250 MB/s. `experiments/throttled-partitions/switches.patch` has the variants, for `a77d152`.
@@ -54,6 +56,8 @@ is saturated at once. That made no difference by itself in the fleet run below.
 | One 503 counts for the whole bucket | 1,837 | 1,692 | 473 |
 | The same, wide | 1,767 | 1,475 | 671 |
 | Stripes, long reads from the first 503 | 1,704 | 1,405 | 710 |
+
+Real processes agree: in two alternated restarts on a shared machine, the worse p99 was 1,957 and 1,997 ms, against 2,020 and 2,044 ms for `9f956fd`.
 
 A trace shows why no reaction reaches 600 ms. A partition admits 55 reads a second, and a popular namespace uses them within 100 ms of its head. The first 503 arrives after that,
 and the partition then refuses everything for 800 ms, heads included. Two or three rounds follow.
@@ -79,6 +83,7 @@ The machine was shared, and each row is one run of 6,130 queries.
 | `9f956fd` | 438 | 576, 9.7 | 71% |
 | A queued query counts as 8 GETs | 385 | 552, 10.0 | 73% |
 | **As 4** | 300 | 685, 10.2 | 74% |
+| **The same**, in the final build | 391 | 602, 9.7 | 72% |
 | The same without the bandwidth estimate | 370 | 662, 9.8 | 72% |
 | As 4, and segments without stripes also use the grid of 4 MiB | 728 | 1,143, 12.0 | 74% |
 
