@@ -57,7 +57,7 @@ The comparison omits the bytes of loads in flight. In the test with a link of 10
 | The same, wide | 1,767 | 1,475 | 671 |
 | Stripes, long reads from the first 503 | 1,704 | 1,405 | 710 |
 
-Real processes agree: in two alternated restarts on a shared machine, the worse p99 was 1,957 and 1,997 ms, against 2,020 and 2,044 ms for `9f956fd`.
+Real processes agree: in three alternated restarts on a shared machine, the worse p99 was 1,957, 1,997 and 1,912 ms, against 2,020, 2,044 and 2,153 ms for `9f956fd`.
 
 A trace shows why no reaction reaches 600 ms. A partition admits 55 reads a second, and a popular namespace uses them within 100 ms of its head. The first 503 arrives after that,
 and the partition then refuses everything for 800 ms, heads included. Two or three rounds follow.
