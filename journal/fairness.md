@@ -63,6 +63,21 @@ Those are single runs. These are the others' p99 in ms, on pinned cores of a bus
 | After, with a time slice of 3 ms for low priorities; rejected | 12.2 | 24.7 | 13.0 |
 | After, with nice 19 for heavy tenants; rejected | 11.5 | 24.1 | 19.3 |
 
+## A tenant among 300 namespaces
+
+One earlier run on a busy machine had raised the others' p99 from 6 to 32 ms. **That did not recur**, with or without the [changes to replicas](failover.md#keeping-queries-away-from-the-owner), so its cause is unknown.
+These are runs of [the manual's command](../docs/performance.md#faults-and-overload), alternating on a quiet machine. The load generator's send delay had a p99 of at most 0.6 ms.
+
+| Cores a node | Commit | Others' p99 ms: idle | With the tenant | Ratio | Their p99.9 ms |
+|--:|---|---|---|---|---|
+| 2 | `9f956fd` | 2.5, 2.9, 2.7 | 4.5, 6.0, 4.5 | 1.8, **2.1**, 1.7 | 8.9, 16.1, 10.5 |
+| | `f24c6e4` | 2.5, 2.6, 2.8 | 3.7, 3.9, 4.2 | 1.5, 1.5, 1.5 | 6.9, 7.9, 7.4 |
+| 1 | `9f956fd` | 2.6, 2.8, 2.6 | 4.3, 5.0, 5.2 | 1.7, 1.8, 1.9 | 11.5, 9.3, 13.4 |
+| | `f24c6e4` | 2.6, 2.7, 2.5 | 4.4, 4.7, 3.7 | 1.7, 1.7, 1.5 | 9.2, 7.9, 7.0 |
+
+The second commit starts replicas sooner and also has cheaper merges and queries; the gains were not separated.
+Five runs on a busy machine, with tenants of 3,000 to 150,000 rows, gave 1.0 to 1.5 times, at a send delay of up to 5.5 ms. In one of them, the others' slow queries clustered at the tenant's merges and at the replicas' loads.
+
 ## The forwarding hop
 
 With 200 namespaces of 100 rows, where the search is cheap, one node answered 6,850 queries a second per core and three

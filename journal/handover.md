@@ -51,6 +51,15 @@ new one to catch up: about 0.5% of the queries in a deploy of three nodes, or ha
 gives up slots now reads the map like everybody else before it adopts it. That is the same as a slow reply to its swap, so no rule changes.
 An old owner whose regular poll lands within those 80 ms is still early.
 
+`deploy --cores-per-node 2 --namespaces 12 --rows 20000`, alternating on a quiet machine. The commits differ in other changes too. Cells are empty disks / kept disks.
+
+| Commit | p99 ms | p99.9 ms |
+|---|---|---|
+| `9f956fd` | 6.8, 24.7, 19.9 / 13.9, 20.6, 17.1 | 44, 78, 49 / 62, 79, 84 |
+| `f24c6e4` | 17.2, 8.1, 13.3 / 5.8, 7.4, 4.0 | 36, 44, 43 / 20, 42, 10 |
+
+On a busy machine, five of six deploys with the change had a p99 of 8 to 15 ms. The sixth had 85 ms without a storage round trip; its cause was not found.
+
 ## Several nodes at once
 
 On 48 real nodes, replacing a tenth of them every 6 s hit the timeout of 20 s almost every time, with a
