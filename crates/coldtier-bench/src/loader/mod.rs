@@ -45,6 +45,9 @@ pub(crate) struct LoaderArgs {
     /// Copy the fleet corpus from the sources of an earlier load, as after an interrupted run.
     #[arg(long)]
     pub reuse_sources: bool,
+    /// Do not delete the namespaces first, because the store is new.
+    #[arg(long)]
+    pub skip_delete: bool,
 }
 
 /// The name and contents of a namespace to write.
@@ -61,7 +64,9 @@ pub(crate) async fn load_corpus(
     }
     ensure!(!arguments.reuse_sources, "--reuse-sources needs --corpus fleet");
     let client = &target.client;
-    delete_corpus(client, corpus).await?;
+    if !arguments.skip_delete {
+        delete_corpus(client, corpus).await?;
+    }
     write_corpus(client, corpus, arguments).await?;
     wait_until_settled(client, corpus).await
 }
