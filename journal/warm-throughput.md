@@ -86,6 +86,9 @@ Release builds alternated on a processor with only AVX2, where the new decoder d
 
 Huge pages won each of these pairs, by 1% to 25%. They stay off until the bound on resident memory has been tested with them, and are the first thing to try next.
 
+**More replicas can cancel the gain in CPU time.** In three pairs of release builds on the busy machine, `9f956fd` had 739, 742 and 730 queries per CPU second, and `5493cc9` only 732, 761 and 746,
+although it answered 9% to 23% more. In the last pair, replicas served 21% of the queries of the older build and 84% of the newer one's, which is the likely cause.
+
 From the disk cache, the p99 met its target in all six runs there. On the busy machine, whose device other jobs shared, it was 8, 17 and 65 ms, and 13, 28 and 35 with a memory cache of 64 MiB.
 
 ## Against faiss
