@@ -56,6 +56,7 @@ Clusters had at most 128 rows, so the directory left the head at 380,000. But a 
 
 These are extrapolated from 500 queries. With 1,000 queries and the product's prices, the old build has recall 0.966 for 46.5 GETs and 16.7 MB, and the new one 0.965 for 49.4 and 15.0.
 A column now keeps about 2,400 clusters up to 10M rows. The costs are longer residuals, and so more rerank rows, and a head that is 0.5 MB larger, which adds a calculated 6 ms to each commit at 1M rows.
+A filter on an unordered attribute can also skip fewer clusters: 0.1% of 1M rows reads 17 MB in 125 GETs, instead of 12 in 142. From 1% the bytes are the same.
 
 The large corpus is all Python. An attribute with one value got no buckets, so its `language` filter took a fourth round. It now gets them.
 
@@ -108,6 +109,9 @@ In process, with the lower cap and 200 queries a cell, for prose / code:
 
 The mix takes three rounds, 81 GETs and 75 MB. A first build with clusters of 2,600 rows read 64 MB, but its prose had 0.937 over 60 queries, and broad filters took a fourth round.
 A benefit of 3 instead of 4 saves 12% of the bytes and leaves 0.945. With bounds of 1.5 standard errors as well it leaves 0.954; that was not adopted, since it also moves the triggers of the second pass.
+
+Through a node on 8 busy cores, three runs of 78 queries had a p50 of 340 to 351 ms and a p99 of 622, 513 and 621. The slowest 2% spend 150 to 240 ms between the rounds,
+although such a plan computes for at most 30 ms in process. The rest is probably the receiving and copying of about 200 MB; it was not profiled.
 
 ## kNN
 
