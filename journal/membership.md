@@ -76,6 +76,8 @@ connections. Ranges cover three seeds
 | 300 | 0.55 to 1.65 s (4 to 6) | 3.10 s | 4.00 to 4.05 s | 3.90 to 3.95 s | 10.90 s |
 | 1,000 | 0.60 to 1.15 s (5 to 6) | 3.10 s | 3.95 to 4.00 s | 3.90 to 3.95 s | 10.85 to 11.80 s |
 
+Large edits have [since been paced](thousand-nodes.md#changes), which adds 2 s to a start of 1,000 nodes.
+
 The first version of this table had constant storage latency and showed 0.45 s and two edits at every
 size: all nodes ran in lockstep and fell into one batch. The jitter was added for that reason.
 

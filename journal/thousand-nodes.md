@@ -33,7 +33,7 @@ probe of a takeover, goes out in batches of 64 every 20 ms.
 | **The latest edits at the start of the object, and a ranged poll** | 4 KB | Chosen. The lease still rests on one read of one object. |
 
 A node replays the edits with the code that made them, and accepts the result only if its hash is the stored one. Otherwise it reads the
-whole map, which costs one more round trip. That happens after an edit of over 1,000 slots. This needs format version 2, so a cluster
+whole map, which costs one more round trip. That happened after an edit of over 1,000 slots, [and now of 8,000](#changes). This needs format version 2, so a cluster
 that still has a node of release 0.1 downloads whole maps.
 
 ## Measurements
@@ -64,3 +64,75 @@ omitted `--shared-cores`, and measured nothing about the protocol.
 
 70 processes on 8 of those cores (`bench run scenario --nodes 70 --shared-cores 8 --namespaces 200 --rows 2 --rate 200`) went through a kill,
 a restart and a deploy of all nodes, 14 at a time. None of 9,928 queries and 460 writes failed, and no running node was evicted.
+
+## Collapse on real machines
+
+1,000 processes ran on ten virtual machines of 8 cores, with two more for the simulated store and one for 1,000 queries a second with writes.
+The network is tunnelled in software. The machine that held the map sent at most 230 MB/s.
+
+| Event | Result before the changes below |
+|---|---|
+| Start of all processes over 40 s | All ready, with one refused join |
+| One node killed | None of 14,973 queries failed, and one of 758 writes |
+| Simultaneous start | From the 15th second on, 1,800 of the 2,000 map reads a second failed. No recovery in 90 s |
+| Rolling deploy, 100 nodes at a time | The same within 3 s of the first drain. 67,693 of 109,211 queries and 94% of the writes failed |
+
+The drain of 100 nodes moves 1,600 slots, which exceeded the log, so every node read the whole map. Four mechanisms, each meant for a single lost packet,
+multiplied those 113 MB:
+
+- Every poll of a node that still lacked the map started another download, twice a second.
+- Each download was hedged twice, on new connections.
+- Each was canceled after 2 s, when it could no longer give a lease. That discarded its bytes and its connection.
+- Each new connection sent up to seven SYNs.
+
+The store's machine went from 4,500 packets a second to over 50,000, and from 179 MB/s down to 30. In one second the nodes attempted 30,000 connects, and it accepted 216.
+
+The first guess included a loop of evictions and further edits. That was wrong: the map did not change for 8 s at a time, since a coordinator needs a lease too.
+The reads alone sustained the overload. Virtual time had missed it for lack of a bandwidth limit. With one, the old code does not converge in 30 s on any of 12 seeds
+(`cluster_converges_although_its_map_downloads_outlast_a_lease`).
+
+### Changes
+
+Each row disables one change. These are 1,000 nodes in virtual time, one seed, started within 3 s, with 60 MB/s for the map. Cells are seconds until convergence, and MB of maps.
+
+| Disabled | Start | Restart of all | 10% killed |
+|---|---|---|---|
+| Nothing | 11.3, 471 | 10.3, 385 | 4.35, 11 |
+| A node has one download in flight, and does not poll meanwhile | over 30 | | |
+| No hedge for a download in a large cluster, or for any read without a lease | 20.3, 1,061 | 28.1, 1,443 | 4.45, 17 |
+| The log holds 32 KiB, newest first, and a node reads as much as it lacks | 17.0, 709 | 18.8, 908 | 4.35, 20 |
+| A download may take 8 s | 11.3, 471 | 10.3, 385 | 4.35, 11 |
+| After a large edit, joins and drains wait until the members can have read it at 50 MB/s, for at most 2 s | 10.6, 455 | 8.2, 312 | 4.45, 17 |
+
+The last two gain nothing in this model. On an unlimited store the wait even lengthens a start of 1,000 nodes from 1.75 to 3.15 s, and a restart from 3.25 to 5.2 s.
+Both were part of the build that first passed on machines, and were not measured alone there. The wait stays because a map of format version 1 has no log,
+so every edit of a rolling upgrade is a download. At first an eviction did not carry the waiting joins with it, and the wait counted inherited slots, which the log does not store. With that and the short log, a restart took 22.9 s.
+
+The longer log also cuts one edit that removes 100 nodes from 160 MB to 17.
+
+With all of these, 4 of 12 seeds still collapsed at 100 nodes and 3 MB/s. Members whose last map had 16 members or fewer kept polling the whole map.
+They now do so only while they have a lease, and all 12 seeds converge.
+
+The first version made every joiner read the prefix before the map. In a small cluster it then saw its admission a round trip after the old owners, and
+reads of the moved slots waited. A node that is told of an edit now skips the prefix there.
+
+### Joiners
+
+With one unhedged download and the wait, a simultaneous start converged in 20 s, and the deploy failed none of 109,855 queries. But the start took 89 edits and evicted 62 running nodes.
+For 5 s the one machine that was examined had no idle CPU, and it gained 8,000 sockets in a second. Reading the code gave three causes, which were changed together:
+
+| Cause | Change |
+|---|---|
+| At 100 members, a join takes slots from all of them. 900 joiners asked each for its namespaces, and again after every edit. | A joiner that finds no new namespace joins at once. |
+| Every joiner predicted the moves of all members that were waiting for slots. | It predicts nothing while more than 64 wait. |
+| Every member that received a join rebalanced the whole map. Few of its probes were answered in 100 ms, so most edits moved under 20 slots. | Only the first member does so while more than 64 wait, and many probes get 500 ms. |
+
+## SYN floods
+
+300 idle nodes on 300 machines sent one store machine 55,000 SYNs a second for minutes after a brief overload. Each node retried 20 spare connections every 2 s, with hedged
+connects, and that kept the round trip above the timeout of a connect. A limit of three pending connects for each bucket ended it on those machines.
+
+Spares also open one at a time now, unhedged and with a backoff, and the connects of map reads are not hedged. Neither was measured alone.
+The limit has a price that was not measured: at 2 ms for a lookup and a handshake, a node opens 1,500 connections a second to one bucket.
+
+The same run could not start at first, because a new store's 64 buckets were initialized in turn, which took 16 s of the permitted 15. It now takes seven round trips for any number.
