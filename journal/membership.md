@@ -195,7 +195,8 @@ It uses the existing heartbeats.
 - If only the link between two nodes is broken, there is one report about each and nobody is
   evicted. Writes between the two fail, since a request is forwarded only once.
 - A dead member that has fewer than two live observers is evicted in a later round. This is the
-  likely cause of the 4.60 s above.
+  likely cause of the 4.60 s above. When half of 1,000 nodes were lost but a majority of the voters
+  remained, one seed needed 16 edits and 19 s.
 - When 100 processes get SIGTERM together, they close their ports before they leave, so their
   removals are not batched. The last exits took 5.7 s, which is the timeout, so some entries remain
   and a restart under new names needs a takeover.
