@@ -136,3 +136,30 @@ Spares also open one at a time now, unhedged and with a backoff, and the connect
 The limit has a price that was not measured: at 2 ms for a lookup and a handshake, a node opens 1,500 connections a second to one bucket.
 
 The same run could not start at first, because a new store's 64 buckets were initialized in turn, which took 16 s of the permitted 15. It now takes seven round trips for any number.
+
+## Result
+
+One run of `05b7116` on new machines: ten of 8 cores for the nodes, and stores of 8 and 2 cores. The corpus has 950,004 rows in 10,000 namespaces.
+[The report](../docs/results/1000-nodes.json) omits histograms and time series.
+
+```sh
+coldtier serve --threads 2 --memory-cache-size 192MiB --disk-cache-size 0 --spare-connections 2 --store ...
+coldtier bench load --corpus scaled --scale 0.005
+coldtier bench run scenario --corpus scaled --scale 0.005 --skip-load --rate 1000 --phases-file docs/results/1000-nodes-phases.json --warmup 5s --check-count 10
+```
+
+All 1,000 processes started within 2 s. They were ready within 6 s and balanced within 8 s, in 13 edits and without a warning.
+
+| Phase | Queries | Failed | p50, p99, maximum in ms | Writes | Failed |
+|---|--:|--:|---|--:|--:|
+| Steady | 14,963 | 0 | 8, 106, 263 | 733 | 0 |
+| One node killed | 14,696 | 0 | 7, 99, 322 | 726 | 0 |
+| No route between two machines for 20 s, which breaks 10,000 links | 20,212 | 0 | 7, 415, **896** | 1,034 | **13** |
+| Route restored | 9,990 | 0 | 8, 106, 352 | 508 | 0 |
+| Deploy of all nodes, 100 at a time, in 61 s | 89,630 | 0 | 9, 134, 1,050 | 4,461 | 0 |
+
+Only the killed node was evicted, and no read of the map failed. 162,050 versions, 99 answers and 7,670 read-back writes showed no violation.
+The latencies include cold queries: about 1% are a namespace's first.
+
+The failed writes are the [known limit](membership.md#known-limits) of a broken link: a write is forwarded once, and 2% of the pairs of nodes had no route. They got a 503 at their deadline.
+Relaying through a third node would close that gap. The slowest read of that phase exceeds the 750 ms in which a read should survive a failure.
