@@ -371,3 +371,71 @@ predecessor for 3,000 queries on 4,000 random strings of several scripts.
 A rolling upgrade of four local nodes from `2fae0cf` to about `69b06b2`, with random faults, had no violation in 67,059 operations.
 The test changes up to `20805da` weaken nothing either. The overload benchmark's second measurement of the capacity changes neither its load nor its headline.
 It follows the overloads, so a failure to recover would lower it and raise the share that is based on it. Only the first one may judge the target.
+
+## Commit `05b7116` on seven machines
+
+A reviewer who wrote none of the code ran this once: five nodes of 3 cores with default options, the store (`brief`) and the client. The store's objects and the
+caches were on the disks that lose unsynced writes. [Guarantees](../docs/guarantees.md#figures) has the command. 91 faults were drawn at random, lasted 1 to 4.5 s and
+were about 1 s apart. One machine was absent for 37 s. The last 14 faults had a fixed schedule with overlaps, and ended with a power loss of all nodes and the store together.
+
+| Fault | Count |
+|---|--:|
+| Partition between nodes (one-way) | 14 (8) |
+| Partition of nodes from the store (one-way) | 13 (8) |
+| Partition of nodes from the client (one-way) | 14 (13) |
+| Partition of a node from every machine | 10 |
+| Pause of a node; of the store | 14; 9 |
+| Power loss of nodes; of the store | 8; 14 |
+| SIGKILL and an empty disk; SIGTERM; a replaced machine | 6; 3; 1 |
+
+**1,406,058 checked operations under these 106 faults had no violation.** They are 917,423 strong and 400,852 eventual answers, 54,335 acknowledged and 9,554 refused writes,
+4,392 writes with an unknown outcome (577 applied), and 19,502 calls in rounds. Failed queries are not counted. Recall was 0.997. The corpus's 150,682 versions and 6,636 writes were right,
+and all of its writes succeeded after the faults. No process panicked or exited by itself. The run gives no failover times, because each window contains further faults.
+
+| Promise of the brief | Verdicts | Not shown by this run |
+|---|---|---|
+| Acknowledged writes are durable and ordered | `Durability`, `WriteOrder`, `Refusal`, `Idempotency`, `NoReplay`, `Linearizability` | |
+| Strong and eventual reads, with their version | `StrongRead`, `EventualRead`, `MinSnapshotVersion` | Different clock rates |
+| Exact results, and recall of 0.9 | `ExactSnapshot`, `Recall` | Large or striped segments, widened types, pins, erasure |
+| Refusals without storage | `StorageOutage` | An outage of over 6 s, and so the end of eventual reads after 60 s |
+| No durable state on nodes | Every verdict, after empty disks and power loss | The latency bounds |
+
+No promise changed since `9f956fd`, but three mechanisms behind them did. Writes that share a merge's swap fall under the verdicts on writes. Replaying a large edit of the routing map needs
+more than five nodes, so the run does not cover it. An owner now confirms the head of a read that it forwards to a replica, and the run started only 6 replicas.
+So five local nodes of `73906ed`, which has the same code, ran with eager replicas: 2,480 started, on every namespace, and 284,236 operations under 48 faults had no violation.
+
+## Close tracking, reviewed
+
+**Verdict: accepted. It is as strict as before while the client's link is intact, but not wherever the promise applies.** Without `close_acknowledged`, every interval of both parts equals the previous one.
+With it, the checker exempts too much in three cases:
+
+- The promise starts when the FIN arrives, and the checker waits for its acknowledgement. If only packets from the node to the client are lost, a real replay passes until the link recovers.
+- The recorded time is up to a poll interval, 100 ms, late. A slow acknowledgement also counts as loss: 2 of the run's 259 delayed closes had no partition of their link and no power loss.
+- A socket is identified by its two ports, so connections to different nodes on one port can be confused. The run gave each node its own port; a key with the remote address would fix it.
+
+To see what the exemption decided, the same record was checked with `close_acknowledged` removed. **The previous rule reports 10 violations:** 9 of `NoReplay`, and one round in which an abandoned
+deletion of rows emptied a newer branch. It skips that group's later rounds, which have two delayed closes, both in two-way partitions. Each violation was compared with the fault schedule:
+
+| Cases | The client's link at the timeout | The newer write was sent |
+|--:|---|---|
+| 7, with the round | Cut from the client to the node | During that partition |
+| 1 | Cut both ways since before the request | During that partition |
+| 2 | Cut both ways, as at the request | 1.3 and 3.6 s after the partition, while the FIN was unacknowledged on an intact link: TCP's backoff |
+
+So in all ten the close had not reached the node, which `docs/guarantees.md` excludes. This follows from the times; there was no packet capture. The four partitions from a node to the client
+delayed 24 closes, and none of them needed the exemption. The excluded case is therefore not rare: it affected 10 of the 259 attempts whose close was delayed.
+A run that cuts the client's links should repeat this comparison.
+
+## Test changes from `20805da` to `05b7116`, reviewed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `coordinator_keeps_its_slots_while_the_successors_read_the_map` | A mean under 26 ms over 32 seeds, instead of under 40 ms for one | Accepted: a gap is the difference of two random latencies. The mean is 8 ms and the maximum, now unbounded, 41. It fails with `ADOPTION_DELAY_MAX` at 0 |
+| `read_that_the_owner_forwards_needs_a_check_only_after_a_write` | Waits 750 ms for the load to decay | Equal: the same exact counts. It fails if the replica ignores the owner's sequence |
+| `saturate_partition`, a helper | Two concurrent reads share the 24 503s | Equal: no assertion changed |
+| Five tests of the map, hedging and initialization | New or extended | Stricter |
+
+`24c2d97` divided the partitions of `throttled` among the store's shards. **It is not more lenient than the profile:** with S shards, a partition admits 5,500 × 16 / (S × ⌈16 / S⌉) reads a second
+at 300 nodes, which is at most 5,500, and the total stays 88,000 up to rounding. Writes scale alike. Unless S divides 16, there are more than 16 partitions, each with a lower limit, which is stricter for one busy prefix.
+As before, keys without a hash, such as the routing map, have partitions of their own. It is more lenient than the previous code, which gave one prefix only 1 / S of the limit,
+so throttled figures with several shards are not comparable across that commit.
