@@ -67,3 +67,12 @@ the next incarnation. The simulation's recovery check no longer exempts these na
 
 Parts of an incomplete multipart upload are invisible to a listing, and are left to a lifecycle rule
 of the bucket.
+
+## A late swap that the owner never reads
+
+Seed 82065 was the one failure of 100,000 at `05b7116`. A former owner's unacknowledged swap landed 85 ms after the new owner had read the head, and replaced a segment.
+No further write came. Each sweep saw the garbage in the stored head and resumed maintenance, but that used the cached head, which the lease kept valid and which had no garbage.
+So the segment stayed until the next write or the head's eviction. No answer was wrong.
+
+A sweep that finds work now reads the head into the cache if the cached one is older. Maintenance would have sent that read anyway for an uncached head.
+`sweep_collects_the_garbage_of_a_swap_that_the_owner_has_not_seen` fails without this.

@@ -94,6 +94,10 @@ impl Engine {
         let is_unsettled = (head.contents.iter())
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
         if is_unsettled || !head.log.garbage.is_empty() || self.get_trim_delay(head).is_some() {
+            // Maintenance uses the cached head, which a former owner's late swap may have outdated.
+            if !self.has_cached_head(name, head.log.sequence) {
+                self.read_head(&self.registry.open_namespace(name), &context).await?;
+            }
             self.resume_maintenance(name);
         }
 

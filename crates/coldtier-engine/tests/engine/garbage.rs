@@ -36,6 +36,21 @@ async fn sweep_finishes_the_deletion_of_a_dead_owner() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sweep_collects_the_garbage_of_a_swap_that_the_owner_has_not_seen() {
+    let previous_owner = TestNode::start_owner().await;
+    previous_owner.write_rows(create_upsert(0..300)).await.unwrap();
+    let owner = previous_owner.start_peer(create_config()).activate().await;
+    owner.get_metadata().await;
+    previous_owner.write_rows(create_upsert(0..300)).await.unwrap();
+    drop(previous_owner);
+    sleep_seconds(200).await;
+    assert_eq!(owner.store.list_segment_keys().len(), 2);
+    sweep_namespace(&owner).await;
+    sleep_seconds(5).await;
+    assert_eq!(owner.store.list_segment_keys().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_writer_cannot_publish_a_swept_segment() {
     let writer = TestNode::start_owner().await;
     let sweeper = writer.start_peer(create_config()).activate().await;
