@@ -56,3 +56,28 @@ Two early measurements of the floor were discarded, because idle nodes may still
 - Set C shared its tunnel configuration with seven machines on which partitions were switched every few seconds. Any effect of that is unknown.
 - **`throttled` nearly collapsed** at `ab141a9`: first queries had a p50 of 7.9 s, and of 8.7 s in the 15 s after the throttling ended. Reads of 16 MiB
   save requests, but asked this network for 2 GB/s. One machine, which has no such limit, did not show it. [A fix](read-path.md) ended the backlog.
+
+## Where the tail comes from
+
+Set D, commit `24c2d97`. Each row is two losses of 20 s, so its first queries are those of the busiest seconds.
+
+| Variant | First queries, p99 ms | Later: p50; p99 ms | GB read |
+|---|---|---|--:|
+| Unchanged, three times; the very first loss had 527 | 438; 444, 437; 430, 438 | 12 to 18; 320 to 337 | 19 |
+| Stores use CUBIC instead of BBR | 427, 428 | 11; 297, 311 | 19 |
+| Stores retransmit after 20 ms instead of 200 | 456, 422 | 11; 304, 296 | 19 |
+| A minimum window of 1 MiB instead of 4 | 590, 454 | 20; 415, 340 | 18 |
+| Also a sixth of the growth for each bucket | 433, 408 | 13, 19; 300, 303 | 18 |
+| Also a tolerated delay of 12 ms instead of 25 | 396, 365 | 92, 96; 279, 262 | 15 |
+| At most 1 MiB of bulk reads for each bucket | 376, 367 | 176; 292, 263 | 11 |
+| At most 1 MiB for the node | 364, 360 | 180; 257, 245 | 7 |
+
+**Wrong guess:** that retransmission timeouts set the p99. Queueing does. A log of every GET showed that one slower than 150 ms had 5.3 MB of bulk reads and 2.3 MB of
+foreground reads in flight from its bucket, against 1.6 and 0.5 MB for a typical one. Almost without loads, a GET under 30 KB still had a p99 of 99 ms, and one over 600 KB 177 ms.
+
+So loads cost 70 ms, and even none would leave 360 ms on this network. Each gain also makes later queries slower, since fewer are warm.
+`experiments/read-path/narrow-bucket-windows.patch` is close to the sixth row. It was rejected. On 24 nodes it gave 474 and 471 ms, against 470 and 450 without it.
+A namespace with 750 queries a second also loaded more slowly: its cluster's later queries had a p99 of 1,233 and 1,204 ms instead of 840 and 1,023, though in a noisier run of a newer build.
+
+Commit `05b7116` then gave 481, 497 and 610 ms on a fifth set, directly after loading; `ab141a9` had 735, 524 and 565 in that situation. No floor was measured on these last two sets.
+The reports of `ab141a9` and `437f0e3` are in [results/](results/).

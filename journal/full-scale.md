@@ -3,6 +3,7 @@
 The first run had 200M rows in 2M namespaces on 300 nodes, with 48 store shards and 24 load generators, and
 beside it 12 nodes at production density. [The second](#the-second-run) tested the fixes on a quarter of
 the corpus. The figures are in [past-figures.md](past-figures.md#full-scale). Every phase ran once, so none has an error bar.
+[The third](full-scale-version-2.md) ran the new read path and format.
 
 ## Rehearsal: 15 nodes, 5% of the corpus
 

@@ -521,7 +521,7 @@ coldtier serve --listen 0.0.0.0:8080 --store 's3://shard0?endpoint=http://STORE0
 # On the generators, with COLDTIER_URL, COLDTIER_STORE_URL and COLDTIER_API_KEY set:
 coldtier bench load --corpus scaled --scale 0.25 --shard INDEX/60 --concurrency 4 --disable-backpressure
 coldtier bench run scenario --corpus scaled --scale 0.25 --skip-load --shard INDEX/12 --rate 20000 \
-  --phases-file docs/results/full-scale-phases.json --warmup 25s --check-count 15 --start-at TIME
+  --phases-file PHASES --warmup 25s --check-count 15 --start-at TIME
 scripts/merge_reports.py REPORT...
 ```
 
