@@ -113,6 +113,20 @@ A benefit of 3 instead of 4 saves 12% of the bytes and leaves 0.945. With bounds
 Through a node on 8 busy cores, three runs of 78 queries had a p50 of 340 to 351 ms and a p99 of 622, 513 and 621. The slowest 2% spend 150 to 240 ms between the rounds,
 although such a plan computes for at most 30 ms in process. The rest is probably the receiving and copying of about 200 MB; it was not profiled.
 
+## Outliers in small namespaces
+
+`scripts/time_cold_queries.sh` alternated `05b7116` and `2fae0cf`, each with its own bench, on an idle machine without AVX-512, with the data on a disk. The slowest query of each run, in ms:
+
+| Rows | `05b7116` | `2fae0cf` |
+|---|---|---|
+| 100 | 90, 109, 124 | 91, 90, 90 |
+| 1,000 | 186, 223, 227 | 188, 183, 183 |
+| 1,000, edited | 230, 236, 211 | 188, 190, 191 |
+
+The medians are equal, and the extra time is outside the rounds. To separate the node from the bench, all four pairs of builds ran three times at 1,000 rows on another machine,
+with AVX-512, four classes and the data in memory. The new nodes' slowest query was 181 to 183 ms with either bench, and the old nodes' 183 to 200. So the outliers did not reproduce, and their cause is open.
+The next step is the same four pairs with the data on a disk that other clusters write to.
+
 ## kNN
 
 1% of 1M rows at 768 dimensions are 72 MB of row blocks, in up to five rounds. The first version of the new price read 916 MB for them, since their gaps are shorter than a 32nd of such a round.

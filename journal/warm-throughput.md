@@ -106,6 +106,17 @@ That is **2.2, 3.4 and 1.9 times** faiss, against a target of 4. The script had 
 Release 0.1.0 had 59 to 96 against 255 to 390 on another day, so both sides moved. Of the 86 microseconds, the scan takes 31, choosing clusters and rows by their read cost 17, and the rerank 14.
 Four times would be 47. The choice is what saves a cold query its bytes, and a warm one must repeat it to return the same rows.
 
+**Wrong guess:** that the ratio had halved since 0.1.0. Release builds of `05b7116` and `2fae0cf` then alternated on 8 cores, at a load average of 13 to 41.
+
+| | `05b7116` | `2fae0cf` |
+|---|---|---|
+| Ratio to faiss: the median of each of three invocations | 3.5, 3.2, 3.5 | 3.2, 3.0, 2.9 |
+| The range of all nine ratios | 2.8 to 3.6 | 2.5 to 3.9 |
+| `vector_benchmark` alone, 15 runs: minimum, median, maximum microseconds | 52.3, 55.2, 89.2 | 48.6, 52.5, 87.3 |
+
+The regression is 5% at the median and 8% at the minimum, probably from the choice by read cost; it was not profiled again.
+The rest was noise: on this machine, either binary takes about 52 microseconds in one process and 70 to 90 in the next.
+
 ## What would close the gap
 
 No part is large enough alone; all of these were not built.
