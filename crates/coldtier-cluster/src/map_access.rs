@@ -9,7 +9,7 @@ use coldtier_storage::keys::MAP_KEY;
 use coldtier_storage::{ETag, GetOutcome, RequestClass, RequestContext, StorageError, SwapOutcome};
 
 use crate::context::Context;
-use crate::map::{Incarnation, InsufficientPrefix, MapDecodeError, POLL_BYTES, RoutingMap};
+use crate::map::{Change, Incarnation, InsufficientPrefix, MapDecodeError, POLL_BYTES, RoutingMap};
 use crate::peer::Message;
 use crate::timing::{
     ADOPTION_DELAY_MAX, DOWNLOAD_TIMEOUT, HEDGED_DOWNLOAD_DURATION_MAX, LEASE_DURATION,
@@ -149,6 +149,21 @@ impl Context {
             }
         }
         false
+    }
+
+    /// Applies `change` without rebalancing, unless another version has replaced `map`.
+    pub(crate) async fn edit_unchanged_map(
+        &self,
+        map: &RoutingMap,
+        editor: Incarnation,
+        change: Change,
+    ) {
+        let changes = [change];
+        let edit = |current: &RoutingMap| {
+            let is_unchanged = current.epoch == map.epoch;
+            is_unchanged.then(|| current.apply_changes(editor, &changes, |_, _| false)).flatten()
+        };
+        self.edit_map(edit).await;
     }
 
     /// Adopts `map`, which has replaced `old_map`, and saves the members whose slots or membership

@@ -60,12 +60,7 @@ async fn attempt_join(context: &Context, map: &RoutingMap, identity: Member) -> 
         return false;
     }
     // The losers of this race join in a batch through the winner.
-    let changes = [change];
-    let edit = |current: &RoutingMap| {
-        let is_unchanged = current.epoch == map.epoch;
-        is_unchanged.then(|| current.apply_changes(editor, &changes, |_, _| false)).flatten()
-    };
-    context.edit_map(edit).await;
+    context.edit_unchanged_map(map, editor, change).await;
     true
 }
 

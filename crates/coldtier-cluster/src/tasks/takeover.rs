@@ -28,14 +28,7 @@ pub(super) async fn advance_takeover(context: &Context) {
     };
     if is_request_due {
         tracing::warn!("no majority of the members answers; requesting a takeover");
-        let changes = [Change::RequestTakeover(incarnation)];
-        let edit = |current: &RoutingMap| {
-            let is_unchanged = current.epoch == map.epoch;
-            is_unchanged
-                .then(|| current.apply_changes(incarnation, &changes, |_, _| false))
-                .flatten()
-        };
-        context.edit_map(edit).await;
+        context.edit_unchanged_map(&map, incarnation, Change::RequestTakeover(incarnation)).await;
     }
 }
 
