@@ -45,16 +45,18 @@ async fn unanswered_completion_is_repeated_before_the_deadline() {
 
 #[tokio::test(start_paused = true)]
 async fn upload_that_was_deleted_is_a_transient_failure() {
-    let store = ModelStore::new();
-    store.set_script(|request| match request.operation {
-        Operation::CompleteUpload { .. } => Behavior::Fail(BackendError::NotFound),
-        _ => Behavior::NORMAL,
-    });
-    let client = Client::new(store);
-    let (cache, context) =
-        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
-    let result = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
-    assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{result:?}");
+    for class in [RequestClass::Bulk, RequestClass::Foreground] {
+        let store = ModelStore::new();
+        store.set_script(|request| match request.operation {
+            Operation::CompleteUpload { .. } => Behavior::Fail(BackendError::NotFound),
+            _ => Behavior::NORMAL,
+        });
+        let client = Client::new(store);
+        let (cache, context) = (client.create_cache(0, None), client.create_context(class));
+        let result =
+            cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
+        assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{class:?}: {result:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,18 +122,4 @@ async fn object_of_another_length_is_corrupt() {
     let object = client.create_cache(MIB, None).open(KEY, LENGTH - 1);
     let result = object.fetch_ranges(&[0..1, 1..2], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: KEY.into(), offset: 0 }));
-}
-
-#[tokio::test(start_paused = true)]
-async fn upload_that_was_swept_before_its_completion_is_retryable() {
-    let store = ModelStore::new();
-    store.set_script(|request| match request.operation {
-        Operation::CompleteUpload { .. } => Behavior::Fail(BackendError::NotFound),
-        _ => Behavior::NORMAL,
-    });
-    let client = Client::new(store);
-    let context = client.create_context(RequestClass::Foreground);
-    let source = UploadSource::Bytes(generate_bytes(0, LENGTH));
-    let result = client.create_cache(0, None).upload(KEY, source, &context).await;
-    assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{result:?}");
 }
