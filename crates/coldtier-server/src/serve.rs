@@ -75,8 +75,8 @@ pub struct ServeArgs {
     /// and two GETs for each namespace.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<1>)]
     pub sweep_interval: Option<Duration>,
-    /// Newest stored format that the cluster may write while this node is a member. 1 keeps a
-    /// rollback to release 0.1 possible.
+    /// Newest stored format that the cluster may write while this node is a member. 2 keeps a
+    /// rollback to release 0.2 possible, and 1 to release 0.1.
     #[arg(long, value_name = "N", default_value_t = FormatVersion::LATEST.get_number())]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=FormatVersion::LATEST as i64))]
     pub max_format_version: u8,

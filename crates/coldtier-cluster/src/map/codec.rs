@@ -8,7 +8,7 @@ use super::edit_log::{EditLog, LogHeader};
 use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
 use crate::wire::encode_message;
 
-const LATEST_FORMAT_VERSION: u8 = 2;
+const LATEST_FORMAT_VERSION: u8 = 3;
 
 /// The failure of [`RoutingMap::decode`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,7 +107,7 @@ impl RoutingMap {
             [version @ FIRST_FORMAT_VERSION, ref state @ ..] => {
                 (EditLog::default(), version, state)
             }
-            [version @ LATEST_FORMAT_VERSION, ref records @ ..] => {
+            [version @ 2..=LATEST_FORMAT_VERSION, ref records @ ..] => {
                 let ((LogHeader { .. }, edit_log), state) = postcard::take_from_bytes(records)?;
                 (edit_log, version, state)
             }

@@ -71,7 +71,7 @@ impl Head {
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
         let extension = match version {
             FormatVersion::V1 => Vec::new(),
-            FormatVersion::V2 => self.encode_extension(),
+            FormatVersion::V2 | FormatVersion::V3 => self.encode_extension(),
         };
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
@@ -122,7 +122,7 @@ impl Head {
             .and_then(FormatVersion::from_number)
         {
             Some(FormatVersion::V1) => (postcard::from_bytes(body)?, ExtensionRecord::default()),
-            Some(FormatVersion::V2) => postcard::from_bytes(body)?,
+            Some(FormatVersion::V2 | FormatVersion::V3) => postcard::from_bytes(body)?,
             None => {
                 let latest = FormatVersion::LATEST;
                 return Err(format!("format version is {number}, expected 1 to {latest}").into());

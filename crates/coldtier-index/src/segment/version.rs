@@ -12,14 +12,24 @@ pub enum FormatVersion {
     V1 = 1,
     /// The format of release 0.2.
     V2 = 2,
+    /// The format of release 0.3.
+    V3 = 3,
 }
 
 impl FormatVersion {
     /// The newest version that this build reads and writes.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Every version that this build reads and writes, in ascending order.
-    pub const ALL: [Self; 2] = [Self::V1, Self::V2];
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+
+    /// The versions that have a segment format of their own, in ascending order.
+    pub const SEGMENT_VERSIONS: [Self; 2] = [Self::V1, Self::V2];
+
+    /// Returns the version of the segments that are written under this version.
+    pub fn get_segment_version(self) -> Self {
+        self.min(Self::V2)
+    }
 
     /// Returns the version with `number`, or `None` if this build does not know it.
     pub fn from_number(number: u8) -> Option<Self> {

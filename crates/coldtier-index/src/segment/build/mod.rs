@@ -112,7 +112,7 @@ impl SegmentBuilder {
             rows: StagedRows::new(scratch_directory.clone()),
             vector_columns,
             schema,
-            version,
+            version: version.get_segment_version(),
             scratch_directory,
         }
     }

@@ -60,9 +60,12 @@ impl Fixture {
         Self::build(create_schema(), generate_documents(seed, row_count))
     }
 
-    fn generate_versions(seed: u64, row_count: u32) -> [Self; FormatVersion::ALL.len()] {
+    fn generate_versions(
+        seed: u64,
+        row_count: u32,
+    ) -> [Self; FormatVersion::SEGMENT_VERSIONS.len()] {
         let documents = generate_documents(seed, row_count);
-        FormatVersion::ALL
+        FormatVersion::SEGMENT_VERSIONS
             .map(|version| Self::build_version(version, create_schema(), documents.clone()))
     }
 

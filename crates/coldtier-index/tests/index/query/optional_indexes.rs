@@ -42,7 +42,7 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
         document
     };
     let documents = Vec::from_iter((0..5000).map(generate_document));
-    FormatVersion::ALL.map(|version| {
+    FormatVersion::SEGMENT_VERSIONS.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents[50..], &documents[..50], false);

@@ -102,7 +102,7 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     }
     let random = &mut StdRng::seed_from_u64(0);
     let documents = Vec::from_iter((0..1500).map(|id| generate_document(random, &schema, id)));
-    FormatVersion::ALL.map(|version| {
+    FormatVersion::SEGMENT_VERSIONS.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents[100..], &documents[..100], false);
@@ -227,7 +227,7 @@ fn long_repeated_strings_keep_their_dictionary() {
         Document { id: Id::Uint(id), attributes: vec![(schema.attributes["path"].id, path)] }
     };
     let documents = Vec::from_iter((0..20_000).map(create_row));
-    let [first_size, second_size] = FormatVersion::ALL.map(|version| {
+    let [first_size, second_size] = FormatVersion::SEGMENT_VERSIONS.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents, &[], false);
