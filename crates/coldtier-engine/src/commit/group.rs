@@ -107,6 +107,7 @@ impl Engine {
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
         let mut head = base.head.clone();
+        head.log.remove_expired_receipts(scope.now_ms);
         let mut outcomes = Vec::with_capacity(group.len());
         for pending in group.iter() {
             let outcome = apply_pending(scope, pending, &base, &mut head).await;
@@ -130,7 +131,6 @@ impl Engine {
         let has_refusal = (outcomes.iter())
             .any(|outcome| matches!(outcome, Err(CommitError::Failed(e)) if e.is_refusal()));
         if outcomes.iter().any(Result::is_ok) || (has_refusal && namespace.is_head_in_doubt()) {
-            head.log.remove_expired_receipts(scope.now_ms);
             match self.compact_tail(scope, &mut head).await {
                 Err(CommitError::Failed(error)) => return Err(error),
                 Err(_) => return Ok(None),
@@ -168,7 +168,7 @@ async fn apply_pending(
     head: &mut Head,
 ) -> CommitResult<WriteOutcome> {
     let Some(options) = &pending.options else { return pending.mutation.apply(scope, head).await };
-    let mut outcome = match receipt::find_receipt(&head.log, options) {
+    let mut outcome = match receipt::find_receipt(&head.log, options, scope.now_ms) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {

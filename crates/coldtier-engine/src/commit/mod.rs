@@ -162,7 +162,8 @@ impl Engine {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         let stored = self.load_current_head(namespace, context).await?;
-        let result = if receipt::find_receipt(&stored.head.log, options).is_some() {
+        let now_ms = self.runtime.get_unix_time_ms();
+        let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
             self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
         } else {
             let mutation = Arc::new(prepare(stored).await?);

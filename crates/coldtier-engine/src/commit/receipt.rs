@@ -27,8 +27,8 @@ fn identify_write(options: &WriteOptions) -> Idempotency {
     options.idempotency.unwrap_or(Idempotency { key_hash: options.commit_id, request_hash: 0 })
 }
 
-pub(super) fn find_receipt(log: &Log, options: &WriteOptions) -> Option<Receipt> {
-    log.find_receipt(identify_write(options).key_hash)
+pub(super) fn find_receipt(log: &Log, options: &WriteOptions, now_ms: i64) -> Option<Receipt> {
+    log.find_receipt(identify_write(options).key_hash, now_ms)
 }
 
 pub(super) fn create_receipt(

@@ -40,6 +40,7 @@ pub(crate) struct Log {
     pub(crate) incarnation: u64,
     /// The random ids of the latest swaps. The last one produced `sequence`.
     swap_ids: VecDeque<u64>,
+    /// In ascending order of expiry.
     receipts: VecDeque<Receipt>,
     /// Objects that are no longer referenced and await deletion.
     pub(crate) garbage: Vec<Garbage>,
@@ -162,15 +163,18 @@ impl Log {
         self.swap_ids.iter().rev().nth(age).copied()
     }
 
-    pub(crate) fn find_receipt(&self, key: u128) -> Option<Receipt> {
-        self.receipts.iter().find(|receipt| receipt.key == key).copied()
+    pub(crate) fn find_receipt(&self, key: u128, now_ms: i64) -> Option<Receipt> {
+        self.receipts.iter().find(|r| r.key == key && r.expires_at_ms >= now_ms).copied()
     }
 
-    /// Adds `receipt`. In a full log, it replaces the first to expire among those of earlier commits.
+    /// Adds `receipt`. In a full log, it replaces one of an earlier commit: the oldest without a
+    /// request hash, or else the oldest. Versions tell the age, since owners' clocks differ.
     pub(crate) fn add_receipt(&mut self, receipt: Receipt, receipt_count_max: usize) {
-        let is_earlier = |other: &Receipt| other.snapshot_version < receipt.snapshot_version;
+        let candidates = (self.receipts.iter().enumerate())
+            .filter(|(_, other)| other.snapshot_version < receipt.snapshot_version)
+            .map(|(index, other)| (other.request_hash != 0, other.snapshot_version, index));
         if self.receipts.len() >= receipt_count_max
-            && let Some(index) = self.receipts.iter().position(is_earlier)
+            && let Some((.., index)) = candidates.min()
         {
             self.receipts.remove(index);
         }

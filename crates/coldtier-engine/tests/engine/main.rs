@@ -10,6 +10,7 @@ mod garbage;
 mod harness;
 mod lifecycle;
 mod oracle;
+mod receipts;
 mod refusals;
 mod replication;
 mod snapshot_pins;

@@ -83,8 +83,12 @@ impl Checker {
             let is_repeated = head.latest_writes.len() > 1
                 && head.latest_writes.iter().any(|write| write.0 == *key);
             if is_repeated || !head.receipt_keys.contains(key) {
-                let record = &mut self.writes[self.write_indexes[&(*key as u64)]];
-                record.is_repeatable = record.has_key;
+                let index = self.write_indexes[&(*key as u64)];
+                // The promised window must have ended too, whichever receipt the node chose.
+                let write_count = self.count_writes_since_commit(index) + head.latest_writes.len()
+                    - usize::from(is_repeated);
+                let record = &mut self.writes[index];
+                record.is_repeatable = record.has_key && write_count >= self.receipt_count_max;
             }
         }
     }

@@ -230,6 +230,15 @@ impl Checker {
         Ok(())
     }
 
+    /// Counts the namespace's other commits, from the version of the write's latest commit on.
+    pub(super) fn count_writes_since_commit(&self, write_index: usize) -> usize {
+        let record = &self.writes[write_index];
+        let Some(latest) = record.commits.last() else { return 0 };
+        let writes = self.writes.iter().filter(|w| w.namespace_index == record.namespace_index);
+        let commits = writes.flat_map(|write| &write.commits);
+        commits.filter(|commit| commit.snapshot_version >= latest.snapshot_version).count() - 1
+    }
+
     fn check_not_refused(&self, write_index: usize) -> Check {
         let record = &self.writes[write_index];
         let is_refused = record.attempts.iter().all(|a| a.state == AttemptState::Refused);

@@ -1,0 +1,100 @@
+//! The window in which an `Idempotency-Key` identifies a write.
+
+use std::time::Duration;
+
+use coldtier_engine::{EngineConfig, Idempotency, WriteOptions};
+use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
+use futures::future::BoxFuture;
+
+use crate::harness::*;
+
+const RECEIPT_COUNT_MAX: usize = 4;
+
+/// Adds an offset to the wall clock.
+struct OffsetPlatform(VirtualPlatform, Duration);
+
+impl Platform for OffsetPlatform {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.0.get_unix_time() + self.1
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
+        self.0.spawn(class, task);
+    }
+
+    fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(class, function);
+    }
+}
+
+/// Moves every slot to a node with a short receipt log, whose wall clock is `offset_seconds` ahead.
+async fn replace_owner(mut node: TestNode, offset_seconds: u64) -> TestNode {
+    node.revoke_lease();
+    let platform = VirtualPlatform::new(node.runtime.generate_u64());
+    node.runtime = Runtime::new(OffsetPlatform(platform, Duration::from_secs(offset_seconds)));
+    let config = EngineConfig { receipt_count_max: RECEIPT_COUNT_MAX, ..create_config() };
+    node.start_peer(config).activate().await
+}
+
+fn create_keyed_options(node: &TestNode, key: &str, body: &[u8]) -> WriteOptions {
+    let idempotency = Some(Idempotency::new(key.as_bytes(), body));
+    WriteOptions { idempotency, ..node.create_options() }
+}
+
+/// Upserts `id`, and returns the acknowledged version.
+async fn upsert_with_key(node: &TestNode, key: &str, id: u64) -> u64 {
+    let options = create_keyed_options(node, key, &id.to_le_bytes());
+    let write = node.engine.write_rows(&node.name, create_upsert(id..id + 1), options);
+    write.await.unwrap().snapshot_version
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_expires_on_an_idle_namespace() {
+    // The key returns with the same body, and with another one.
+    for id in [1, 2] {
+        let node = TestNode::start_owner().await;
+        upsert_with_key(&node, "key", 1).await;
+        node.write_rows(create_delete(1..2)).await.unwrap();
+        sleep_seconds(601).await;
+        assert_eq!(upsert_with_key(&node, "key", id).await, 3);
+        node.assert_ids([id]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_with_an_expired_key_deletes_the_namespace() {
+    let node = TestNode::start_owner().await;
+    for _ in 0..2 {
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        sleep_seconds(601).await;
+        let options = create_keyed_options(&node, "key", b"");
+        node.engine.delete_namespace(&node.name, options).await.unwrap();
+        assert!(node.engine.get_metadata(&node.name).await.is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_offset_does_not_evict_a_newer_receipt() {
+    let node = replace_owner(TestNode::start_owner().await, 3600).await;
+    for index in 0..RECEIPT_COUNT_MAX {
+        upsert_with_key(&node, &format!("older-{index}"), 0).await;
+    }
+    let node = replace_owner(node, 0).await;
+    let version = upsert_with_key(&node, "key", 1).await;
+    for index in 1..RECEIPT_COUNT_MAX {
+        upsert_with_key(&node, &format!("newer-{index}"), 0).await;
+    }
+    assert_eq!(upsert_with_key(&node, "key", 1).await, version);
+}
