@@ -7,7 +7,7 @@ use crate::{NamespaceName, OwnershipError};
 pub type Result<T, E = EngineError> = std::result::Result<T, E>;
 
 /// An error of the engine. A write that fails with any variant except
-/// [`EngineError::UnknownOutcome`] was not applied and never will be.
+/// [`EngineError::UnknownOutcome`] and [`EngineError::Panicked`] was not applied and never will be.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EngineError {
     /// The request is invalid. The message names the field and value.
@@ -56,6 +56,9 @@ pub enum EngineError {
         /// What is wrong with it.
         reason: String,
     },
+    /// A request or a background task has panicked.
+    #[error(transparent)]
+    Panicked(#[from] coldtier_runtime::Panicked),
     /// Binding, building or reading a segment failed.
     #[error(transparent)]
     Index(#[from] IndexError),

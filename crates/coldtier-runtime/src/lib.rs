@@ -8,6 +8,7 @@ mod connect;
 mod connection_budget;
 mod instant;
 mod moving_rate;
+mod panics;
 mod system;
 mod virtual_time;
 
@@ -27,6 +28,7 @@ pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;
 pub use moving_rate::MovingRate;
+pub use panics::{Panicked, catch_panic};
 pub use system::SystemPlatform;
 pub use virtual_time::VirtualPlatform;
 
@@ -93,6 +95,10 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>);
     /// Runs `function` where it may block.
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>);
+    /// Ends the process after an essential task has panicked. A test's platform panics instead.
+    fn exit_after_panic(&self) -> ! {
+        panic!("an essential task has panicked")
+    }
 }
 
 /// Moves the current task to the end of its executor's queue.

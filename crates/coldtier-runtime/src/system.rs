@@ -34,6 +34,9 @@ pub(crate) const THROTTLED_THREADS_PER_CORE: usize = 3;
 /// Queries of a heavy tenant yield to those of the others, but not to compaction.
 const THROTTLED_NICE_VALUE: i32 = 5;
 
+/// The time that the log gets to write the cause of an exit.
+const EXIT_DELAY: Duration = Duration::from_millis(200);
+
 /// The operating system's clocks and threads.
 pub struct SystemPlatform {
     normal_executor: Handle,
@@ -181,6 +184,12 @@ impl Platform for SystemPlatform {
             TaskClass::Control => self.control_executor.handle.spawn(task),
             TaskClass::Bulk => self.bulk_executor.handle.spawn(task),
         };
+    }
+
+    fn exit_after_panic(&self) -> ! {
+        tracing::error!("exiting, because an essential task has panicked");
+        std::thread::sleep(EXIT_DELAY);
+        std::process::exit(1)
     }
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {

@@ -11,7 +11,7 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Admission, LoadConfig, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
-use futures::future::RemoteHandle;
+use futures::future::{FutureExt, RemoteHandle};
 use serde_json::json;
 
 use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
@@ -123,12 +123,12 @@ impl Node {
             metrics,
             api_state,
         });
+        let spawn_task =
+            |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
         Self {
-            _join_task: runtime.spawn_scoped(TaskClass::Normal, routing.clone().preload_and_join()),
-            _load_task: runtime
-                .spawn_scoped(TaskClass::Normal, routing.clone().measure_process_load()),
-            _announcement_task: runtime
-                .spawn_scoped(TaskClass::Normal, routing.clone().announce_lost_namespaces()),
+            _join_task: spawn_task(routing.clone().preload_and_join().boxed()),
+            _load_task: spawn_task(routing.clone().measure_process_load().boxed()),
+            _announcement_task: spawn_task(routing.clone().announce_lost_namespaces().boxed()),
             router: NodeService(routing.clone()),
             routing,
         }

@@ -22,7 +22,7 @@ where
 {
     let value = Arc::new(RwLock::new(load()?));
     let (weak_value, task_runtime) = (Arc::downgrade(&value), runtime.clone());
-    runtime.spawn(async move {
+    runtime.spawn(runtime.exit_on_panic(async move {
         loop {
             task_runtime.sleep(RELOAD_INTERVAL).await;
             let result = task_runtime.run_blocking(BlockingClass::Disk, load.clone()).await;
@@ -36,6 +36,6 @@ where
                 Err(error) => tracing::warn!(%error, "the previous {description} stay in use"),
             }
         }
-    });
+    }));
     Ok(value)
 }

@@ -1,6 +1,6 @@
 //! The `serve` command: one node with real sockets, threads and disks.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -163,7 +163,9 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
         tls.as_ref().map(|tls| tls.server.clone()),
         limits.inbound_count,
     );
-    println!("listening on {}://{address}", if tls.is_some() { "https" } else { "http" });
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    // Standard output may be on a full disk, or a pipe that nobody reads.
+    std::thread::spawn(move || writeln!(io::stdout(), "listening on {scheme}://{address}"));
     listener.serve_until(stop_signal).await.map_err(convert_error)?;
 
     tracing::info!("draining");

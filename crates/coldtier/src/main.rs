@@ -3,8 +3,10 @@
 mod allocator;
 mod client;
 mod dev;
+mod log_queue;
 mod process;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -46,14 +48,16 @@ struct SimstoreCommand {
 fn main() -> ExitCode {
     let matches = add_environment_variables(Cli::command()).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    process::configure_process(&cli.process);
-    match run_command(cli.command) {
+    let log = process::configure_process(&cli.process);
+    let exit_code = match run_command(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            (&*log).write_all(format!("error: {error:#}\n").as_bytes()).ok();
             ExitCode::FAILURE
         }
-    }
+    };
+    log.drain_entries();
+    exit_code
 }
 
 fn run_command(command: Command) -> Result<()> {

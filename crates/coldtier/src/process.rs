@@ -1,11 +1,15 @@
 //! Process-wide set-up: logging, resource limits and the async runtime.
 
+use std::backtrace::Backtrace;
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+
+use crate::log_queue::LogQueue;
 
 /// A burst would start 512 blocking threads, each of which keeps about 5 MiB of allocator pages.
 const BLOCKING_THREAD_COUNT_MAX: usize = 128;
@@ -32,14 +36,18 @@ enum LogFormat {
     Json,
 }
 
-pub(crate) fn configure_process(args: &ProcessArgs) {
+pub(crate) fn configure_process(args: &ProcessArgs) -> Arc<LogQueue> {
+    // SAFETY: ignoring a signal runs no code. A write beyond RLIMIT_FSIZE then fails with EFBIG.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    let log = LogQueue::start_writer();
     let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(&args.log))
-        .with_writer(io::stderr);
+        .with_env_filter(EnvFilter::new(format!("{},panic=error", args.log)))
+        .with_writer(log.clone());
     match args.log_format {
         LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
+    log_panics(log.clone());
     raise_descriptor_limit();
     if args.exit_on_stdin_close {
         std::thread::spawn(|| {
@@ -47,6 +55,18 @@ pub(crate) fn configure_process(args: &ProcessArgs) {
             std::process::exit(0)
         });
     }
+    log
+}
+
+/// The default hook writes to standard error directly, which may block.
+fn log_panics(log: Arc<LogQueue>) {
+    let main_thread = std::thread::current().id();
+    std::panic::set_hook(Box::new(move |details| {
+        tracing::error!(target: "panic", backtrace = %Backtrace::capture(), "{details}");
+        if std::thread::current().id() == main_thread {
+            log.drain_entries();
+        }
+    }));
 }
 
 /// Every storage request in flight holds a connection, and the usual soft limit is 1,024.

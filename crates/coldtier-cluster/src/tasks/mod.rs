@@ -32,8 +32,9 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         log_unreadiness(context.clone()).boxed(),
     ]
     .into_iter()
-    .map(|task| context.runtime.spawn_scoped(TaskClass::Control, task))
-    .chain([context.runtime.spawn_scoped(TaskClass::Normal, detect_stalls(context.clone()))])
+    .map(|task| (TaskClass::Control, task))
+    .chain([(TaskClass::Normal, detect_stalls(context.clone()).boxed())])
+    .map(|(class, task)| context.runtime.spawn_scoped(class, context.runtime.exit_on_panic(task)))
     .collect()
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_index::model::Schema;
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, catch_panic};
 use coldtier_storage::RequestClass;
 use futures::future::join;
 
@@ -116,7 +116,8 @@ impl Engine {
             inputs: inputs.into_iter().cloned().collect(),
         };
         self.runtime.spawn(async move {
-            let result = compaction.run().await;
+            let result =
+                catch_panic(compaction.run()).await.unwrap_or_else(|error| Err(error.into()));
             let (engine, name) = (compaction.engine.clone(), compaction.namespace.name.clone());
             drop(compaction);
             engine.finish_maintenance(&name, "compaction", result);

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
+use coldtier_runtime::catch_panic;
 use coldtier_storage::{ObjectEntry, RequestClass, RequestContext, keys};
 use parking_lot::Mutex;
 
@@ -76,7 +77,7 @@ impl Engine {
 
     async fn sweep_namespaces(self: &Arc<Self>, listed_keys: &[String]) {
         for (name, listed_keys) in group_by_namespace(listed_keys) {
-            if let Err(error) = self.sweep_namespace(&name, listed_keys).await {
+            if let Ok(Err(error)) = catch_panic(self.sweep_namespace(&name, listed_keys)).await {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
             }
         }

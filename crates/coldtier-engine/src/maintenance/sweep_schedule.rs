@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_runtime::catch_panic;
 use coldtier_storage::keys;
 use futures::stream::{self, StreamExt};
 
@@ -27,7 +28,7 @@ pub(crate) fn start_sweep(engine: &Arc<Engine>) {
     let step_duration = engine.config.sweep_interval / STEPS_PER_PASS as u32;
     let concurrency = SEQUENTIAL_STEP_DURATION.div_duration_f64(step_duration).ceil() as usize;
     let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
-    engine.runtime.spawn(async move {
+    engine.runtime.spawn(engine.runtime.exit_on_panic(async move {
         let (mut last_step, mut swept) = (i64::MAX, BTreeSet::new());
         loop {
             runtime.sleep(step_duration / CHECKS_PER_STEP).await;
@@ -40,14 +41,15 @@ pub(crate) fn start_sweep(engine: &Arc<Engine>) {
             let due: Vec<_> = turns.filter(|turn| !swept.contains(turn)).collect();
             let engine = &engine;
             let sweep = |(step, slot)| async move {
-                engine.sweep_owned_slot(slot).await.then_some((step, slot))
+                let is_done = catch_panic(engine.sweep_owned_slot(slot)).await.unwrap_or(true);
+                is_done.then_some((step, slot))
             };
             let sweeps = stream::iter(due).map(sweep);
             let results = sweeps.buffer_unordered(concurrency.clamp(1, CONCURRENCY_MAX));
             swept.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
             last_step = current;
         }
-    });
+    }));
 }
 
 fn list_slots(step: i64) -> impl Iterator<Item = u16> {

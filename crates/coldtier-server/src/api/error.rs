@@ -147,6 +147,7 @@ impl From<EngineError> for ApiError {
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,
             EngineError::CorruptHead { .. }
+            | EngineError::Panicked(_)
             | EngineError::Index(
                 IndexError::Corrupt(_) | IndexError::Io(_) | IndexError::Cancelled,
             )

@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use coldtier_engine::NamespaceName;
-use coldtier_runtime::RequestKind;
+use coldtier_engine::{EngineError, NamespaceName};
+use coldtier_runtime::{RequestKind, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 
@@ -61,7 +61,8 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     });
     let mut response = match result {
         Ok((BufferedBody { bytes, _reservation }, client_read)) => {
-            let response = next(parts, bytes).await;
+            let response = (catch_panic(next(parts, bytes)).await)
+                .unwrap_or_else(|error| ApiError::from(EngineError::from(error)).into_response());
             if let Some(read) = client_read
                 && response.status() == StatusCode::TOO_MANY_REQUESTS
             {

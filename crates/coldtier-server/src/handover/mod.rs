@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use coldtier_cluster::{Member, SlotTransfer};
 use coldtier_engine::{ActiveNamespace, NamespaceName};
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, catch_panic};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 
@@ -187,7 +187,7 @@ impl Routing {
     /// Each pass loads what was written during the previous one, for as long as the passes halve.
     async fn run_preload_passes(&self, names: Vec<NamespaceName>) {
         let preload = |name| async move {
-            if let Err(error) = self.engine.preload_namespace(&name).await {
+            if let Ok(Err(error)) = catch_panic(self.engine.preload_namespace(&name)).await {
                 tracing::debug!(%name, %error, "cannot preload a namespace");
             }
         };

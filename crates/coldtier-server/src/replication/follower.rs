@@ -10,6 +10,7 @@ use std::time::Duration;
 use coldtier_cluster::{Incarnation, WriteRefusal};
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
 use coldtier_index::plan::SegmentName;
+use coldtier_runtime::catch_panic;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -134,7 +135,7 @@ impl Routing {
             let routing = self.clone();
             self.runtime.spawn(async move {
                 tracing::info!(namespace = %name, "started a replica");
-                routing.run_checks(&name).await;
+                catch_panic(routing.run_checks(&name)).await.ok();
                 tracing::info!(namespace = %name, "stopped a replica");
                 routing.replicas.directory.set_list(&name, None, routing.runtime.now());
                 routing.replicas.followers.lock().remove(&name);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_engine::{NamespaceName, SegmentObject};
 use coldtier_index::plan::SegmentName;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Runtime, catch_panic};
 use futures::future::join_all;
 
 use super::Replicas;
@@ -103,7 +103,7 @@ impl Routing {
         sets.insert(name.clone(), set);
         let (routing, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
-            routing.run_leader(&name).await;
+            catch_panic(routing.run_leader(&name)).await.ok();
             // The next owner may be cold, so a previous one keeps using the replicas.
             if routing.is_owner(&name) {
                 routing.replicas.directory.set_list(&name, None, routing.runtime.now());

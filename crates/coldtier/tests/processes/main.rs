@@ -7,6 +7,7 @@ mod cold_queries;
 mod dev;
 mod garbage;
 mod handover;
+mod log_failures;
 mod many_namespaces;
 mod membership;
 mod namespace;

@@ -20,13 +20,13 @@ impl DiskCache {
     /// Starts the task that erases each directory once in every `period` of wall-clock time.
     pub(in crate::cache) fn start_expiry(self: &Arc<Self>, period: Duration) {
         let (weak_disk, runtime) = (Arc::downgrade(self), self.runtime.clone());
-        self.runtime.spawn(async move {
+        self.runtime.spawn(self.runtime.exit_on_panic(async move {
             while let Some(disk) = weak_disk.upgrade() {
                 // The next step repeats a failed one.
                 let _ = disk.run_erasure(move |disk| disk.expire_objects(period)).await;
                 runtime.sleep(period / EXPIRY_STEP_COUNT).await;
             }
-        });
+        }));
     }
 
     /// Erases the objects whose id `is_erased` selects, and all that were removed earlier.

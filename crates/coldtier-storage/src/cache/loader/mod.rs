@@ -180,7 +180,7 @@ impl CachedObject {
         } else {
             queue.loads.insert(self.object.id, load);
             if !std::mem::replace(&mut queue.has_task, true) {
-                runtime.spawn(run_loader(self.tiers.clone()));
+                runtime.spawn(runtime.exit_on_panic(run_loader(self.tiers.clone())));
             }
         }
     }
