@@ -176,11 +176,15 @@ impl Bucket {
         body: Bytes,
         expected: Option<&ETag>,
     ) -> Result<Option<ETag>, SetupError> {
-        match self.storage.swap(key, body, expected, &self.context).await {
+        match self.storage.swap(key, body.clone(), expected, &self.context).await {
             SwapOutcome::Committed(etag) => Ok(Some(etag)),
             SwapOutcome::Rejected => Ok(None),
-            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
-                Err(self.convert_error(error))
+            SwapOutcome::NotApplied(error) => Err(self.convert_error(error)),
+            SwapOutcome::Unknown(error) => {
+                match self.storage.get(key, expected, &self.context).await {
+                    Ok(GetOutcome::Found { bytes, etag }) => Ok((bytes == body).then_some(etag)),
+                    _ => Err(self.convert_error(error)),
+                }
             }
         }
     }

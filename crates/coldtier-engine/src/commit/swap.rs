@@ -109,8 +109,12 @@ impl Engine {
                         ));
                     }
                 },
-                Err(error) if !is_in_doubt => return Err(error),
-                Err(error) => error.to_string(),
+                Err(error) if !is_in_doubt && !error.is_transient() => return Err(error),
+                Err(error) => {
+                    // A 412 also follows an applied attempt if a proxy has repeated it.
+                    is_in_doubt = true;
+                    error.to_string()
+                }
             };
             let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
             if retry_at >= context.deadline {

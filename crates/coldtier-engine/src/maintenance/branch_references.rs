@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::keys;
+use coldtier_storage::{BackendError, GetOutcome, ObjectEntry, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::head::{Head, ObjectName};
@@ -17,6 +17,8 @@ use crate::{Engine, EngineError, NamespaceName, Result};
 /// Starts the object name of a reference.
 const REFERENCE_PREFIX: &str = "branch!";
 const HEAD_READ_CONCURRENCY: usize = 8;
+/// A listed reference may also be absent because another node has just deleted it.
+const GRAPH_READ_ATTEMPTS_MAX: usize = 4;
 
 /// An empty object under `source`, which announces one attempt to create `branch` from it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +106,22 @@ impl Engine {
         grace_period: Duration,
         branch_count_max: usize,
     ) -> Result<Option<BranchGraph>> {
+        for _ in 1..GRAPH_READ_ATTEMPTS_MAX {
+            match self.traverse_references(name, grace_period, branch_count_max).await {
+                Err(EngineError::Storage(StorageError::Unavailable { key, .. }))
+                    if BranchReference::parse_key(&key).is_some() => {}
+                result => return result,
+            }
+        }
+        self.traverse_references(name, grace_period, branch_count_max).await
+    }
+
+    async fn traverse_references(
+        &self,
+        name: &NamespaceName,
+        grace_period: Duration,
+        branch_count_max: usize,
+    ) -> Result<Option<BranchGraph>> {
         let direct_references = self.list_references(name).await?;
         let mut unread = BTreeSet::from_iter(direct_references.clone());
         let mut states = BTreeMap::new();
@@ -127,6 +145,11 @@ impl Engine {
         grace_period: Duration,
     ) -> Result<(BranchReference, BranchState)> {
         let (name, context) = (&reference.branch, self.create_sweep_context());
+        // A listing has no checksum, and a damaged key would hide the branch that it names.
+        let key = reference.get_key();
+        if self.storage.get(&key, None, &context).await? == GetOutcome::NotFound {
+            return Err(create_listing_error(key, "the listed branch reference does not exist"));
+        }
         let mut stored = self.read_uncached_head(name, &context).await?;
         while !reference.is_fenced(&stored.head) {
             let fence = |head: &mut Head| reference.fence_attempt(head);
@@ -152,6 +175,14 @@ impl Engine {
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
         let context = self.create_sweep_context();
         let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
-        Ok(entries.iter().filter_map(|entry| BranchReference::parse_key(&entry.key)).collect())
+        let parse_entry = |ObjectEntry { key, .. }| {
+            BranchReference::parse_key(&key)
+                .ok_or_else(|| create_listing_error(key, "the listed key is no branch reference"))
+        };
+        entries.into_iter().map(parse_entry).collect()
     }
+}
+
+fn create_listing_error(key: String, cause: &str) -> EngineError {
+    StorageError::Unavailable { key, source: BackendError::Unknown(cause.into()) }.into()
 }

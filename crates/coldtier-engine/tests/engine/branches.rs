@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
+use coldtier_storage::BackendError;
+use coldtier_storage::backend::{Operation, Response};
 use futures::future::join;
 use tokio::time::{Instant, sleep};
 
@@ -172,4 +174,55 @@ async fn pinned_snapshot_of_a_branch_keeps_its_shared_segment() {
     assert!(source.store.objects.get_object(&key).is_some());
     sleep_seconds(300).await;
     assert!(source.store.objects.get_object(&key).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_key_in_a_listing_of_references_deletes_no_shared_segment() {
+    for (original, damaged) in [("-", ","), ("fork", "fork2"), ("branch!", "branch ")] {
+        let source = start_with_source().await;
+        let branch = create_branch(&source, "fork").await;
+        source.store.set_handler(move |objects, request| {
+            let mut response = objects.apply_request(request)?;
+            if let Response::Listing { entries, .. } = &mut response {
+                for entry in entries.iter_mut().filter(|entry| entry.key.contains("branch!")) {
+                    entry.key = entry.key.replace(original, damaged);
+                }
+            }
+            Ok(response)
+        });
+        source.delete_namespace().await.unwrap();
+        sweep_namespaces(&[&source]).await;
+        assert_stored_ids(&branch, 0..300).await;
+    }
+}
+
+/// A 412 follows an applied swap if a proxy has sent it twice.
+#[tokio::test(start_paused = true)]
+async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference() {
+    use BackendError::{Conflict, PreconditionFailed, Throttled, Unknown};
+    for error in [Throttled, Conflict, PreconditionFailed] {
+        let source = TestNode::start_owner().await;
+        let fail_next_swap = || {
+            let (error, mut swapped_at) = (error.clone(), None::<Instant>);
+            source.store.set_handler(move |objects, request| match request.operation {
+                _ if !request.key.ends_with("/head") => objects.apply_request(request),
+                // A tombstone is shorter.
+                Operation::Put { ref body, .. } if swapped_at.is_none() && body.len() > 100 => {
+                    swapped_at = Some(Instant::now());
+                    objects.apply_request(request).and(Err(error.clone()))
+                }
+                Operation::Get { .. } if swapped_at.is_some_and(|t| t.elapsed().as_secs() < 3) => {
+                    Err(Unknown("status 500".into()))
+                }
+                _ => objects.apply_request(request),
+            });
+        };
+        fail_next_swap();
+        source.write_rows(create_upsert(0..300)).await.unwrap();
+        fail_next_swap();
+        let branch = create_branch(&source, "fork").await;
+        source.delete_namespace().await.unwrap();
+        sweep_namespaces(&[&source]).await;
+        assert_stored_ids(&branch, 0..300).await;
+    }
 }

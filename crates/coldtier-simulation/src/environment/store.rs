@@ -22,6 +22,7 @@ pub(crate) enum StorageFault {
     LoseRequest,
     /// Status 500, before the request applies.
     FailRequest,
+    /// Status 503. A swap may apply nevertheless.
     Throttle,
     /// Status 409 for a conditional PUT.
     Conflict,
@@ -138,7 +139,9 @@ async fn serve_request(
         Some(LoseRequest) => return None,
         Some(RefuseConnection) => Err(BackendError::NotSent("connection refused".into())),
         Some(FailRequest) => Err(BackendError::Unknown("status 500".into())),
-        Some(Throttle) => Err(BackendError::Throttled),
+        Some(Throttle) if !is_swap || world.random.sample_bool(0.75) => {
+            Err(BackendError::Throttled)
+        }
         Some(Conflict) if is_swap => Err(BackendError::Conflict),
         _ if world.checker.lock().is_storage_down() => return None,
         _ => world.apply_storage_request(request),
@@ -153,6 +156,7 @@ async fn serve_request(
     world.executor.sleep_for(response_delay).await;
     match (fault, outcome) {
         (Some(LoseResponse), _) => None,
+        (Some(Throttle), _) => Some(Err(BackendError::Throttled)),
         (Some(ResetConnection), _) => Some(Err(create_reset_error())),
         (Some(CorruptBody), Ok(Response::Object { bytes, etag, object_length })) => {
             let mut bytes = bytes.to_vec();

@@ -202,7 +202,7 @@ pub struct ObjectEntry {
     pub length: u64,
 }
 
-/// The failure of one attempt. A write did not apply unless the error is [`Self::Unknown`].
+/// The failure of one attempt. A write may have applied after [`Self::Unknown`] or [`Self::Throttled`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackendError {
     /// Status 404.

@@ -8,10 +8,12 @@ use coldtier_runtime::BlockingClass;
 use futures::future::{Ready, join_all, ready};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 
+use super::extent_map::sum_lengths;
 use super::multipart::{MultipartUpload, execute_write};
 use super::object::FillToken;
 use super::pages::{BLOCK_SIZE, Block, PageCodec, split_at_multiples};
 use super::pipe::{Part, PipeReader};
+use super::planner::plan_round;
 use super::shared_read::Fill;
 use super::stripes::StripeSplitter;
 use super::{BlockCache, CachedObject, UploadSource};
@@ -70,8 +72,9 @@ impl BlockCache {
         self.write_object(key, Source::Local(source), context).await
     }
 
-    /// Copies an uploaded object of `logical_length` bytes to a new key. The bytes pass through this
-    /// node only if the store refuses to copy them: between buckets, or above its size limit.
+    /// Copies an uploaded object of `logical_length` bytes to a new key, and verifies every page.
+    /// This node uploads the bytes only if the store's copy is invalid, or if the store refuses to
+    /// copy them: between buckets, or above its size limit.
     pub async fn copy(
         &self,
         source_key: &str,
@@ -85,8 +88,16 @@ impl BlockCache {
                 [source_key, destination_key].map(|key| list_stored_keys(key, logical_length));
             let copies = (sources.iter().zip(&destinations))
                 .map(|(source, destination)| self.tiers.storage.copy(source, destination, context));
-            match join_all(copies).await.into_iter().collect() {
-                Err(StorageError::Unavailable { source: BackendError::Refused(_), .. }) => {}
+            let mut result: Result<(), _> = join_all(copies).await.into_iter().collect();
+            if result.is_ok() {
+                result = self.open(destination_key, logical_length).verify_pages(context).await;
+            }
+            match result {
+                Err(
+                    StorageError::Unavailable { source: BackendError::Refused(_), .. }
+                    | StorageError::Corrupt { .. }
+                    | StorageError::NotFound { .. },
+                ) => {}
                 result => return result,
             }
         }
@@ -157,6 +168,19 @@ fn receive_parts(key: &str, reader: PipeReader) -> impl Stream<Item = Ready<Part
 }
 
 impl CachedObject {
+    /// Reads the whole stored object within the bulk windows, and fails at an invalid page.
+    async fn verify_pages(&self, context: &RequestContext) -> Result<(), StorageError> {
+        let ranges = Vec::from_iter(split_at_multiples(0..self.object.get_length(), u64::MAX));
+        let verify_ranges = |ranges: Vec<Range<u64>>| async move {
+            let scheduler = self.tiers.storage.get_scheduler();
+            let key = self.object.locate_range(ranges[0].clone()).swap_remove(0).stored_key;
+            let _permits = scheduler.reserve_bulk_read(&key, sum_lengths(&ranges), context).await;
+            self.read_from_store(ranges, context).await.map(drop)
+        };
+        let reads = stream::iter(plan_round(&self.object, &ranges, true)).map(verify_ranges);
+        reads.buffer_unordered(CONCURRENT_PARTS_MAX).boxed().try_collect().await
+    }
+
     /// Adds the object's whole `contents`, which another node has cached, to the memory cache.
     /// Contents of the wrong length are ignored.
     pub fn insert_contents(&self, contents: Bytes) {

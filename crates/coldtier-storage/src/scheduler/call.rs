@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -33,6 +34,8 @@ pub(super) struct Call<'a> {
     context: &'a RequestContext,
     progress: Arc<Progress>,
     created_at: Instant,
+    /// Whether the store throttled an attempt. A store that loses its quorum does so after applying it.
+    may_have_applied: AtomicBool,
 }
 
 /// Counts an attempt as in flight until it ends or is cancelled.
@@ -67,6 +70,7 @@ impl<'a> Call<'a> {
             context,
             progress,
             created_at: runtime.now(),
+            may_have_applied: AtomicBool::new(false),
         }
     }
 
@@ -88,8 +92,18 @@ impl<'a> Call<'a> {
                     error = self.bucket.outage_detector.wait_for_outage(self.key) => Err(error),
                 }
             }
+            _ if policy::is_swap(&self.operation) => self.send_swap().await,
             _ => self.send_with_retries().await,
         }
+    }
+
+    /// The error of a later attempt, even a 412, says nothing about an earlier one.
+    async fn send_swap(&self) -> Outcome {
+        self.send_with_retries().await.map_err(|error| match error {
+            BackendError::Unknown(_) => error,
+            _ if !self.may_have_applied.load(Ordering::Relaxed) => error,
+            _ => BackendError::Unknown(format!("an attempt may have applied, and then {error}")),
+        })
     }
 
     /// A lease may share its partition's requests with the data reads of every node. So the longer it
@@ -278,6 +292,9 @@ impl<'a> Call<'a> {
         let is_answer = error.is_none_or(policy::is_answer);
         let is_throttled = error == Some(&BackendError::Throttled);
         let is_failure = !is_answer || matches!(error, Some(BackendError::Refused(_)));
+        if is_throttled {
+            self.may_have_applied.store(true, Ordering::Relaxed);
+        }
         if is_answer {
             self.bucket.outage_detector.record_answer();
         }

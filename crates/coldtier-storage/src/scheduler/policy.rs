@@ -31,6 +31,10 @@ pub(super) fn is_read(operation: &Operation) -> bool {
     matches!(operation, Operation::Get { .. } | Operation::List { .. })
 }
 
+pub(super) fn is_swap(operation: &Operation) -> bool {
+    matches!(operation, Operation::Put { condition, .. } if *condition != PutCondition::Always)
+}
+
 /// Returns the expected body size of the request and its response.
 pub(super) fn estimate_bytes(operation: &Operation) -> u64 {
     match operation {
@@ -74,15 +78,13 @@ pub(super) fn compute_backoff(
     error: &BackendError,
     failure_count: u32,
 ) -> Option<Duration> {
-    let is_swap =
-        matches!(operation, Operation::Put { condition, .. } if *condition != PutCondition::Always);
     let max_attempts = match error {
         BackendError::NotFound
         | BackendError::PreconditionFailed
         | BackendError::RangeNotSatisfiable
         | BackendError::Refused(_) => 1,
         // A second attempt could be rejected because the first one applied.
-        BackendError::Unknown(_) if is_swap => 1,
+        BackendError::Unknown(_) if is_swap(operation) => 1,
         BackendError::Unknown(_) | BackendError::NotSent(_) | BackendError::Conflict => {
             ATTEMPTS_MAX
         }

@@ -4,6 +4,7 @@
 mod cache_loss;
 mod conformance;
 mod congestion;
+mod copy_verification;
 mod disk_cache;
 mod fetch;
 mod keys;
@@ -13,6 +14,7 @@ mod mock_server;
 mod model_store;
 mod outage;
 mod s3_faults;
+mod s3_responses;
 mod scheduler;
 mod stripes;
 mod support;

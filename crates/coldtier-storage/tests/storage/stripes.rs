@@ -92,7 +92,7 @@ async fn piped_upload_is_striped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn copy_reads_nothing_if_the_home_bucket_is_the_same() {
+async fn copy_uploads_nothing_if_the_home_bucket_is_the_same() {
     let (store, source, length) = (StripedStore::new(3), create_key("source", 4096), 50_000);
     store.upload_object(&source, length).await.unwrap();
     let mut cases = BTreeSet::new();
@@ -103,8 +103,8 @@ async fn copy_reads_nothing_if_the_home_bucket_is_the_same() {
         store.client.create_cache(0, None).copy(&source, &key, length, &context).await.unwrap();
         let is_same_bucket =
             store.router.select_bucket(&source) == store.router.select_bucket(&key);
-        let get_count = store.count_operations(|o| matches!(o, Operation::Get { .. }));
-        assert_eq!(get_count == 0, is_same_bucket);
+        let part_count = store.count_operations(|o| matches!(o, Operation::UploadPart { .. }));
+        assert_eq!(part_count == 0, is_same_bucket);
         store.check_contents(&key, length).await;
         cases.insert(is_same_bucket);
     }

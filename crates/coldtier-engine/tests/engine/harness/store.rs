@@ -23,6 +23,9 @@ pub(crate) enum SwapFault {
     Delay(Duration),
 }
 
+type Outcome = Result<Response, BackendError>;
+type RequestHandler = Box<dyn FnMut(&MemoryBackend, Request) -> Outcome + Send>;
+
 #[derive(Default)]
 pub(crate) struct TestStore {
     pub(crate) objects: Arc<MemoryBackend>,
@@ -33,9 +36,18 @@ pub(crate) struct TestStore {
     pub(crate) copy_duration: Mutex<Duration>,
     pub(crate) is_unreachable: Mutex<bool>,
     requests: Mutex<Vec<Request>>,
+    handler: Mutex<Option<RequestHandler>>,
 }
 
 impl TestStore {
+    /// Makes `handler` evaluate every later request in the place of [`MemoryBackend::apply_request`].
+    pub(crate) fn set_handler(
+        &self,
+        handler: impl FnMut(&MemoryBackend, Request) -> Outcome + Send + 'static,
+    ) {
+        *self.handler.lock() = Some(Box::new(handler));
+    }
+
     /// Returns and forgets the requests so far.
     pub(crate) fn take_requests(&self) -> Vec<Request> {
         std::mem::take(&mut self.requests.lock())
@@ -87,7 +99,10 @@ impl Backend for TestStore {
             Some(SwapFault::Delay(delay)) => sleep(delay).await,
             None => {}
         }
-        let response = self.objects.apply_request(request);
+        let response = match &mut *self.handler.lock() {
+            Some(handler) => handler(&self.objects, request),
+            None => self.objects.apply_request(request),
+        };
         sleep(ONE_WAY_LATENCY + response_delay).await;
         response
     }

@@ -61,9 +61,6 @@ impl BackgroundProvider {
         tokio::spawn(async move {
             while !sender.is_closed() {
                 let result = fetch_keys(&source).await;
-                if let Err(error) = &result {
-                    tracing::warn!(%error, "cannot refresh the storage credentials");
-                }
                 if result.is_ok() || !matches!(*sender.borrow(), Some(Ok(_))) {
                     sender.send_replace(Some(result));
                 }
@@ -80,7 +77,9 @@ async fn fetch_keys(source: &AwsCredentialProvider) -> Result<Arc<AwsCredential>
         Ok(Err(error)) => error.to_string(),
         Err(_) => format!("no answer within {REFRESH_INTERVAL:?}"),
     };
-    Err(BackendError::NotSent(format!("cannot get instance credentials: {cause}")))
+    // The cause may name the role, so clients do not receive it.
+    tracing::warn!(error = cause, "cannot refresh the storage credentials");
+    Err(BackendError::NotSent("cannot get instance credentials; the log has the cause".into()))
 }
 
 #[async_trait]
@@ -144,7 +143,7 @@ mod tests {
         let source = Arc::new(MockProvider(Mutex::new(Behavior::Fail)));
         let provider = BackgroundProvider::start(source.clone());
         let error = convert_error(provider.get_credential().await.unwrap_err());
-        assert!(matches!(&error, BackendError::NotSent(cause) if cause.contains("status 500")));
+        assert!(matches!(&error, BackendError::NotSent(cause) if !cause.contains("status 500")));
         for (behavior, expected_id) in [
             (Behavior::ReturnKey("first"), "first"),
             (Behavior::Fail, "first"),

@@ -2,6 +2,7 @@
 
 mod connector;
 mod credentials;
+mod response;
 mod spares;
 mod transport;
 
@@ -125,7 +126,7 @@ impl S3Backend {
         start_after: Option<String>,
         page_token: Option<String>,
         limit: usize,
-    ) -> object_store::Result<Response> {
+    ) -> Result<Response, BackendError> {
         let options = PaginatedListOptions {
             offset: start_after.map(|key| format!("{}{key}", self.prefix)),
             max_keys: Some(limit.min(LIST_LIMIT_MAX)),
@@ -133,12 +134,17 @@ impl S3Backend {
             ..Default::default()
         };
         let prefix = format!("{}{prefix}", self.prefix);
-        let page = self.data_client.list_paginated(Some(&prefix), options).await?;
-        let entries = page.result.objects.iter().filter_map(|object| {
-            let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-            Some(ObjectEntry { key: key.to_owned(), length: object.size })
-        });
-        Ok(Response::Listing { entries: entries.collect(), next_page_token: page.page_token })
+        let page = self.data_client.list_paginated(Some(&prefix), options).await;
+        let (page, mut entries) = (page.map_err(convert_error)?, Vec::new());
+        for object in &page.result.objects {
+            // The library strips the final slash from a directory marker of another tool.
+            if !format!("{}/", object.location).starts_with(&prefix) {
+                return Err(BackendError::Unknown("a listed key lacks the prefix".into()));
+            }
+            let key = object.location.as_ref().strip_prefix(&self.prefix);
+            entries.extend(key.map(|key| ObjectEntry { key: key.to_owned(), length: object.size }));
+        }
+        Ok(Response::Listing { entries, next_page_token: page.page_token })
     }
 }
 
@@ -151,14 +157,16 @@ impl Backend for S3Backend {
             _ if operation.is_bulk_upload() => &self.bulk_client,
             _ => &self.data_client,
         };
-        let path = &self.resolve_path(&key)?;
+        // The prefix of a listing need not be a valid path.
+        let is_listing = matches!(operation, Operation::List { .. });
+        let path = &self.resolve_path(if is_listing { "" } else { &key })?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
                 get_object(client, path, range, if_none_match, class, sink.as_deref()).await
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
             Operation::List { start_after, page_token, limit } => {
-                self.list_objects(&key, start_after, page_token, limit).await
+                return self.list_objects(&key, start_after, page_token, limit).await;
             }
             Operation::Delete => client.delete(path).await.map(|()| Response::Empty),
             Operation::Copy { source_key } => {

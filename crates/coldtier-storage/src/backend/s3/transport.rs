@@ -19,12 +19,11 @@ use object_store::client::{
 };
 
 use super::connector::Connector;
+use super::response::{ExpectedBody, classify_status};
 use crate::{BackendError, RequestClass};
 
 /// Lets a store's request log tell query reads from prefetch. S3 ignores it.
 const PRIORITY_HEADER: &str = "x-coldtier-priority";
-/// The number of characters of an error response that a message quotes.
-const QUOTED_BODY_LENGTH: usize = 300;
 /// An idle connection keeps its read buffer, which the library would let grow to 408 KiB.
 const CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
 /// Frees the connections of a past burst on stores that never close one.
@@ -63,43 +62,30 @@ impl HttpService for Transport {
             };
             request.headers_mut().insert(PRIORITY_HEADER, HeaderValue::from_static(priority));
         }
+        let expected_body = ExpectedBody::from_request(&request);
         let response = self.0.request(request).await.map_err(|error| match error.is_connect() {
             true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
             false => wrap_error(error),
         })?;
         let status = response.status();
         let response = response.map(|body| HttpResponseBody::new(body.map_err(wrap_error)));
-        if status.is_success() || status == StatusCode::NOT_MODIFIED {
+        if expected_body == ExpectedBody::Object
+            && (status.is_success() || status == StatusCode::NOT_MODIFIED)
+        {
             return Ok(response);
         }
-        let body = response.into_body().bytes().await?;
-        Err(wrap_error(classify_status(status, &String::from_utf8_lossy(&body))))
+        let (parts, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let text = String::from_utf8_lossy(&body);
+        if !status.is_success() || !expected_body.matches_body(&text) {
+            return Err(wrap_error(classify_status(status, &text)));
+        }
+        Ok(HttpResponse::from_parts(parts, body.into()))
     }
 }
 
 fn wrap_error(error: impl Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, error)
-}
-
-fn classify_status(status: StatusCode, body: &str) -> BackendError {
-    let describe = || format!("status {status}: {body:.QUOTED_BODY_LENGTH$}");
-    match status.as_u16() {
-        // A missing bucket or a proxy's 404 must not look like an empty namespace.
-        404 if body.contains("NoSuchKey") || body.contains("NoSuchUpload") => {
-            BackendError::NotFound
-        }
-        409 => BackendError::Conflict,
-        412 => BackendError::PreconditionFailed,
-        416 => BackendError::RangeNotSatisfiable,
-        429 => BackendError::Throttled,
-        // A 503 without an S3 code may come from a proxy that has forwarded the request.
-        503 if body.contains("SlowDown") || body.contains("<Code>ServiceUnavailable<") => {
-            BackendError::Throttled
-        }
-        400 if body.contains("RequestTimeout") => BackendError::Unknown(describe()),
-        300..=407 | 410..=431 | 501 => BackendError::Refused(describe()),
-        _ => BackendError::Unknown(describe()),
-    }
 }
 
 /// Returns the transport's classification of `error`, or else [`BackendError::Unknown`].
@@ -116,24 +102,4 @@ fn list_causes<'a>(
     error: &'a (dyn Error + 'static),
 ) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
     std::iter::successors(Some(error), |&error| error.source())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn classifies_only_explicit_codes_as_definite() {
-        let classify = |status, code: &str| {
-            let body = format!("<Error><Code>{code}</Code></Error>");
-            classify_status(StatusCode::from_u16(status).unwrap(), &body)
-        };
-        assert_eq!(classify(404, "NoSuchKey"), BackendError::NotFound);
-        assert_eq!(classify(503, "SlowDown"), BackendError::Throttled);
-        assert_eq!(classify(409, "ConditionalRequestConflict"), BackendError::Conflict);
-        assert!(matches!(classify(404, "NoSuchBucket"), BackendError::Refused(_)));
-        assert!(matches!(classify(301, "PermanentRedirect"), BackendError::Refused(_)));
-        assert!(matches!(classify(503, ""), BackendError::Unknown(_)));
-        assert!(matches!(classify(500, "InternalError"), BackendError::Unknown(_)));
-    }
 }
