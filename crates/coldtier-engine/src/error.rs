@@ -48,6 +48,12 @@ pub enum EngineError {
     /// The write may have been committed, or may be committed later.
     #[error("the outcome of the write is unknown: {0}")]
     UnknownOutcome(String),
+    /// A retry was not applied, but an earlier attempt of its call may have been.
+    #[error(
+        "the outcome of the write is unknown, since an earlier attempt may have applied; this \
+         attempt changed nothing: read the rows, or send an Idempotency-Key with each call"
+    )]
+    AmbiguousRetry,
     /// A head object cannot be decoded.
     #[error("object {key:?} is corrupt: {reason}")]
     CorruptHead {

@@ -35,6 +35,8 @@ pub struct WriteOptions {
     pub commit_id: u128,
     /// The client's `Idempotency-Key`.
     pub idempotency: Option<Idempotency>,
+    /// Identifies the attempts of a call that has no key.
+    pub attempt: Option<RequestAttempt>,
     /// No group starts to apply the write after this instant.
     pub deadline: Instant,
     /// Checked before each swap.
@@ -71,6 +73,20 @@ impl Idempotency {
     pub fn new(key: &[u8], request_body: &[u8]) -> Self {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
         Self { key_hash: xxh3_128(key), request_hash: xxh3_64(request_body) }
+    }
+}
+
+/// One attempt of a client's call. Other calls may have the same body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestAttempt {
+    pub(crate) request_hash: u64,
+    pub(crate) retry_count: u32,
+}
+
+impl RequestAttempt {
+    /// Describes the attempt with the decompressed `request_body` that follows `retry_count` others.
+    pub fn new(request_body: &[u8], retry_count: u32) -> Self {
+        Self { request_hash: xxhash_rust::xxh3::xxh3_64(request_body), retry_count }
     }
 }
 

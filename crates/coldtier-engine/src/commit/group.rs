@@ -56,7 +56,13 @@ impl Engine {
             };
             let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
             let now_ms = self.runtime.get_unix_time_ms();
-            let scope = CommitScope { engine: self, namespace, context: &context, now_ms };
+            let scope = CommitScope {
+                engine: self,
+                namespace,
+                context: &context,
+                now_ms,
+                is_ambiguous_retry: false,
+            };
             let results = match self.attempt_commit(&scope, &mut group).await {
                 Ok(None) => continue,
                 Ok(Some(results)) => {
@@ -107,7 +113,7 @@ impl Engine {
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
         let mut head = base.head.clone();
-        head.log.remove_expired_receipts(scope.now_ms);
+        receipt::remove_expired_writes(&mut head.log, scope.now_ms);
         let mut outcomes = Vec::with_capacity(group.len());
         for pending in group.iter() {
             let outcome = apply_pending(scope, pending, &base, &mut head).await;
@@ -172,11 +178,12 @@ async fn apply_pending(
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
+            let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
+            let scope = &CommitScope { is_ambiguous_retry, ..*scope };
             let mut outcome = pending.mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
-            let receipt = receipt::create_receipt(options, &outcome, scope.now_ms);
-            head.log.add_receipt(receipt, scope.engine.config.receipt_count_max);
+            scope.engine.record_write(&mut head.log, options, &outcome, scope.now_ms);
             head.contents.iter_mut().for_each(|contents| contents.updated_at_ms = scope.now_ms);
             outcome
         }

@@ -15,6 +15,7 @@ use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
 pub(crate) use self::queue::CommitQueue;
+pub(crate) use self::receipt::get_history_expiry_ms;
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
@@ -46,6 +47,15 @@ pub(crate) struct CommitScope<'a> {
     pub(crate) namespace: &'a Arc<Namespace>,
     pub(crate) context: &'a RequestContext,
     pub(crate) now_ms: i64,
+    /// An earlier attempt of the client's call may have applied, so this one must change nothing.
+    pub(crate) is_ambiguous_retry: bool,
+}
+
+impl CommitScope<'_> {
+    /// Fails if the mutation must not change the namespace.
+    pub(crate) fn check_change(&self) -> Result<()> {
+        if self.is_ambiguous_retry { Err(EngineError::AmbiguousRetry) } else { Ok(()) }
+    }
 }
 
 pub(crate) type CommitResult<T> = Result<T, CommitError>;

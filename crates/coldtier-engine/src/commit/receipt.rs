@@ -1,16 +1,24 @@
-//! Recognizes a repeated write by its `Idempotency-Key` or commit id.
+//! Recognizes a repeated write by its `Idempotency-Key` or commit id, and a retry that may repeat
+//! one by its request hash.
+
+use std::borrow::Cow;
 
 use async_trait::async_trait;
+use coldtier_index::segment::FormatVersion;
 
 use super::{CommitError, CommitResult, CommitScope, Mutation};
-use crate::head::{Head, Log, Receipt};
-use crate::{EngineError, Idempotency, Result, WriteOptions, WriteOutcome};
+use crate::head::{Head, Log, Receipt, RequestHistory};
+use crate::{Engine, EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
 
 /// Covers the SDKs' five attempts of 60 s each, and their backoff.
 const IDEMPOTENCY_WINDOW_MS: i64 = 10 * 60 * 1000;
 
 /// A commit id cannot recur after its write's deadline.
 const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
+
+/// Separates the commits of consecutive attempts: the SDKs' timeouts of 5 s and 60 s, their backoff
+/// of up to 8 s, and a write's deadline.
+const ATTEMPT_INTERVAL_MAX_MS: i64 = 120 * 1000;
 
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
@@ -27,28 +35,96 @@ fn identify_write(options: &WriteOptions) -> Idempotency {
     options.idempotency.unwrap_or(Idempotency { key_hash: options.commit_id, request_hash: 0 })
 }
 
+fn identify_call(options: &WriteOptions, attempt: RequestAttempt) -> u64 {
+    options.idempotency.map_or(attempt.request_hash, |key| key.key_hash as u64)
+}
+
 pub(super) fn find_receipt(log: &Log, options: &WriteOptions, now_ms: i64) -> Option<Receipt> {
     log.find_receipt(identify_write(options).key_hash, now_ms)
 }
 
-pub(super) fn create_receipt(
-    options: &WriteOptions,
-    outcome: &WriteOutcome,
-    now_ms: i64,
-) -> Receipt {
-    let Idempotency { key_hash, request_hash } = identify_write(options);
-    let window_ms = options.idempotency.map_or(COMMIT_ID_WINDOW_MS, |_| IDEMPOTENCY_WINDOW_MS);
-    Receipt {
-        key: key_hash,
-        request_hash,
-        expires_at_ms: now_ms + window_ms,
-        snapshot_version: outcome.snapshot_version,
-        row_counts: outcome.row_counts,
+/// Returns the expiry of the last request of `history`.
+pub(crate) fn get_history_expiry_ms(history: &RequestHistory) -> Option<i64> {
+    history.get_latest_time_ms().map(|time_ms| time_ms + IDEMPOTENCY_WINDOW_MS)
+}
+
+pub(super) fn remove_expired_writes(log: &mut Log, now_ms: i64) {
+    log.remove_expired_receipts(now_ms);
+    if let Some(history) = &mut log.request_history {
+        history.remove_requests_before(now_ms - IDEMPOTENCY_WINDOW_MS);
     }
 }
 
+impl Engine {
+    /// Adds the receipt and the request hash of an applied write to `log`.
+    pub(super) fn record_write(
+        &self,
+        log: &mut Log,
+        options: &WriteOptions,
+        outcome: &WriteOutcome,
+        now_ms: i64,
+    ) {
+        let Idempotency { key_hash, mut request_hash } = identify_write(options);
+        if let Some(attempt) = options.attempt {
+            let mut history =
+                log.request_history.take().unwrap_or_else(|| self.derive_history(log));
+            history.add_request(identify_call(options, attempt), now_ms);
+            log.request_history = Some(history);
+            if options.idempotency.is_none()
+                && self.ownership.get_write_version() < FormatVersion::V3
+            {
+                request_hash = attempt.request_hash;
+            }
+        }
+        let receipt = Receipt {
+            key: key_hash,
+            request_hash,
+            expires_at_ms: now_ms + get_window_ms(request_hash),
+            snapshot_version: outcome.snapshot_version,
+            row_counts: outcome.row_counts,
+        };
+        log.add_receipt(receipt, self.config.receipt_count_max);
+    }
+
+    /// Reports whether the write, which has no receipt, is a retry of one that `log` may include.
+    pub(crate) fn is_ambiguous_retry(&self, log: &Log, options: &WriteOptions) -> bool {
+        let Some(attempt) = options.attempt.filter(|attempt| attempt.retry_count > 0) else {
+            return false;
+        };
+        let history = log.request_history.as_ref();
+        let history = history.map_or_else(|| Cow::Owned(self.derive_history(log)), Cow::Borrowed);
+        let now_ms = self.runtime.get_unix_time_ms();
+        let call_duration_ms = i64::from(attempt.retry_count) * ATTEMPT_INTERVAL_MAX_MS;
+        let called_at_ms = now_ms - call_duration_ms.min(IDEMPOTENCY_WINDOW_MS);
+        history.contains_request(identify_call(options, attempt), now_ms - IDEMPOTENCY_WINDOW_MS)
+            || (options.idempotency.is_none() && !history.is_complete_since(called_at_ms))
+    }
+
+    /// Returns the history that the receipts of a head of version 1 or 2 prove.
+    fn derive_history(&self, log: &Log) -> RequestHistory {
+        let get_time_ms = |r: &Receipt| r.expires_at_ms - get_window_ms(r.request_hash);
+        let mut history = RequestHistory::default();
+        for receipt in log.list_receipts() {
+            match receipt.request_hash {
+                0 => history.mark_incomplete(get_time_ms(receipt)),
+                request_hash => history.add_request(request_hash, get_time_ms(receipt)),
+            }
+        }
+        if log.count_receipts() >= self.config.receipt_count_max
+            && let Some(oldest) = log.list_receipts().min_by_key(|r| r.snapshot_version)
+        {
+            history.mark_incomplete(get_time_ms(oldest));
+        }
+        history
+    }
+}
+
+fn get_window_ms(request_hash: u64) -> i64 {
+    if request_hash == 0 { COMMIT_ID_WINDOW_MS } else { IDEMPOTENCY_WINDOW_MS }
+}
+
 pub(super) fn replay_receipt(receipt: Receipt, options: &WriteOptions) -> Result<WriteOutcome> {
-    if receipt.request_hash != identify_write(options).request_hash {
+    if options.idempotency.is_some_and(|key| key.request_hash != receipt.request_hash) {
         return Err(EngineError::InvalidRequest(format!(
             "the Idempotency-Key was used for a different request, at snapshot_version {}",
             receipt.snapshot_version

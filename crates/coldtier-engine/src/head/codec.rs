@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, Head, HeadSegment, Log, ObjectName};
+use super::{Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
 use crate::NamespaceName;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
@@ -55,6 +55,12 @@ struct ExtensionRecord {
     inference: InferenceState,
 }
 
+/// Follows the [`ExtensionRecord`] since version 3.
+#[derive(Default, Serialize, Deserialize)]
+struct LogExtensionRecord {
+    request_history: Option<RequestHistory>,
+}
+
 impl Head {
     /// Encodes the head in `write_version`, or in a later version if its contents require that.
     pub(crate) fn encode(&self, write_version: FormatVersion) -> Bytes {
@@ -71,7 +77,8 @@ impl Head {
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
         let extension = match version {
             FormatVersion::V1 => Vec::new(),
-            FormatVersion::V2 | FormatVersion::V3 => self.encode_extension(),
+            FormatVersion::V2 => self.encode_extension(),
+            FormatVersion::V3 => [self.encode_extension(), self.encode_log_extension()].concat(),
         };
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
@@ -106,6 +113,13 @@ impl Head {
         postcard::to_stdvec(&record.unwrap_or_default()).expect("a Vec accepts any record")
     }
 
+    fn encode_log_extension(&self) -> Vec<u8> {
+        let history = self.log.request_history.as_ref();
+        let request_history = history.map(RequestHistory::select_stored_requests);
+        postcard::to_stdvec(&LogExtensionRecord { request_history })
+            .expect("a Vec accepts any record")
+    }
+
     /// Decodes `bytes`, sharing the opened segments of an earlier head.
     pub(crate) fn decode(bytes: &[u8], known_segments: &[HeadSegment]) -> DecodeResult<Self> {
         let (checked, checksum) = bytes.split_last_chunk().ok_or("the object is truncated")?;
@@ -117,17 +131,20 @@ impl Head {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or("the object is not a head")?;
         let number = u32::from_le_bytes(*version);
-        let (record, extension): (HeadRecord, _) = match u8::try_from(number)
-            .ok()
-            .and_then(FormatVersion::from_number)
-        {
-            Some(FormatVersion::V1) => (postcard::from_bytes(body)?, ExtensionRecord::default()),
-            Some(FormatVersion::V2 | FormatVersion::V3) => postcard::from_bytes(body)?,
-            None => {
-                let latest = FormatVersion::LATEST;
-                return Err(format!("format version is {number}, expected 1 to {latest}").into());
-            }
-        };
+        let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
+            match u8::try_from(number).ok().and_then(FormatVersion::from_number) {
+                Some(FormatVersion::V1) => {
+                    ((postcard::from_bytes(body)?, ExtensionRecord::default()), Default::default())
+                }
+                Some(FormatVersion::V2) => (postcard::from_bytes(body)?, Default::default()),
+                Some(FormatVersion::V3) => postcard::from_bytes(body)?,
+                None => {
+                    let latest = FormatVersion::LATEST;
+                    return Err(
+                        format!("format version is {number}, expected 1 to {latest}").into()
+                    );
+                }
+            };
         let contents =
             record.contents.map(|record| decode_contents(record, extension, known_segments));
         let mut contents = contents.transpose()?;
@@ -135,7 +152,8 @@ impl Head {
             // Version 1 has no times, so its deletions count from the last write.
             contents.record_deletion_times(contents.updated_at_ms);
         }
-        Ok(Self { log: record.log.into_owned(), contents })
+        let LogExtensionRecord { request_history } = log_extension;
+        Ok(Self { log: Log { request_history, ..record.log.into_owned() }, contents })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod codec;
 mod contents;
+mod request_history;
 mod summary;
 
 use std::collections::VecDeque;
@@ -13,6 +14,7 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::{Contents, HeadSegment};
+pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
 
 use crate::query::executor::SegmentObjects;
@@ -44,6 +46,9 @@ pub(crate) struct Log {
     receipts: VecDeque<Receipt>,
     /// Objects that are no longer referenced and await deletion.
     pub(crate) garbage: Vec<Garbage>,
+    /// Stored since version 3. Without it, the next write derives it from the receipts.
+    #[serde(skip)]
+    pub(crate) request_history: Option<RequestHistory>,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.
@@ -51,6 +56,7 @@ pub(crate) struct Log {
 pub(crate) struct Receipt {
     /// The hash of the `Idempotency-Key`, or else the commit id.
     pub(crate) key: u128,
+    /// 0 if there is no key, and the hash is unknown or in a stored [`RequestHistory`].
     pub(crate) request_hash: u64,
     pub(crate) expires_at_ms: i64,
     pub(crate) snapshot_version: u64,
@@ -180,6 +186,10 @@ impl Log {
         }
         let index = self.receipts.partition_point(|r| r.expires_at_ms <= receipt.expires_at_ms);
         self.receipts.insert(index, receipt);
+    }
+
+    pub(crate) fn list_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.receipts.iter()
     }
 
     pub(crate) fn count_receipts(&self) -> usize {

@@ -151,6 +151,7 @@ impl Mutation for PreparedClone {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_empty(&scope.namespace.name, head)?;
         let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
+        scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
         let is_fenced = self.reference.as_ref().is_some_and(|reference| reference.is_fenced(head));
         if is_fenced || head.log.incarnation != self.incarnation {

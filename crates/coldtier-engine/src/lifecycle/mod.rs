@@ -97,6 +97,7 @@ impl Mutation for Deletion {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         head.get_contents(&scope.namespace.name)?;
         check_writable(&scope.namespace.name, head)?;
+        scope.check_change()?;
         head.remove_segments(scope.now_ms, |_| true);
         head.contents = None;
         head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
@@ -115,6 +116,9 @@ impl PreparedMutation for ReadOnlyChange {}
 impl Mutation for ReadOnlyChange {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let contents = head.get_contents(&scope.namespace.name)?.clone();
+        if contents.read_only != self.read_only {
+            scope.check_change()?;
+        }
         head.contents = Some(Contents { read_only: self.read_only, ..contents });
         Ok(WriteOutcome::default())
     }

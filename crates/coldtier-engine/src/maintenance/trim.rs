@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Engine;
-use crate::commit::{CommitResult, HeadRewrite};
+use crate::commit::{CommitResult, HeadRewrite, get_history_expiry_ms};
 use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::Namespace;
 
@@ -45,18 +45,21 @@ fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {
 
 impl Engine {
     /// Returns the time until a trim is due, if one is needed: when the last write is as old as
-    /// collected garbage, and its receipt has expired.
+    /// collected garbage, and its receipt has expired. A large request history expires later.
     pub(crate) fn get_trim_delay(&self, head: &Head) -> Option<Duration> {
+        let get_expiry_delay = |expires_at_ms: i64| {
+            let remaining_ms = expires_at_ms + 1 - self.runtime.get_unix_time_ms();
+            Duration::from_millis(remaining_ms.max(0) as u64)
+        };
         if estimate_trimmable_bytes(head) == 0 {
-            return None;
+            let history = head.log.request_history.as_ref();
+            let history = history.filter(|history| history.count_bytes() >= SAVED_BYTES_MIN)?;
+            return get_history_expiry_ms(history).map(get_expiry_delay);
         }
         let idle_delay = head.contents.as_ref().map(|contents| {
             self.get_remaining_time(contents.updated_at_ms, self.config.garbage_grace_period)
         });
-        let receipt_delay = head.log.get_last_receipt_expiry_ms().map(|expires_at_ms| {
-            let remaining_ms = expires_at_ms + 1 - self.runtime.get_unix_time_ms();
-            Duration::from_millis(remaining_ms.max(0) as u64)
-        });
+        let receipt_delay = head.log.get_last_receipt_expiry_ms().map(get_expiry_delay);
         idle_delay.max(receipt_delay)
     }
 
@@ -75,6 +78,7 @@ impl Engine {
             }
             if let Some(contents) = &head.contents
                 && contents.count_rows() > 0
+                && estimate_trimmable_bytes(head) > 0
                 && estimate_segment_savings(&contents.segments) > 0
             {
                 self.start_compaction(

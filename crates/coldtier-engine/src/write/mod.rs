@@ -1,6 +1,7 @@
 //! The write path. Upserts are bound, built and uploaded concurrently with other writes; only the
 //! lookup of the rows that they replace runs inside the commit.
 
+mod ambiguous_retry;
 mod resolve;
 mod rows;
 mod serial;
@@ -40,6 +41,7 @@ struct PreparedWrite {
     /// Holds every upsert. Those that fail their condition are committed as deleted rows.
     upserts: Option<NewSegment>,
     may_create: bool,
+    has_condition: bool,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
 }
@@ -83,6 +85,11 @@ impl Engine {
             return self.attempt_mutation(namespace, options, context, prepare).await;
         }
         let prepare = |stored: Arc<StoredHead>| async move {
+            // The preparation would store a listing marker for a namespace that stays absent.
+            if stored.head.contents.is_none() && self.is_ambiguous_retry(&stored.head.log, options)
+            {
+                return Err(EngineError::AmbiguousRetry);
+            }
             self.prepare_write(namespace, &stored.head, request, reservation, context).await
         };
         match self.attempt_mutation(namespace, options, context, prepare).await {
@@ -102,6 +109,7 @@ impl Engine {
     ) -> Result<PreparedWrite> {
         let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
         check_target(&namespace.name, head, may_create)?;
+        let has_condition = ambiguous_retry::has_condition(&request);
 
         let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
         let pool = select_build_pool(request.upserts.len());
@@ -122,7 +130,15 @@ impl Engine {
         let (upserts, ()) =
             try_join(store_upserts, self.store_marker(&namespace.name, head, context)).await?;
         let (operations, incarnation) = (Arc::new(operations), head.log.incarnation);
-        Ok(PreparedWrite { base_schema, schema, operations, upserts, may_create, incarnation })
+        Ok(PreparedWrite {
+            base_schema,
+            schema,
+            operations,
+            upserts,
+            may_create,
+            has_condition,
+            incarnation,
+        })
     }
 }
 
@@ -203,9 +219,13 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         head: &mut Head,
     ) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, context, now_ms } = *scope;
-        let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome } =
-            self.resolve(scope, head.get_segments()).await?;
+        let CommitScope { engine, namespace, context, now_ms, .. } = *scope;
+        let resolution = self.resolve(scope, head.get_segments()).await?;
+        if scope.is_ambiguous_retry {
+            self.check_unchanged_rows(scope, head, &resolution).await?;
+        }
+        let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome, .. } =
+            resolution;
         let patched = engine
             .write_documents(namespace, self.schema.clone(), patched_documents, context)
             .await?

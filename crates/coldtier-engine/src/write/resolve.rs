@@ -82,6 +82,8 @@ pub(super) struct Resolution {
     pub(super) skipped_upserts: Vec<usize>,
     /// The new versions of patched rows.
     pub(super) patched_documents: Vec<Document>,
+    /// Whether a patch sets a value that its row does not have.
+    pub(super) has_changed_value: bool,
     pub(super) outcome: WriteOutcome,
 }
 
@@ -222,6 +224,9 @@ impl Resolver<'_> {
 
     fn patch_row(&mut self, address: RowAddress, patch: &Patch) {
         let document = self.documents.get_mut(&address).expect("every patched row was read");
+        self.resolution.has_changed_value |= patch
+            .iter()
+            .any(|(id, value)| document.get_value(*id).unwrap_or(&Value::Null) != value);
         apply_patch(document, patch);
         self.resolution.deleted_rows[address.0].insert(address.1);
         if self.patched.insert(address) {

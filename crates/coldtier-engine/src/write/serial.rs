@@ -33,6 +33,9 @@ impl PreparedMutation for SerialWrite {
 impl Mutation for SerialWrite {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let CommitScope { engine, namespace, context, .. } = *scope;
+        if head.contents.is_none() {
+            scope.check_change()?;
+        }
         let earlier = self.prepared.lock().clone();
         if let Some(earlier) = earlier {
             match earlier.apply(scope, head).await {

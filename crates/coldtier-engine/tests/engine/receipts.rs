@@ -1,10 +1,10 @@
-//! The window in which an `Idempotency-Key` identifies a write.
+//! The window in which an `Idempotency-Key` or a request hash identifies a write.
 
 use std::time::Duration;
 
-use coldtier_engine::{EngineConfig, Idempotency, WriteOptions};
+use coldtier_engine::{EngineConfig, Idempotency, RequestAttempt, WriteOptions};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 
 use crate::harness::*;
 
@@ -97,4 +97,33 @@ async fn clock_offset_does_not_evict_a_newer_receipt() {
         upsert_with_key(&node, &format!("newer-{index}"), 0).await;
     }
     assert_eq!(upsert_with_key(&node, "key", 1).await, version);
+}
+
+async fn upsert_without_key(node: &TestNode, id: u64, retry_count: u32) -> bool {
+    let attempt = Some(RequestAttempt::new(&id.to_le_bytes(), retry_count));
+    let options = WriteOptions { attempt, ..node.create_options() };
+    node.engine.write_rows(&node.name, create_upsert(id..id + 1), options).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_without_a_request_hash_makes_a_retry_ambiguous() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    assert!(!upsert_without_key(&node, 1, 1).await);
+    node.assert_ids([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_request_history_leaves_an_idle_head() {
+    let node = TestNode::start_owner().await;
+    for _ in 0..20 {
+        assert!(
+            !join_all((0..100).map(|_| upsert_without_key(&node, 1, 0))).await.contains(&false)
+        );
+    }
+    sleep_seconds(500).await;
+    let head_bytes = node.get_metadata().await.head_bytes;
+    sleep_seconds(120).await;
+    assert!(node.get_metadata().await.head_bytes < head_bytes - 7000);
 }

@@ -143,6 +143,7 @@ impl From<EngineError> for ApiError {
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
             EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,
+            EngineError::AmbiguousRetry => ErrorKind::AmbiguousRetry,
             EngineError::DeadlineExceeded
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,

@@ -39,6 +39,7 @@ impl Routing {
         let options = WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
+            attempt: None,
             deadline: self.runtime.now() + WRITE_TIMEOUT + staging_time,
             guard: Arc::new(guard),
         };
@@ -184,7 +185,7 @@ impl Routing {
             return Err(OwnershipError::NotOwner);
         }
         let (commit_id, guard) = (write.commit_id, Arc::new(guard));
-        let options = WriteOptions { commit_id, idempotency: None, deadline, guard };
+        let options = WriteOptions { commit_id, idempotency: None, attempt: None, deadline, guard };
         self.check_write(&options)?;
         Ok(options)
     }

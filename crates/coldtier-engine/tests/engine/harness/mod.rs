@@ -112,6 +112,7 @@ impl TestNode {
         WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
+            attempt: None,
             deadline: self.runtime.now() + Duration::from_secs(10),
             guard: Arc::new(self.ownership.clone()),
         }

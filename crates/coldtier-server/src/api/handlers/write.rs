@@ -1,6 +1,8 @@
 //! The routes that commit.
 
-use coldtier_engine::{EngineError, Idempotency, NamespaceName, Preparation, WriteOptions};
+use coldtier_engine::{
+    EngineError, Idempotency, NamespaceName, Preparation, RequestAttempt, WriteOptions,
+};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -8,7 +10,7 @@ use super::{RequestScope, encode_json, get_extension, namespace, report_internal
 use crate::api::auth::Permission;
 use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
-use crate::api::retry::{WriteAttempt, count_conditional_rows};
+use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
     parse_schema_update, parse_write,
@@ -31,15 +33,10 @@ pub(super) async fn write_namespace(
             bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket).await?;
         match scope.parse_body(parse_write).await? {
             ParsedWrite::Rows(request, summary) => {
-                let conditional_rows = count_conditional_rows(&request);
                 let attempt =
                     engine.attempt_write(name, *request, &options, preparation, reservation);
                 match attempt.await? {
-                    Some(outcome) => {
-                        WriteAttempt::from_headers(&scope.parts.headers)
-                            .check_conditions(conditional_rows, outcome.row_counts)?;
-                        break (outcome, summary);
-                    }
+                    Some(outcome) => break (outcome, summary),
                     None => preparation = Preparation::Serial,
                 }
             }
@@ -134,21 +131,23 @@ pub(super) async fn update_metadata(
     })
 }
 
-/// Adds the client's `Idempotency-Key` to the options from the routing layer.
+/// Adds the client's `Idempotency-Key` and retry count to the options from the routing layer.
 async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
     let options = get_extension::<WriteOptions>(scope.parts)?.clone();
-    let Some(key) = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned() else {
-        return Ok(options);
-    };
-    if !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()) {
+    let key = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned();
+    if let Some(key) = &key
+        && !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len())
+    {
         return Err(ApiError::reject_value(format_args!(
             "Idempotency-Key has {} bytes, expected 1 to {IDEMPOTENCY_KEY_BYTES_MAX}",
             key.len()
         )));
     }
-    let body = scope.body.clone();
-    let identify = move || Idempotency::new(key.as_bytes(), &body);
-    let idempotency =
-        run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await;
-    Ok(WriteOptions { idempotency: Some(idempotency), ..options })
+    let (body, retry_count) = (scope.body.clone(), parse_retry_count(&scope.parts.headers));
+    let identify = move || WriteOptions {
+        idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
+        attempt: Some(RequestAttempt::new(&body, retry_count)),
+        ..options
+    };
+    Ok(run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await)
 }

@@ -16,4 +16,5 @@ mod retries;
 mod routing;
 mod scale;
 mod scratch;
+mod sdk_retries;
 mod upgrade;

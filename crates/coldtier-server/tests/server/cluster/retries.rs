@@ -96,7 +96,7 @@ async fn unkeyed_retry_of_a_conditional_write_returns_its_true_result_or_an_erro
         json!({"deletes": [1], "delete_condition": condition}),
         json!({"patch_by_filter": {"filters": condition, "patch": {"value": 1}}}),
     ];
-    for client in [0, 1].map(|index| cluster.create_client(index, "locks")) {
+    for client in [0, 1].map(|index| cluster.create_client(0, &cluster.find_namespace(index))) {
         for write in &writes {
             client.write_value(0).await.unwrap();
             assert_eq!(client.send_unkeyed_retry(write.clone()).await.unwrap()["rows_affected"], 1);
