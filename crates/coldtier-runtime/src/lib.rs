@@ -22,7 +22,7 @@ use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use tokio::sync::oneshot;
 
 pub use admission::{
-    Admission, ClientRead, FairQueue, LoadConfig, Overloaded, Permit, RequestKind, Ticket,
+    Admission, ClientRead, FairQueue, Holder, LoadConfig, Overloaded, Permit, RequestKind, Ticket,
 };
 pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};

@@ -69,6 +69,22 @@ pub enum RequestKind {
     Write,
 }
 
+/// Whose shares a request uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holder {
+    /// Identifies the namespace.
+    pub tenant: u64,
+    /// Identifies the API key.
+    pub api_key: u64,
+}
+
+/// A tenant's work that has no API key.
+impl From<u64> for Holder {
+    fn from(tenant: u64) -> Self {
+        Self { tenant, api_key: 0 }
+    }
+}
+
 /// The threads and memory of a node's requests.
 pub struct Admission {
     runtime: Runtime,
@@ -120,12 +136,18 @@ impl Admission {
     /// Returns the ticket of a request that has just arrived, and must end within `timeout`.
     pub fn issue_ticket(
         self: &Arc<Self>,
-        tenant: u64,
+        holder: impl Into<Holder>,
         kind: RequestKind,
         timeout: Duration,
     ) -> Arc<Ticket> {
         let number = self.ticket_count.fetch_add(1, Ordering::Relaxed);
-        Arc::new(Ticket::new(self.clone(), number, tenant, kind, self.runtime.now() + timeout))
+        Arc::new(Ticket::new(
+            self.clone(),
+            number,
+            holder.into(),
+            kind,
+            self.runtime.now() + timeout,
+        ))
     }
 
     /// Returns the settings.

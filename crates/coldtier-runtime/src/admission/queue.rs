@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::Holder;
 use crate::{Instant, Runtime};
 
 /// The time for which a request may wait in all queues together. A refusal is due within 1 s, and
@@ -28,11 +29,17 @@ const LONG_QUEUE_LENGTH: usize = 512;
 /// Fewer grants do not show the rate of a slow queue.
 const SAMPLE_GRANT_COUNT_MIN: u64 = 4;
 
+/// The reserve is the capacity divided by this.
+pub(super) const RESERVE_DIVISOR: u64 = 8;
+
 /// A resource that tenants share, and the requests that wait for it.
 ///
 /// Requests that have started go first, the oldest first, and are never refused. New requests take
 /// turns by tenant, starting with the one that holds the least. When one is refused, the queue is
 /// *standing* until it is empty: it stays short, and serves each tenant's newest request.
+///
+/// One API key can name any number of tenants. So that order holds within a key, the key that holds
+/// the least goes first, and a *reserve* beyond the capacity serves keys that hold little at once.
 pub struct FairQueue {
     pub(super) resource_name: &'static str,
     state: Mutex<State>,
@@ -42,9 +49,12 @@ struct State {
     capacity: u64,
     share: u64,
     free_amount: u64,
-    tenants: BTreeMap<u64, Tenant>,
-    /// The tenants that have a waiter.
-    ranking: BTreeSet<(Rank, u64)>,
+    /// The part of the reserve that is held.
+    reserve_amount: u64,
+    tenants: BTreeMap<Holder, Tenant>,
+    api_keys: BTreeMap<u64, KeyState>,
+    /// The held amount, turn and id of the API keys that have a waiter.
+    ranking: BTreeSet<(u64, u64, u64)>,
     /// Counts arrivals and grants.
     sequence: u64,
     waiter_count: usize,
@@ -56,6 +66,17 @@ struct State {
     refused_at: Option<Instant>,
     /// Whether a request was refused since the queue was last empty.
     has_refused: bool,
+}
+
+#[derive(Default)]
+struct KeyState {
+    held_amount: u64,
+    reserve_amount: u64,
+    /// The sequence number of the latest grant, or of the first arrival.
+    turn: u64,
+    waiter_count: usize,
+    /// The tenants that have a waiter.
+    ranking: BTreeSet<(Rank, Holder)>,
 }
 
 #[derive(Default)]
@@ -94,8 +115,9 @@ struct Waiter {
 /// An amount of a [`FairQueue`]'s resource, or the request for it, until it is dropped.
 pub struct Permit {
     queue: Arc<FairQueue>,
-    tenant: u64,
+    holder: Holder,
     amount: u64,
+    is_from_reserve: bool,
     waiter: Option<(WaiterKey, oneshot::Receiver<()>)>,
 }
 
@@ -107,7 +129,9 @@ impl FairQueue {
             capacity,
             share,
             free_amount: capacity,
+            reserve_amount: 0,
             tenants: BTreeMap::new(),
+            api_keys: BTreeMap::new(),
             ranking: BTreeSet::new(),
             sequence: 0,
             waiter_count: 0,
@@ -124,17 +148,25 @@ impl FairQueue {
     /// Returns the amount that all tenants hold.
     pub fn get_held_amount(&self) -> u64 {
         let state = self.state.lock();
-        state.capacity - state.free_amount
+        state.capacity - state.free_amount + state.reserve_amount
     }
 
-    /// Returns the wait of a request behind all others, at the rate since the first one arrived.
-    pub fn predict_drain_time(&self, now: Instant) -> Option<Duration> {
+    /// Returns whether a request waits.
+    pub fn has_waiters(&self) -> bool {
+        self.state.lock().waiter_count > 0
+    }
+
+    /// Returns the wait of a request behind all others of `api_key`, at the rate since the first of
+    /// them arrived.
+    pub(super) fn predict_drain_time(&self, api_key: u64, now: Instant) -> Option<Duration> {
         let state = self.state.lock();
-        let first = state.tenants[&state.ranking.first()?.1].waiters.values().next()?;
+        let key = state.api_keys.get(&api_key)?;
+        let first = state.tenants[&key.ranking.first()?.1].waiters.values().next()?;
+        let turn_count = state.count_turns(key.waiter_count);
         let grant_count = state.total_grant_count - first.earlier_grant_count;
         (grant_count >= SAMPLE_GRANT_COUNT_MIN).then(|| {
             let interval = (now - first.queued_at).div_f64((grant_count - 1) as f64);
-            interval * (state.waiter_count as u32 + 1)
+            interval * (turn_count as u32 + 1)
         })
     }
 
@@ -149,26 +181,33 @@ impl FairQueue {
     /// quarter of the waiters.
     pub(super) fn get_delay(&self, tenant: u64, now: Instant) -> Duration {
         let state = self.state.lock();
-        let tenant = state.tenants.get(&tenant);
-        let tenant = tenant.filter(|tenant| tenant.waiters.len() * 4 >= state.waiter_count);
-        let waiter = tenant.and_then(|tenant| tenant.waiters.values().next());
-        waiter.map_or(Duration::ZERO, |waiter| now - waiter.queued_at)
+        let queues = state.iter_tenant(tenant).map(|tenant| &tenant.waiters);
+        let has_quarter =
+            queues.clone().map(BTreeMap::len).sum::<usize>() * 4 >= state.waiter_count;
+        let waiters = queues.filter_map(|waiters| waiters.values().next()).filter(|_| has_quarter);
+        waiters.map(|waiter| now - waiter.queued_at).max().unwrap_or_default()
     }
 
     /// Requests `amount`, or a whole share if that is less.
     pub(super) fn enqueue_request(
         self: &Arc<Self>,
         runtime: &Runtime,
-        tenant: u64,
+        holder: Holder,
         amount: u64,
         phase: RequestPhase,
     ) -> Permit {
         let mut state = self.state.lock();
         let amount = amount.min(state.share);
-        let held_amount = state.tenants.get(&tenant).map_or(0, |tenant| tenant.held_amount);
-        if state.ranking.is_empty() && state.has_room(held_amount, amount) {
-            state.update_tenant(tenant, |tenant| tenant.held_amount += amount);
-            return Permit { queue: self.clone(), tenant, amount, waiter: None };
+        let mut permit =
+            Permit { queue: self.clone(), holder, amount, is_from_reserve: false, waiter: None };
+        if state.ranking.is_empty() && state.has_room(state.sum_held_amounts(holder), amount) {
+            state.update_tenant(holder, |tenant| tenant.held_amount += amount);
+            return permit;
+        }
+        if state.fits_reserve(holder.api_key, amount) {
+            state.update_key(holder.api_key, |key| key.reserve_amount += amount);
+            permit.is_from_reserve = true;
+            return permit;
         }
         if state.ranking.is_empty() {
             (state.grant_count, state.measured_from) = (0, runtime.now());
@@ -178,14 +217,15 @@ impl FairQueue {
         let earlier_grant_count = state.total_grant_count;
         let waiter =
             Waiter { amount, queued_at: runtime.now(), earlier_grant_count, _sender: sender };
-        state.update_tenant(tenant, |tenant| {
+        state.update_tenant(holder, |tenant| {
             if tenant.waiters.is_empty() {
                 tenant.turn = key.1;
             }
             tenant.waiters.insert(key, waiter);
         });
         state.grant_requests();
-        Permit { queue: self.clone(), tenant, amount, waiter: Some((key, receiver)) }
+        permit.waiter = Some((key, receiver));
+        permit
     }
 }
 
@@ -198,21 +238,66 @@ impl State {
         })
     }
 
-    /// Applies `update` to tenant `id`, and keeps the totals and the ranking consistent with it.
-    fn update_tenant(&mut self, id: u64, update: impl FnOnce(&mut Tenant)) {
+    /// A key without waiters may hold as much of the reserve as stays free, and the size of the
+    /// reserve in all. So a key that is alone never gets any.
+    fn fits_reserve(&self, api_key: u64, amount: u64) -> bool {
+        let (capacity, idle_key) = (self.capacity.div_ceil(RESERVE_DIVISOR), KeyState::default());
+        let key = self.api_keys.get(&api_key).unwrap_or(&idle_key);
+        key.waiter_count == 0
+            && key.reserve_amount + amount + key.held_amount.max(self.reserve_amount) <= capacity
+    }
+
+    /// Returns the state of `tenant` under each API key.
+    fn iter_tenant(&self, tenant: u64) -> impl Iterator<Item = &Tenant> + Clone {
+        let holders = Holder { tenant, api_key: 0 }..=Holder { tenant, api_key: u64::MAX };
+        self.tenants.range(holders).map(|(_, tenant)| tenant)
+    }
+
+    fn sum_held_amounts(&self, holder: Holder) -> u64 {
+        self.iter_tenant(holder.tenant).map(|tenant| tenant.held_amount).sum()
+    }
+
+    /// Returns the grants in which one API key gets `own_count`.
+    fn count_turns(&self, own_count: usize) -> usize {
+        (own_count * self.ranking.len()).min(self.waiter_count)
+    }
+
+    /// Applies `update` to tenant `id`, and keeps the totals and the rankings consistent with it.
+    fn update_tenant(&mut self, id: Holder, update: impl FnOnce(&mut Tenant)) {
         let tenant = self.tenants.entry(id).or_default();
-        if let Some(rank) = tenant.get_rank() {
-            self.ranking.remove(&(rank, id));
-        }
-        self.free_amount += tenant.held_amount;
-        self.waiter_count -= tenant.waiters.len();
+        let summarize =
+            |tenant: &Tenant| (tenant.get_rank(), tenant.held_amount, tenant.waiters.len());
+        let (old_rank, old_amount, old_count) = summarize(tenant);
         update(tenant);
-        self.waiter_count += tenant.waiters.len();
-        self.free_amount -= tenant.held_amount;
-        if let Some(rank) = tenant.get_rank() {
-            self.ranking.insert((rank, id));
-        } else if tenant.held_amount == 0 {
+        let ((rank, held_amount, waiter_count), sequence) = (summarize(tenant), self.sequence);
+        if rank.is_none() && held_amount == 0 {
             self.tenants.remove(&id);
+        }
+        self.free_amount = self.free_amount + old_amount - held_amount;
+        self.waiter_count = self.waiter_count + waiter_count - old_count;
+        self.update_key(id.api_key, |key| {
+            if held_amount > old_amount || key.waiter_count == 0 {
+                key.turn = sequence;
+            }
+            key.held_amount = key.held_amount + held_amount - old_amount;
+            key.waiter_count = key.waiter_count + waiter_count - old_count;
+            if let Some(rank) = old_rank {
+                key.ranking.remove(&(rank, id));
+            }
+            key.ranking.extend(rank.map(|rank| (rank, id)));
+        });
+    }
+
+    fn update_key(&mut self, id: u64, update: impl FnOnce(&mut KeyState)) {
+        let key = self.api_keys.entry(id).or_default();
+        self.ranking.remove(&(key.held_amount, key.turn, id));
+        self.reserve_amount -= key.reserve_amount;
+        update(key);
+        self.reserve_amount += key.reserve_amount;
+        if key.waiter_count > 0 {
+            self.ranking.insert((key.held_amount, key.turn, id));
+        } else if key.held_amount + key.reserve_amount == 0 {
+            self.api_keys.remove(&id);
         }
         if self.ranking.is_empty() {
             (self.standing_since, self.has_refused) = (None, false);
@@ -220,13 +305,15 @@ impl State {
     }
 
     /// Returns the time in which the waiters of tenant `id` will be served at the recent rate.
-    fn predict_delay(&mut self, id: u64, now: Instant) -> Duration {
+    fn predict_delay(&mut self, id: Holder, now: Instant) -> Duration {
         if now - self.measured_from > QUEUE_TIMEOUT {
             self.measured_from = self.measured_from + (now - self.measured_from) / 2;
             self.grant_count /= 2;
         }
         let own_count = self.tenants.get(&id).map_or(0, |tenant| tenant.waiters.len());
-        let turn_count = (own_count * self.ranking.len()).min(self.waiter_count).saturating_sub(1);
+        let key = self.api_keys.get(&id.api_key);
+        let key_count = key.map_or(0, |key| (own_count * key.ranking.len()).min(key.waiter_count));
+        let turn_count = self.count_turns(key_count).saturating_sub(1);
         match now - self.measured_from {
             period if period < STANDING_QUEUE_TIMEOUT => Duration::ZERO,
             period => period * turn_count as u32 / self.grant_count.max(1),
@@ -246,18 +333,19 @@ impl State {
         }
     }
 
-    fn find_next_waiter(&self) -> Option<(u64, WaiterKey)> {
-        for &(rank, id) in &self.ranking {
-            let Tenant { held_amount, waiters, .. } = &self.tenants[&id];
+    fn find_next_waiter(&self) -> Option<(Holder, WaiterKey)> {
+        let keys = self.ranking.iter().map(|(_, _, api_key)| &self.api_keys[api_key]);
+        for &(rank, id) in keys.flat_map(|key| &key.ranking) {
+            let (held_amount, waiters) = (self.sum_held_amounts(id), &self.tenants[&id].waiters);
             let (&key, waiter) = match rank {
                 Rank::New { .. } if self.standing_since.is_some() => waiters.last_key_value()?,
                 _ => waiters.first_key_value()?,
             };
-            if self.has_room(*held_amount, waiter.amount) {
+            if self.has_room(held_amount, waiter.amount) {
                 return Some((id, key));
             }
             // Only a tenant that holds much is passed, or small requests would starve a large one.
-            if *held_amount <= self.share / 4 {
+            if held_amount <= self.share / 4 {
                 break;
             }
         }
@@ -279,7 +367,7 @@ impl Permit {
     pub fn shrink_to(&mut self, amount: u64) {
         let excess = self.amount.saturating_sub(amount);
         self.amount -= excess;
-        drop(Self { queue: self.queue.clone(), tenant: self.tenant, amount: excess, waiter: None });
+        drop(Self { queue: self.queue.clone(), amount: excess, waiter: None, ..*self });
     }
 
     pub(super) fn is_granted(&self) -> bool {
@@ -305,7 +393,7 @@ impl Permit {
         let (is_standing, mut is_refused) = {
             let mut state = self.queue.state.lock();
             state.standing_since.take_if(|since| queued_at > *since + STANDING_DURATION_MAX);
-            let delay = state.predict_delay(self.tenant, queued_at);
+            let delay = state.predict_delay(self.holder, queued_at);
             match state.standing_since {
                 // Most of a longer queue would time out, since the newest request goes first.
                 Some(_) => (true, delay > STANDING_QUEUE_TIMEOUT / 4),
@@ -338,7 +426,10 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.queue.state.lock();
-        state.update_tenant(self.tenant, |tenant| {
+        if self.is_from_reserve {
+            return state.update_key(self.holder.api_key, |key| key.reserve_amount -= self.amount);
+        }
+        state.update_tenant(self.holder, |tenant| {
             if self.waiter.as_ref().and_then(|(key, _)| tenant.waiters.remove(key)).is_none() {
                 tenant.held_amount -= self.amount;
             }

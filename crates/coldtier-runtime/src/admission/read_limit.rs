@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Holder;
+use super::queue::RESERVE_DIVISOR;
 use crate::Instant;
 
 /// The least limit for each core, which keeps the servers busy while replies are in transit.
@@ -25,7 +27,8 @@ pub(super) enum ReadOutcome {
     Answered,
 }
 
-/// An adaptive limit that tenants share. Each may have as many reads in flight as stay free.
+/// An adaptive limit that tenants share. Each may have as many reads in flight as stay free. As in a
+/// queue, an API key with few reads may use a reserve beyond the limit.
 pub(super) struct ReadLimit {
     limit_min: f64,
     limit: f64,
@@ -33,6 +36,7 @@ pub(super) struct ReadLimit {
     /// Only reads that arrived under a limit are counted.
     read_count: usize,
     read_counts_by_tenant: BTreeMap<u64, usize>,
+    read_counts_by_key: BTreeMap<u64, usize>,
 }
 
 impl ReadLimit {
@@ -44,6 +48,7 @@ impl ReadLimit {
             expires_at: Instant::default(),
             read_count: 0,
             read_counts_by_tenant: BTreeMap::new(),
+            read_counts_by_key: BTreeMap::new(),
         }
     }
 
@@ -58,22 +63,33 @@ impl ReadLimit {
         self.expires_at = now + LIMIT_DURATION;
     }
 
-    /// Counts a read of `tenant`, or returns `false` if it exceeds the limit.
-    pub(super) fn add_read(&mut self, tenant: u64, now: Instant) -> bool {
+    /// Counts a read of `holder`, or returns `false` if it exceeds the limit.
+    pub(super) fn add_read(&mut self, holder: Holder, now: Instant) -> bool {
+        let Holder { tenant, api_key } = holder;
         let own_count = self.read_counts_by_tenant.get(&tenant).copied().unwrap_or(0);
-        if (self.read_count + own_count) as f64 >= self.limit {
+        let key_count = self.read_counts_by_key.get(&api_key).copied().unwrap_or(0);
+        let reserve = self.limit / RESERVE_DIVISOR as f64;
+        let fits_reserve =
+            (self.read_count as f64).max(self.limit) + (key_count as f64) < self.limit + reserve;
+        if (self.read_count + own_count) as f64 >= self.limit && !fits_reserve {
             self.activate_limit(now);
             return false;
         }
         self.read_count += 1;
         self.read_counts_by_tenant.insert(tenant, own_count + 1);
+        self.read_counts_by_key.insert(api_key, key_count + 1);
         true
     }
 
-    pub(super) fn remove_read(&mut self, tenant: u64, outcome: ReadOutcome) {
+    pub(super) fn remove_read(&mut self, holder: Holder, outcome: ReadOutcome) {
         self.read_count -= 1;
-        if let Some(own_count @ 2..) = self.read_counts_by_tenant.remove(&tenant) {
-            self.read_counts_by_tenant.insert(tenant, own_count - 1);
+        for (counts, id) in [
+            (&mut self.read_counts_by_tenant, holder.tenant),
+            (&mut self.read_counts_by_key, holder.api_key),
+        ] {
+            if let Some(own_count @ 2..) = counts.remove(&id) {
+                counts.insert(id, own_count - 1);
+            }
         }
         let change = match outcome {
             ReadOutcome::Refused => -1.0,

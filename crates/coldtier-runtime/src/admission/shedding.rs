@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::read_limit::{ReadLimit, ReadOutcome};
-use super::{Admission, Overloaded};
+use super::{Admission, Holder, Overloaded};
 use crate::{Instant, MovingRate};
 
 /// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
@@ -31,7 +31,7 @@ pub(super) struct SheddingState {
 /// A client's read in flight, until it is dropped.
 pub struct ClientRead<'a> {
     admission: &'a Admission,
-    tenant: u64,
+    holder: Holder,
     is_counted: bool,
     is_refused: bool,
 }
@@ -49,13 +49,17 @@ impl SheddingState {
 
 impl Admission {
     /// Admits a client's read before it is routed.
-    pub fn admit_client_read(&self, tenant: u64) -> Result<ClientRead<'_>, Overloaded> {
+    pub fn admit_client_read(
+        &self,
+        holder: impl Into<Holder>,
+    ) -> Result<ClientRead<'_>, Overloaded> {
+        let holder = holder.into();
         let (mut state, now) = (self.shedding.lock(), self.runtime.now());
         let is_counted = state.read_limit.is_active(now);
-        if is_counted && !state.read_limit.add_read(tenant, now) {
+        if is_counted && !state.read_limit.add_read(holder, now) {
             return Err(Overloaded { resource_name: "routing" });
         }
-        Ok(ClientRead { admission: self, tenant, is_counted, is_refused: false })
+        Ok(ClientRead { admission: self, holder, is_counted, is_refused: false })
     }
 
     /// Records that a read of `tenant` got a 429, from this node or from a peer.
@@ -109,7 +113,7 @@ impl ClientRead<'_> {
 
 impl Drop for ClientRead<'_> {
     fn drop(&mut self) {
-        let Self { admission, tenant, is_counted: true, is_refused } = *self else { return };
+        let Self { admission, holder, is_counted: true, is_refused } = *self else { return };
         let outcome = if is_refused {
             ReadOutcome::Refused
         } else if admission.is_executor_overloaded(admission.runtime.now()) {
@@ -117,6 +121,6 @@ impl Drop for ClientRead<'_> {
         } else {
             ReadOutcome::Answered
         };
-        admission.shedding.lock().read_limit.remove_read(tenant, outcome);
+        admission.shedding.lock().read_limit.remove_read(holder, outcome);
     }
 }

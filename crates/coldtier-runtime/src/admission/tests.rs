@@ -276,3 +276,20 @@ async fn allowed_burst_waits_three_seconds_for_a_thread() {
     let granted_count: usize = join_all((0..400).map(send_request)).await.into_iter().sum();
     assert_eq!(granted_count, 3000usize.div_ceil(11));
 }
+
+#[tokio::test(start_paused = true)]
+async fn api_key_cannot_multiply_its_share_with_many_tenants() {
+    let (admission, queue) = (start_virtual_node(), FairQueue::new("test", 2, 6));
+    let enqueue = |api_key, tenant| {
+        let holder = Holder { tenant, api_key };
+        queue.enqueue_request(&admission.runtime, holder, 1, queue::RequestPhase::New)
+    };
+    let mut permits = Vec::from_iter((0..100).map(|tenant| enqueue(1, tenant)));
+    assert_eq!(queue.get_held_amount(), 6);
+    let (first, mut second) = (enqueue(2, 100), enqueue(2, 101));
+    assert!(first.is_granted() && second.wait_for_grant().now_or_never().is_none());
+    permits.remove(0);
+    assert!(second.wait_for_grant().now_or_never().is_some());
+    drop((permits, first, second));
+    assert_eq!(queue.get_held_amount(), 0);
+}

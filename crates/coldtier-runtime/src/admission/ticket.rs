@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::queue::{FairQueue, Permit, QUEUE_TIMEOUT, RequestPhase, STANDING_QUEUE_TIMEOUT};
-use super::{Admission, RequestKind};
+use super::{Admission, Holder, RequestKind};
 use crate::{BlockingClass, Instant};
 
 /// After a cache loss the demand for memory exceeds it until the busiest namespaces are loaded,
@@ -42,7 +42,7 @@ pub struct Ticket {
     admission: Arc<Admission>,
     /// Orders requests by their arrival.
     number: u64,
-    tenant: u64,
+    holder: Holder,
     kind: RequestKind,
     deadline: Instant,
     state: Mutex<TicketState>,
@@ -72,11 +72,11 @@ impl Ticket {
     pub(super) fn new(
         admission: Arc<Admission>,
         number: u64,
-        tenant: u64,
+        holder: Holder,
         kind: RequestKind,
         deadline: Instant,
     ) -> Self {
-        Self { admission, number, tenant, kind, deadline, state: Mutex::default() }
+        Self { admission, number, holder, kind, deadline, state: Mutex::default() }
     }
 
     /// Returns the ticket inside [`Self::run_handler`]. Background work has none.
@@ -92,7 +92,7 @@ impl Ticket {
     /// Refuses a write that would take the cores from the reads with which its tenant overloads the
     /// node: any bulk write, and small ones beyond their share.
     pub fn admit_write(&self, is_bulk: bool) -> Result<(), Overloaded> {
-        let Self { admission, tenant, .. } = self;
+        let Self { admission, holder: Holder { tenant, .. }, .. } = self;
         if self.kind == RequestKind::Read || !admission.is_overload_source(*tenant) {
             return Ok(());
         }
@@ -122,6 +122,11 @@ impl Ticket {
         let mut permit = self.enqueue_started(queue, amount);
         permit.wait_for_grant().await;
         permit
+    }
+
+    /// Returns the time that [`Self::acquire_in_order`] would take, if `queue` has a known rate.
+    pub fn predict_wait(&self, queue: &FairQueue) -> Option<Duration> {
+        queue.predict_drain_time(self.holder.api_key, self.admission.runtime.now())
     }
 
     /// Raises the request's memory to `byte_count`, before it reads the disk or the store.
@@ -169,7 +174,7 @@ impl Ticket {
         let mut handler = pin!(CURRENT_TICKET.scope(self.clone(), handler));
         let signal = Arc::<WakeSignal>::default();
         let waker = Waker::from(signal.clone());
-        self.admission.charge_time(self.kind, self.tenant, REQUEST_OVERHEAD);
+        self.admission.charge_time(self.kind, self.holder.tenant, REQUEST_OVERHEAD);
         let mut should_yield = is_read && (self.is_heavy() || self.admission.is_light_load_high());
         loop {
             if should_yield {
@@ -240,7 +245,7 @@ impl Ticket {
         burst_timeout: Duration,
     ) -> Result<Permit, Overloaded> {
         let runtime = &self.admission.runtime;
-        let mut permit = queue.enqueue_request(runtime, self.tenant, amount, RequestPhase::New);
+        let mut permit = queue.enqueue_request(runtime, self.holder, amount, RequestPhase::New);
         if permit.is_granted() {
             return Ok(permit);
         }
@@ -255,7 +260,7 @@ impl Ticket {
 
     fn enqueue_started(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
         let phase = RequestPhase::Started { ticket_number: self.number };
-        queue.enqueue_request(&self.admission.runtime, self.tenant, amount, phase)
+        queue.enqueue_request(&self.admission.runtime, self.holder, amount, phase)
     }
 
     fn get_function_queue(&self) -> &Arc<FairQueue> {
@@ -266,7 +271,8 @@ impl Ticket {
     }
 
     fn is_heavy(&self) -> bool {
-        self.admission.get_load(self.kind, self.tenant) > self.admission.config.get_heavy_load()
+        self.admission.get_load(self.kind, self.holder.tenant)
+            > self.admission.config.get_heavy_load()
     }
 
     pub(crate) fn measure_function<T>(&self, function: impl FnOnce() -> T) -> T {
@@ -274,7 +280,7 @@ impl Ticket {
         let start_time = platform.get_thread_cpu_time();
         let output = function();
         let duration = platform.get_thread_cpu_time().saturating_sub(start_time);
-        self.admission.charge_time(self.kind, self.tenant, duration);
+        self.admission.charge_time(self.kind, self.holder.tenant, duration);
         output
     }
 }

@@ -195,16 +195,17 @@ struct KeyEntry {
 /// Returns the keys in ascending order of digest.
 fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
     let reject = |reason| ApiKeyError::InvalidFile { path: path.to_owned(), reason };
-    let text = std::fs::read(path).map_err(|error| reject(error.to_string()))?;
+    let text = std::fs::read_to_string(path).map_err(|error| reject(error.to_string()))?;
     // The parser's own message may quote a key that was pasted into the file by mistake.
-    let file: KeyFile = serde_json::from_slice(&text).map_err(|error| {
-        reject(format!(
-            "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
+    let file: KeyFile =
+        serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
+            reject(format!(
+                "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
              \"namespace_prefixes\", \"permissions\", \"requests_per_second_per_node\"?}}]}}",
-            error.line(),
-            error.column()
-        ))
-    })?;
+                error.line(),
+                error.column()
+            ))
+        })?;
     let mut keys = Vec::new();
     for KeyEntry { name, sha256, requests_per_second_per_node, namespace_prefixes, permissions } in
         file.keys

@@ -1,5 +1,7 @@
 //! Request and response bodies: size limits, memory budgets and gzip.
 
+mod upload_progress;
+
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,10 +13,12 @@ use coldtier_runtime::{BlockingClass, FairQueue, Instant, Permit, Runtime, Ticke
 use flate2::Compression;
 use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
+use futures::FutureExt;
 use http::{HeaderMap, header};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 
+use self::upload_progress::UploadProgress;
 use super::Route;
 use super::error::{ApiError, ErrorKind, Result};
 use super::wire::{ParsedWrite, parse_write};
@@ -32,6 +36,13 @@ const READ_BUDGET_BYTES: u64 = 48 << 20;
 const SMALL_WRITE_BUDGET_BYTES: u64 = 40 << 20;
 /// The part of the budget for clients' large bodies that one namespace cannot hold.
 const SPARE_UPLOAD_BYTES: u64 = 32 << 20;
+/// A body reserves memory when more than this has arrived, at its start and after a stall.
+const UNRESERVED_BYTES: usize = 16 << 10;
+/// The budget for the bytes that stalled bodies have received. One namespace may hold
+/// [`SPARE_UPLOAD_BYTES`].
+const STALLED_BUDGET_BYTES: u64 = 40 << 20;
+/// The longest stall of a body that does not fit that budget, while others wait for its memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Larger inputs are processed off the async threads. Parsing this much takes about 0.2 ms.
 const INLINE_WORK_BYTES: usize = 128 << 10;
 /// Smaller responses are not compressed.
@@ -85,6 +96,16 @@ struct StageBudgets {
     large_bodies: Arc<FairQueue>,
 }
 
+impl StageBudgets {
+    fn select_budget(&self, size: usize, route: &Route) -> &Arc<FairQueue> {
+        match size {
+            ..=SMALL_BODY_BYTES if route.is_write() => &self.small_writes,
+            ..=SMALL_BODY_BYTES => &self.reads,
+            _ => &self.large_bodies,
+        }
+    }
+}
+
 /// A request body. It counts against a budget until `_reservation` is dropped.
 pub(super) struct BufferedBody {
     pub(super) bytes: Bytes,
@@ -95,6 +116,7 @@ pub(super) struct BufferedBody {
 pub(super) struct BodyReader {
     runtime: Runtime,
     budgets: [StageBudgets; BodyStage::ALL.len()],
+    stalled_bodies: Arc<FairQueue>,
     has_new_read: AtomicBool,
     paced_until: Mutex<Instant>,
 }
@@ -111,6 +133,7 @@ impl BodyReader {
             large_bodies: stage.create_large_budget(),
         };
         Self {
+            stalled_bodies: FairQueue::new(RESOURCE_NAME, SPARE_UPLOAD_BYTES, STALLED_BUDGET_BYTES),
             has_new_read: AtomicBool::new(false),
             paced_until: Mutex::new(runtime.now()),
             runtime,
@@ -149,26 +172,56 @@ impl BodyReader {
         ticket: &Ticket,
     ) -> Result<BufferedBody> {
         let declared_size = body.size_hint().exact().map(|size| size as usize);
-        let mut reserved_size = declared_size.unwrap_or(SMALL_BODY_BYTES);
-        let mut reservation = self.reserve_bytes(stage, reserved_size, route, ticket).await?;
-        let mut buffer = Vec::new();
+        check_body_size(declared_size.unwrap_or(0), route)?;
+        // While the body arrives, it has a `reservation` of all `reserved_size` bytes that it may have.
+        // Reserving them piecewise could deadlock, so a stall moves it to a separate budget.
+        let (mut reserved_size, mut reservation, mut stall_permit) = (UNRESERVED_BYTES, None, None);
+        let (mut buffer, mut progress) = (Vec::new(), None::<UploadProgress>);
         let mut next_pause_size = SMALL_BODY_BYTES;
-        while let Some(frame) = body.frame().await {
-            let frame = frame.map_err(|error| {
-                ApiError::reject_value(format_args!("cannot read the request body: {error}"))
-            })?;
+        loop {
+            let frame = match &mut progress {
+                Some(progress) => {
+                    progress.wait_for_frame(&self.runtime, buffer.len(), body.frame()).await
+                }
+                None => Ok(body.frame().await),
+            };
+            let frame = match frame {
+                Ok(Some(frame)) => frame.map_err(|error| {
+                    ApiError::reject_value(format_args!("cannot read the request body: {error}"))
+                })?,
+                Ok(None) => break,
+                Err(stall_duration) => {
+                    let budget = self.budgets[stage as usize].select_budget(reserved_size, route);
+                    let size = buffer.len() + UNRESERVED_BYTES;
+                    stall_permit = self.admit_stalled_body(size, stall_duration, budget, ticket)?;
+                    if stall_permit.is_some() {
+                        buffer.shrink_to(size);
+                        (reserved_size, reservation, progress) = (size, None, None);
+                    }
+                    continue;
+                }
+            };
             let Ok(bytes) = frame.into_data() else { continue };
-            if buffer.is_empty() && Some(bytes.len()) == declared_size {
+            let size = buffer.len() + bytes.len();
+            if buffer.is_empty() && Some(size) == declared_size {
+                let reservation = self.reserve_bytes(stage, size, route, ticket).await?;
                 return Ok(BufferedBody { bytes, _reservation: Some(reservation) });
             }
-            let size = buffer.len() + bytes.len();
             if size > reserved_size {
-                // A chunked body may have any size, and reserving it piecewise could deadlock.
-                reserved_size = size.max(route.get_body_limit());
-                reservation = self.reserve_bytes(stage, reserved_size, route, ticket).await?;
-            }
-            if let Some(size) = declared_size.filter(|&size| size > buffer.capacity()) {
-                buffer = self.allocate_buffer(size).await;
+                reserved_size = declared_size.unwrap_or(match size {
+                    ..=SMALL_BODY_BYTES => SMALL_BODY_BYTES,
+                    _ => size.max(route.get_body_limit()),
+                });
+                reservation = Some(self.reserve_bytes(stage, reserved_size, route, ticket).await?);
+                drop(stall_permit.take());
+                if declared_size.is_some() {
+                    buffer = self.allocate_buffer(buffer, reserved_size).await;
+                }
+                // A chunked body that is too slow for this size always fits the share of stalled ones.
+                let expected_size =
+                    declared_size.unwrap_or(reserved_size.min(SPARE_UPLOAD_BYTES as usize));
+                progress =
+                    Some(UploadProgress::new(self.runtime.now(), buffer.len(), expected_size));
             }
             buffer.extend_from_slice(&bytes);
             if size > next_pause_size {
@@ -176,18 +229,42 @@ impl BodyReader {
                 self.yield_to_reads().await;
             }
         }
+        let mut reservation = match reservation {
+            Some(reservation) => reservation,
+            None => self.reserve_bytes(stage, buffer.len(), route, ticket).await?,
+        };
         reservation.shrink_to(buffer.len() as u64);
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
     }
 
-    /// Returns an empty buffer for `size` bytes. The page faults of a large one take up to 10 ms, so
-    /// another thread incurs them.
-    async fn allocate_buffer(&self, size: usize) -> Vec<u8> {
+    /// Returns a permit for the `size` bytes of a stalled body, or `None` if it stays in `budget`.
+    fn admit_stalled_body(
+        &self,
+        size: usize,
+        stall_duration: Duration,
+        budget: &FairQueue,
+        ticket: &Ticket,
+    ) -> Result<Option<Permit>> {
+        let acquire = || ticket.acquire_in_order(&self.stalled_bodies, size as u64).now_or_never();
+        let permit = (size as u64 <= SPARE_UPLOAD_BYTES).then(acquire).flatten();
+        if permit.is_none() && stall_duration >= STALL_TIMEOUT && budget.has_waiters() {
+            let message = format!(
+                "the request body has stalled for {stall_duration:?}, and other requests need its memory"
+            );
+            return Err(ApiError::new(ErrorKind::BodyTimeout, message));
+        }
+        Ok(permit)
+    }
+
+    /// Makes room in `buffer` for `size` bytes in all. The page faults of a large one take up to
+    /// 10 ms, so another thread incurs them.
+    async fn allocate_buffer(&self, mut buffer: Vec<u8>, size: usize) -> Vec<u8> {
         if size <= SMALL_BODY_BYTES {
-            return Vec::with_capacity(size);
+            buffer.reserve_exact(size - buffer.len());
+            return buffer;
         }
         let allocate = move || {
-            let mut buffer = Vec::with_capacity(size);
+            buffer.reserve_exact(size - buffer.len());
             for page in buffer.spare_capacity_mut().chunks_mut(PAGE_BYTES_MIN) {
                 page[0].write(0);
             }
@@ -264,24 +341,18 @@ impl BodyReader {
         route: &Route,
         ticket: &Ticket,
     ) -> Result<Permit> {
-        let size_limit = route.get_body_limit();
-        if size > size_limit {
-            let message = format!("the body has {size} bytes, expected at most {size_limit}");
-            return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
-        }
-        let budgets = &self.budgets[stage as usize];
+        check_body_size(size, route)?;
+        let budget = self.budgets[stage as usize].select_budget(size, route);
         if size <= SMALL_BODY_BYTES {
-            let budget = if route.is_write() { &budgets.small_writes } else { &budgets.reads };
             return Ok(ticket.acquire_permit(budget, size as u64).await?);
         }
         let is_from_client = matches!(stage, BodyStage::FromClient);
         let timeout = if is_from_client { BULK_QUEUE_TIMEOUT } else { BUDGET_TIMEOUT };
         let now = self.runtime.now();
         // A body that would time out is refused at once, and its client waits instead.
-        let would_time_out =
-            is_from_client && budgets.large_bodies.predict_drain_time(now) > Some(timeout);
+        let would_time_out = is_from_client && ticket.predict_wait(budget) > Some(timeout);
         let deadline = if would_time_out { now } else { now + timeout };
-        let acquisition = ticket.acquire_in_order(&budgets.large_bodies, size as u64);
+        let acquisition = ticket.acquire_in_order(budget, size as u64);
         self.runtime.run_until(deadline, acquisition).await.map_err(|_| {
             ApiError::new(
                 if would_time_out { ErrorKind::BulkBacklog } else { ErrorKind::Overloaded },
@@ -289,6 +360,15 @@ impl BodyReader {
             )
         })
     }
+}
+
+fn check_body_size(size: usize, route: &Route) -> Result<()> {
+    let size_limit = route.get_body_limit();
+    if size > size_limit {
+        let message = format!("the body has {size} bytes, expected at most {size_limit}");
+        return Err(ApiError::new(ErrorKind::BodyTooLarge, message));
+    }
+    Ok(())
 }
 
 /// Reports whether the declared size of an unread `body` exceeds that of a query or a file save.

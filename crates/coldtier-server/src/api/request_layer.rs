@@ -8,9 +8,10 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::{EngineError, NamespaceName};
-use coldtier_runtime::{RequestKind, catch_panic};
+use coldtier_runtime::{Holder, RequestKind, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::auth::Grant;
 use super::body::{BodyStage, BufferedBody, is_large_body};
@@ -57,7 +58,12 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let is_rate_limited =
         result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::RateLimited);
     let result = result.and_then(|body| {
-        Ok((body, is_client_read.then(|| api.admission.admit_client_read(tenant)).transpose()?))
+        Ok((
+            body,
+            is_client_read
+                .then(|| api.admission.admit_client_read(get_holder(tenant, &parts)))
+                .transpose()?,
+        ))
     });
     let mut response = match result {
         Ok((BufferedBody { bytes, _reservation }, client_read)) => {
@@ -110,6 +116,11 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     response
 }
 
+fn get_holder(tenant: u64, parts: &Parts) -> Holder {
+    let grant = parts.extensions.get::<Arc<Grant>>();
+    Holder { tenant, api_key: grant.map_or(0, |grant| xxh3_64(grant.key_name.as_bytes())) }
+}
+
 /// Keeps the request's id if it is safe to log, and otherwise generates one.
 fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
     let is_valid = |id: &&HeaderValue| {
@@ -154,7 +165,7 @@ async fn admit_request(
     let forwarded = parts.extensions.get::<Forwarded>();
     let stage = forwarded.map_or(BodyStage::FromClient, |_| BodyStage::FromPeer);
     let ticket = api.admission.issue_ticket(
-        tenant,
+        get_holder(tenant, parts),
         if route.is_write() { RequestKind::Write } else { RequestKind::Read },
         forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
     );

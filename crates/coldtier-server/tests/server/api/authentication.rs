@@ -19,7 +19,7 @@ fn write_key_file(file: &NamedTempFile, keys: &[(&str, &[&str], &[&str])]) {
 }
 
 /// Starts a node with the namespaces `acme-1`, `acme-2`, `other-1` and `shared-1`.
-async fn start_node() -> (TestNode, NamedTempFile) {
+pub(super) async fn start_node() -> (TestNode, NamedTempFile) {
     let file = NamedTempFile::new().unwrap();
     write_key_file(
         &file,
@@ -183,4 +183,12 @@ async fn limits_and_reports_the_requests_of_each_key() {
     ] {
         assert!(metrics.contains(expected), "{expected} is not in {metrics}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_file_with_a_byte_order_mark_revokes_a_key() {
+    let (node, file) = start_node().await;
+    std::fs::write(&file, "\u{feff}{\"keys\": []}").unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(send_with_key(&node, "acme", "GET /v1/namespaces", json!({})).await.status, 401);
 }

@@ -13,6 +13,7 @@ use coldtier_server::api::ApiKeys;
 use coldtier_server::{Node, NodeConfig};
 use coldtier_storage::{Backend, BackendError, MemoryBackend, backend};
 use http::{HeaderMap, Request, Response};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
@@ -34,11 +35,14 @@ struct SwitchableBackend {
     objects: Arc<MemoryBackend>,
     is_unreachable: AtomicBool,
     is_slow: AtomicBool,
+    panicking_key: Mutex<Option<&'static str>>,
 }
 
 #[async_trait]
 impl Backend for SwitchableBackend {
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
+        let panicking_key = *self.panicking_key.lock();
+        assert!(panicking_key.is_none_or(|part| !request.key.contains(part)), "injected panic");
         if self.is_unreachable.load(Ordering::Relaxed) {
             return Err(BackendError::NotSent("injected outage".into()));
         }
@@ -102,6 +106,7 @@ impl TestNode {
             objects,
             is_unreachable: false.into(),
             is_slow: false.into(),
+            panicking_key: Mutex::default(),
         });
         let node = Node::start(config, runtime, backend.clone(), Arc::new(NoPeers));
         let node = Self { node, backend };
@@ -146,6 +151,11 @@ impl TestNode {
     /// Makes each later storage request take 100 ms.
     pub(super) fn delay_storage(&self) {
         self.backend.is_slow.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes each storage request panic whose key contains `key_part`.
+    pub(super) fn set_panicking_key(&self, key_part: Option<&'static str>) {
+        *self.backend.panicking_key.lock() = key_part;
     }
 
     pub(super) fn get_objects(&self) -> &MemoryBackend {

@@ -109,7 +109,12 @@ async fn stalled_uploads_do_not_delay_another_namespace() {
 async fn a_flood_of_small_writes_is_told_not_to_retry() {
     let node = TestNode::start().await;
     let stall_upload = |_| {
-        let body = Body::from_stream(stream::pending::<Result<Bytes, Infallible>>());
+        // It holds its reservation until the others have been refused.
+        let chunks = stream::iter([0, 400, 400]).then(async |delay_ms| {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            Ok::<_, Infallible>(Bytes::from_static(&[b' '; 32 << 10]))
+        });
+        let body = Body::from_stream(chunks);
         node.send_unchecked_request("POST", NAMESPACE_PATH, &[], body)
     };
     let mut replies = futures::future::join_all((0..4040).map(stall_upload)).await;
@@ -144,10 +149,13 @@ async fn a_large_body_that_would_time_out_is_refused_on_arrival() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_upload_delays_large_bodies_but_not_queries() {
+async fn a_slow_upload_delays_large_bodies_but_not_queries() {
     let node = TestNode::start_with_documents().await;
     let padding = Bytes::from(vec![b' '; 1 << 20]);
-    let chunks = stream::iter([Ok::<_, Infallible>(padding.clone())]).chain(stream::pending());
+    let chunks = stream::repeat(padding.clone()).then(async |chunk| {
+        tokio::time::sleep(Duration::from_millis(450)).await;
+        Ok::<_, Infallible>(chunk)
+    });
     let stalled = node.send_request("POST", NAMESPACE_PATH, &[], Body::from_stream(chunks));
     let others = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
