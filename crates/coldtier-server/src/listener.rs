@@ -1,12 +1,17 @@
 //! Serves clients and peers on one port.
 //!
 //! The control thread accepts every connection and looks at its first bytes. It keeps those that
-//! carry membership messages, so that request load cannot delay a heartbeat, and passes the others
-//! to the request threads. With TLS it reads only the client's hello, so the handshakes of clients
-//! run on the request threads too.
+//! start with an authenticated membership message, so that request load cannot delay a heartbeat,
+//! and passes the others to the request threads. With TLS it reads only the client's hello, so the
+//! handshakes of clients run on the request threads too.
 //!
 //! The connections are bounded. Above three quarters of the limit, a new client connection serves
-//! one request, so idle ones cannot fill it. The last eighth is reserved for membership messages.
+//! one request, so idle ones cannot fill it. From thirteen sixteenths on, it also displaces the
+//! oldest unauthenticated one. The last eighth is reserved for membership messages.
+
+mod unauthenticated;
+#[cfg(test)]
+mod unauthenticated_tests;
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -21,6 +26,7 @@ use axum::response::Response;
 use coldtier_cluster::CONTROL_PATH;
 use coldtier_runtime::{Runtime, TaskClass};
 use futures::future::RemoteHandle;
+use http::request::Parts;
 use http::{HeaderValue, Request, header};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -41,13 +47,20 @@ use tower::{Service, ServiceExt};
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::CONTROL_PROTOCOL;
 use crate::{ClientConnection, NodeService};
+use unauthenticated::{Authentication, UnauthenticatedConnections};
 
-/// Closes a connection without a request. It exceeds the idle timeouts of common clients and load
-/// balancers, so that they close first.
+/// Closes an authenticated connection without a request. It exceeds the idle timeouts of common
+/// clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
 
-/// The longest wait for each half of a TLS handshake.
+/// The longest wait for the first bytes of a connection, and then for an authenticated request.
+pub(crate) const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The longest wait for the TLS handshake of a connection for membership messages.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The newest unauthenticated connections are not displaced: a sixteenth of the limit, or this many.
+const UNAUTHENTICATED_COUNT_MIN: usize = 16;
 
 /// The longest wait for the first bytes of a connection while connections are scarce.
 const FIRST_BYTES_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,11 +82,25 @@ pub(crate) trait RequestService:
     Service<Request<Body>, Response = Response, Error = Infallible, Future: Send>
     + Clone
     + Send
+    + Sync
     + 'static
 {
+    /// Returns whether the sender of `request` knows the cluster's secret.
+    fn is_peer_request(&self, request: &Parts) -> bool;
+
+    /// Returns whether `request` has a valid API key, or the node requires none.
+    fn has_api_key(&self, request: &Parts) -> bool;
 }
 
-impl RequestService for NodeService {}
+impl RequestService for NodeService {
+    fn is_peer_request(&self, request: &Parts) -> bool {
+        self.0.cluster.is_peer_request(&request.headers)
+    }
+
+    fn has_api_key(&self, request: &Parts) -> bool {
+        self.0.api_state.has_api_key(&request.headers)
+    }
+}
 
 /// What a new connection gets if it is a client's. It depends on the number of open ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +116,7 @@ struct ClientStream {
     handshake: Option<PendingHandshake>,
     counter: ConnectionCounter,
     level: ServiceLevel,
+    authentication: Arc<Authentication>,
 }
 
 /// A TLS handshake of which only the client's hello has been read.
@@ -100,7 +128,7 @@ struct PendingHandshake {
 impl PendingHandshake {
     async fn read_hello(stream: &mut TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
         let acceptor = LazyConfigAcceptor::new(Acceptor::default(), stream);
-        Ok(Self { hello: timeout(HANDSHAKE_TIMEOUT, acceptor).await??.accepted, config })
+        Ok(Self { hello: acceptor.await?.accepted, config })
     }
 
     fn offers_control_protocol(&self) -> bool {
@@ -108,8 +136,7 @@ impl PendingHandshake {
     }
 
     async fn finish_handshake(self, stream: Socket) -> io::Result<TlsStream<Socket>> {
-        let handshake = StartHandshake::from_parts(self.hello, stream).into_stream(self.config);
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        StartHandshake::from_parts(self.hello, stream).into_stream(self.config).await
     }
 }
 
@@ -133,7 +160,14 @@ impl<S: RequestService> Listener<S> {
         connection_limit: usize,
     ) -> Self {
         let (sender, client_streams) = mpsc::unbounded_channel();
-        let accept = accept_connections(socket, control_router, tls, sender, connection_limit);
+        let accept = accept_connections(
+            socket,
+            router.clone(),
+            control_router,
+            tls,
+            sender,
+            connection_limit,
+        );
         Self {
             accept_task: runtime.spawn_scoped(TaskClass::Control, accept),
             client_streams,
@@ -185,19 +219,26 @@ impl<S: RequestService> Listener<S> {
 
 async fn accept_connections(
     socket: std::net::TcpListener,
+    router: impl RequestService,
     control_router: Router,
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
     connection_limit: usize,
 ) -> io::Result<()> {
     let (socket, counter) = (TcpListener::from_std(socket)?, ConnectionCounter::default());
+    let mut unauthenticated = UnauthenticatedConnections::default();
+    let retained_count = (connection_limit / 16).max(UNAUTHENTICATED_COUNT_MIN);
     loop {
         while counter.count_connections() >= connection_limit {
             sleep(ACCEPT_RETRY_DELAY).await;
         }
         match socket.accept().await {
             Ok((stream, _)) => {
-                let (router, client_streams) = (control_router.clone(), client_streams.clone());
+                if counter.count_connections() * 16 >= connection_limit * 13 {
+                    unauthenticated.close_oldest_connection(retained_count);
+                    // The count falls only when the task of that connection has run.
+                    tokio::task::yield_now().await;
+                }
                 let level = match counter.count_connections() * 8 / connection_limit {
                     ..6 => ServiceLevel::KeepAlive,
                     6 => ServiceLevel::SingleRequest,
@@ -207,9 +248,10 @@ async fn accept_connections(
                     stream,
                     counter.clone(),
                     level,
-                    router,
+                    unauthenticated.add_connection(),
+                    (router.clone(), control_router.clone()),
                     tls.clone(),
-                    client_streams,
+                    client_streams.clone(),
                 ));
             }
             Err(error) => {
@@ -220,13 +262,14 @@ async fn accept_connections(
     }
 }
 
-/// Serves `stream` on this thread if it carries membership messages. The other router serves those
-/// too, so a request line that arrives in pieces is only slower.
+/// Serves `stream` on this thread if it carries a peer's membership messages. `router` serves those
+/// too, so a request whose headers arrive in pieces is only slower.
 async fn dispatch_connection(
     mut stream: TcpStream,
     counter: ConnectionCounter,
     level: ServiceLevel,
-    control_router: Router,
+    authentication: Arc<Authentication>,
+    (router, control_router): (impl RequestService, Router),
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
 ) -> io::Result<()> {
@@ -237,25 +280,26 @@ async fn dispatch_connection(
                 let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
                 (handshake.offers_control_protocol(), Some(handshake))
             }
-            None => (starts_with_control_request(&stream).await?, None),
+            None => (starts_with_control_request(&stream, &router).await?, None),
         })
     };
     let duration =
-        if level == ServiceLevel::KeepAlive { IDLE_TIMEOUT } else { FIRST_BYTES_TIMEOUT };
-    let (is_control, handshake) = timeout(duration, classify).await??;
+        if level == ServiceLevel::KeepAlive { AUTHENTICATION_TIMEOUT } else { FIRST_BYTES_TIMEOUT };
+    let (is_control, handshake) = authentication.run_task(duration, classify).await?;
     if !is_control {
         if level == ServiceLevel::Refusal {
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        let stream = ClientStream { socket: stream.into_std()?, handshake, counter, level };
+        let socket = stream.into_std()?;
+        let stream = ClientStream { socket, handshake, counter, level, authentication };
         return client_streams.send(stream).map_err(|_| ErrorKind::ConnectionAborted.into());
     }
-    drop(client_streams);
+    drop((client_streams, authentication, router));
     let stream = Socket::new(stream, counter);
     let (server, service) = (create_server(), TowerToHyperService::new(control_router));
     let result = match handshake {
         Some(handshake) => {
-            let stream = handshake.finish_handshake(stream).await?;
+            let stream = timeout(HANDSHAKE_TIMEOUT, handshake.finish_handshake(stream)).await??;
             server.serve_connection(TokioIo::new(stream), service).await
         }
         None => server.serve_connection(TokioIo::new(stream), service).await,
@@ -263,15 +307,29 @@ async fn dispatch_connection(
     result.map_err(io::Error::other)
 }
 
-async fn starts_with_control_request(stream: &TcpStream) -> io::Result<bool> {
-    const METHOD: &[u8] = b"POST ";
-    let mut prefix = [0; METHOD.len() + CONTROL_PATH.len()];
-    stream.peek(&mut prefix).await?;
-    Ok(prefix.strip_prefix(METHOD) == Some(CONTROL_PATH.as_bytes()))
+async fn starts_with_control_request(
+    stream: &TcpStream,
+    router: &impl RequestService,
+) -> io::Result<bool> {
+    let mut prefix = [0; 2048];
+    let length = stream.peek(&mut prefix).await?;
+    Ok(parse_control_request(&prefix[..length]).is_some_and(|parts| router.is_peer_request(&parts)))
+}
+
+/// Returns `None` unless `bytes` hold all headers of a membership message.
+fn parse_control_request(bytes: &[u8]) -> Option<Parts> {
+    bytes.strip_prefix(b"POST ")?.strip_prefix(CONTROL_PATH.as_bytes())?.strip_prefix(b" ")?;
+    let mut headers = [httparse::EMPTY_HEADER; 32];
+    let mut parsed = httparse::Request::new(&mut headers);
+    parsed.parse(bytes).ok().filter(httparse::Status::is_complete)?;
+    let request = (parsed.headers.iter()).fold(Request::post(CONTROL_PATH), |request, field| {
+        request.header(field.name, field.value)
+    });
+    Some(request.body(()).ok()?.into_parts().0)
 }
 
 async fn serve_client(
-    ClientStream { socket, handshake, counter, level }: ClientStream,
+    ClientStream { socket, handshake, counter, level, authentication }: ClientStream,
     router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
@@ -280,29 +338,47 @@ async fn serve_client(
     let connection = stream.observe_connection(handshake.is_some());
     let is_closing =
         if level == ServiceLevel::KeepAlive { is_closing } else { Arc::new(true.into()) };
-    match handshake {
-        Some(handshake) => {
-            let stream = handshake.finish_handshake(stream).await?;
-            serve_requests(stream, connection, router, is_closing, watcher).await
+    let serve = async {
+        let authentication = authentication.clone();
+        match handshake {
+            Some(handshake) => {
+                let stream = handshake.finish_handshake(stream).await?;
+                serve_requests(stream, connection, authentication, router, is_closing, watcher)
+                    .await
+            }
+            None => {
+                serve_requests(stream, connection, authentication, router, is_closing, watcher)
+                    .await
+            }
         }
-        None => serve_requests(stream, connection, router, is_closing, watcher).await,
-    }
+    };
+    authentication.run_task(AUTHENTICATION_TIMEOUT, std::pin::pin!(serve)).await
 }
 
+/// A connection stays open only after an authenticated request. It also closes after a membership
+/// message, so that the peer's next one reaches the control thread.
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
     connection: ClientConnection,
+    authentication: Arc<Authentication>,
     router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(connection.clone());
-        let (response, is_closing) =
-            (router.clone().oneshot(request.map(Body::new)), is_closing.clone());
+    let service = service_fn(move |request: Request<Incoming>| {
+        let (mut parts, body) = request.into_parts();
+        parts.extensions.insert(connection.clone());
+        if !authentication.is_complete()
+            && (router.has_api_key(&parts) || router.is_peer_request(&parts))
+        {
+            authentication.mark_complete();
+        }
+        let is_last = !authentication.is_complete() || parts.uri.path() == CONTROL_PATH;
+        let request = Request::from_parts(parts, Body::new(body));
+        let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
         async move {
             response.await.map(|mut response| {
-                if is_closing.load(Ordering::Relaxed) {
+                if is_last || is_closing.load(Ordering::Relaxed) {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
@@ -334,7 +410,15 @@ mod tests {
 
     const CONNECTION_LIMIT: usize = 8;
 
-    impl RequestService for Router {}
+    impl RequestService for Router {
+        fn is_peer_request(&self, _: &Parts) -> bool {
+            true
+        }
+
+        fn has_api_key(&self, _: &Parts) -> bool {
+            true
+        }
+    }
 
     fn start_listener(runtime: &Runtime, router: Router) -> (Listener<Router>, SocketAddr) {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

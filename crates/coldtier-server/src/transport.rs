@@ -22,7 +22,7 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::api::BODY_BYTES_MAX;
-use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
+use crate::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::{CONTROL_PROTOCOL, create_client_config};
 
@@ -35,6 +35,11 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 /// Shorter than the listener's idle timeout, so that a request never races with a close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Shorter than the listener's timeout for a first request, since the pool also keeps connections
+/// that it opened and did not need.
+const FORWARDING_POOL_IDLE_TIMEOUT: Duration =
+    AUTHENTICATION_TIMEOUT.saturating_sub(Duration::from_secs(2));
 
 type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
 type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
@@ -64,8 +69,12 @@ impl HttpTransport {
         let counter = Arc::<ConnectionCounter>::default();
         Self {
             scheme,
-            control_client: create_client(control_tls, Arc::default()),
-            forwarding_client: create_client(forwarding_tls, counter.clone()),
+            control_client: create_client(control_tls, Arc::default(), POOL_IDLE_TIMEOUT),
+            forwarding_client: create_client(
+                forwarding_tls,
+                counter.clone(),
+                FORWARDING_POOL_IDLE_TIMEOUT,
+            ),
             budget: ConnectionBudget::new(connection_count / 2),
             counter,
             pool_size: connection_count / 2,
@@ -79,7 +88,11 @@ impl HttpTransport {
 /// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
 /// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
 /// its idle timeout, and a close is a reset. See `journal/load-shedding.md`.
-fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClient {
+fn create_client(
+    tls: ClientConfig,
+    counter: Arc<ConnectionCounter>,
+    idle_timeout: Duration,
+) -> PeerClient {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
@@ -101,7 +114,7 @@ fn create_client(tls: ClientConfig, counter: Arc<ConnectionCounter>) -> PeerClie
     ));
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+        .pool_idle_timeout(idle_timeout)
         .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
         .build(HttpsConnector::from((connector, tls)))
 }

@@ -22,7 +22,7 @@ use coldtier_cluster::ReadinessError;
 use coldtier_engine::Engine;
 use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
-use http::{HeaderName, header};
+use http::{HeaderMap, HeaderName, header};
 
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
@@ -102,6 +102,11 @@ impl ApiState {
             api_keys,
             node,
         }))
+    }
+
+    /// Returns whether `headers` have a valid API key, or the node requires none.
+    pub(crate) fn has_api_key(&self, headers: &HeaderMap) -> bool {
+        self.0.api_keys.authenticate_request(headers).is_ok()
     }
 }
 

@@ -21,7 +21,6 @@ use axum::Router;
 use axum::body::{HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
 use coldtier_engine::{Engine, NamespaceName};
@@ -110,9 +109,18 @@ fn box_handler(
     handler.map(|output| Ok(output.into_response())).boxed()
 }
 
-/// Returns the router of the membership messages alone.
+/// Returns the router of the membership messages alone. Any other request closes its connection,
+/// which a proxy may share between peers and clients.
 pub(crate) fn build_control_router(cluster: Cluster) -> Router {
-    Router::new().route(CONTROL_PATH, post(handle_message)).with_state(cluster)
+    let handle_request = async |State(cluster): State<Cluster>, request: Request| {
+        if request.uri() == CONTROL_PATH && cluster.is_peer_request(request.headers()) {
+            return handle_message(State(cluster), request).await.into_response();
+        }
+        let message = "this connection carries only membership messages; retry on another";
+        ([(header::CONNECTION, "close")], ApiError::new(ErrorKind::Unavailable, message))
+            .into_response()
+    };
+    Router::new().fallback(handle_request).with_state(cluster)
 }
 
 async fn handle_message(

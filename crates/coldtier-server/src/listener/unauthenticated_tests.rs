@@ -1,0 +1,108 @@
+//! What a client without a key gets from the listener of a real node.
+
+use std::net::SocketAddr;
+
+use coldtier_runtime::SystemPlatform;
+use coldtier_storage::MemoryBackend;
+use sha2::{Digest, Sha256};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+use crate::api::ApiKeyArgs;
+use crate::routing::build_control_router;
+use crate::transport::HttpTransport;
+use crate::{Node, NodeConfig};
+
+const CONNECTION_LIMIT: usize = 64;
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+const KEYED_REQUEST: &str = "GET /healthz HTTP/1.1\r\nauthorization: Bearer key\r\n\r\n";
+const LAST_REQUEST: &str = "GET /healthz HTTP/1.1\r\nconnection: close\r\n\r\n";
+
+async fn run_with_node(check: impl AsyncFnOnce(SocketAddr)) {
+    let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+    let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let address = socket.local_addr().unwrap();
+    let key_file = tempfile::NamedTempFile::new().unwrap();
+    let keys = serde_json::json!({"keys": [{
+        "name": "tenant",
+        "sha256": hex::encode(Sha256::digest("key")),
+        "namespace_prefixes": [""],
+        "permissions": ["read"],
+    }]});
+    std::fs::write(&key_file, keys.to_string()).unwrap();
+    let args = ApiKeyArgs { api_keys_file: Some(key_file.path().into()) };
+    let mut config = NodeConfig::new(&address.to_string());
+    config.api_keys = args.load_keys(address.ip(), &runtime).unwrap();
+    let transport = Arc::new(HttpTransport::new(None, CONNECTION_LIMIT));
+    let node = Node::start(config, runtime.clone(), Arc::new(MemoryBackend::default()), transport);
+    let (router, control_router) =
+        (node.get_router(), build_control_router(node.get_cluster().clone()));
+    let mut listener =
+        Listener::start(socket, &runtime, router, control_router, None, CONNECTION_LIMIT);
+    listener.serve_until(check(address)).await.unwrap();
+}
+
+async fn send_text(address: SocketAddr, text: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(text.as_bytes()).await.ok();
+    stream
+}
+
+/// Returns what arrives before a close or a reset.
+async fn read_until_closed(mut stream: TcpStream) -> String {
+    let mut bytes = Vec::new();
+    let result = timeout(RESPONSE_TIMEOUT, stream.read_to_end(&mut bytes)).await;
+    assert!(result.is_ok(), "the connection is open after {RESPONSE_TIMEOUT:?}");
+    String::from_utf8(bytes).unwrap()
+}
+
+#[tokio::test]
+async fn request_without_a_key_is_the_last_of_its_connection() {
+    run_with_node(async |address| {
+        for path in [CONTROL_PATH, "/internal/clusters", "/internal/namespaces", "/v2/namespaces/a"]
+        {
+            let requests = format!("POST {path} HTTP/1.1\r\n\r\n{LAST_REQUEST}");
+            let responses = read_until_closed(send_text(address, &requests).await).await;
+            assert_eq!(responses.matches("HTTP/1.1 ").count(), 1, "{responses}");
+            assert!(responses.contains("connection: close"), "{responses}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn partial_requests_do_not_exhaust_the_connections() {
+    run_with_node(async |address| {
+        let mut streams = Vec::new();
+        for index in 0..2 * CONNECTION_LIMIT {
+            let path = [CONTROL_PATH, "/healthz"][index % 2];
+            streams.push(send_text(address, &format!("POST {path}")).await);
+        }
+        // The oldest one was accepted below the keep-alive limit.
+        assert_eq!(read_until_closed(streams.remove(0)).await, "");
+        let wait_for_response = async {
+            while read_until_closed(send_text(address, LAST_REQUEST).await).await.is_empty() {
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        };
+        timeout(RESPONSE_TIMEOUT, wait_for_response).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn only_an_authenticated_connection_outlasts_the_authentication_timeout() {
+    run_with_node(async |address| {
+        let partial_stream = send_text(address, "GET /healthz").await;
+        let mut keyed_stream = send_text(address, KEYED_REQUEST).await;
+        keyed_stream.peek(&mut [0]).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(2 * AUTHENTICATION_TIMEOUT).await;
+        tokio::time::resume();
+        assert_eq!(read_until_closed(partial_stream).await, "");
+        keyed_stream.write_all(LAST_REQUEST.as_bytes()).await.unwrap();
+        assert_eq!(read_until_closed(keyed_stream).await.matches("HTTP/1.1 200").count(), 2);
+    })
+    .await;
+}
