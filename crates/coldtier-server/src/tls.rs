@@ -81,10 +81,12 @@ impl TlsArgs {
             .with_no_client_auth()
             .with_cert_resolver(credentials.clone());
         server.alpn_protocols = vec![HTTP_PROTOCOL.to_vec(), CONTROL_PROTOCOL.to_vec()];
-        let client = select_versions(ClientConfig::builder_with_provider)
+        let mut client = select_versions(ClientConfig::builder_with_provider)
             .dangerous()
             .with_custom_certificate_verifier(credentials)
             .with_no_client_auth();
+        // A resumed session skips the verifier, and so would outlive its authority.
+        client.resumption = rustls::client::Resumption::disabled();
         Ok(Some(TlsConfig { server: Arc::new(server), client }))
     }
 }
@@ -202,4 +204,51 @@ fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
     let pem = std::fs::read(path).map_err(|error| TlsError::new(path, error))?;
     PrivateKeyDer::from_pem_slice(&pem)
         .map_err(|_| TlsError::new(path, "expected an unencrypted PEM private key"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use coldtier_runtime::VirtualPlatform;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    /// Reading a byte makes the client process the server's session tickets.
+    async fn exchange_byte(config: &TlsConfig) -> std::io::Result<u8> {
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let connector = TlsConnector::from(Arc::new(config.client.clone()));
+        let acceptor = TlsAcceptor::from(config.server.clone());
+        let send = async {
+            let mut stream = acceptor.accept(server).await?;
+            stream.write_u8(1).await.map(|()| stream)
+        };
+        let name = ServerName::try_from("node").unwrap();
+        tokio::join!(send, async { connector.connect(name, client).await?.read_u8().await }).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_connection_fails_after_the_authority_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let write_file = |name, pem: String| {
+            std::fs::write(directory.path().join(name), pem).unwrap();
+            Some(directory.path().join(name))
+        };
+        let issue_certificate = || rcgen::generate_simple_self_signed(["node".into()]).unwrap();
+        let identity = issue_certificate();
+        let args = TlsArgs {
+            tls_certificate_file: write_file("certificate.pem", identity.cert.pem()),
+            tls_key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
+            tls_ca_file: write_file("ca.pem", identity.cert.pem()),
+        };
+        let config = args.load_config(&Runtime::new(VirtualPlatform::new(0))).unwrap().unwrap();
+        exchange_byte(&config).await.unwrap();
+
+        write_file("ca.pem", issue_certificate().cert.pem());
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let error = exchange_byte(&config).await.unwrap_err();
+        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    }
 }
