@@ -21,9 +21,9 @@ pub enum Predicate {
     /// Compares with the named attribute of the incoming document; only in write conditions.
     CompareWithNew(Comparison, String),
     /// The value, or some array element, is in the list. A null in it matches a missing value.
-    /// `Contains` and `ContainsAny` are this predicate.
+    /// `ContainsAny` is this predicate.
     In(Vec<Value>),
-    /// Some array element satisfies the comparison.
+    /// Some array element satisfies the comparison. With `Eq`, this is `Contains`.
     AnyCompare(Comparison, Value),
     /// The string, or some array element, matches the pattern.
     Glob {

@@ -7,6 +7,7 @@ mod error;
 mod filter;
 mod highlight;
 pub mod limits;
+pub(crate) mod pattern;
 mod query;
 mod schema;
 mod text_form;

@@ -17,6 +17,9 @@ use crate::segment::{LiveSegment, decode_key};
 /// The number of rows whose values are added at once.
 const BATCH_ROW_COUNT: usize = 4096;
 
+/// Floats above `f64::MAX` divided by this are summed in this unit, so no partial sum overflows.
+const LARGE_FLOAT_UNIT: f64 = (1_u128 << 64) as f64;
+
 pub(super) async fn execute_aggregate(
     context: Context<'_>,
     query: &AggregateQuery,
@@ -67,27 +70,54 @@ fn format_group(
     Ok(values)
 }
 
-/// A count or a sum. Integers are exact; floats use Neumaier's compensated summation.
+/// A sum of floats, by Neumaier's compensated summation.
+#[derive(Clone, Copy, Default)]
+struct FloatSum {
+    sum: f64,
+    compensation: f64,
+}
+
+impl FloatSum {
+    fn add_float(&mut self, value: f64) {
+        let sum = self.sum + value;
+        let (larger, smaller) =
+            if self.sum.abs() >= value.abs() { (self.sum, value) } else { (value, self.sum) };
+        self.compensation += (larger - sum) + smaller;
+        self.sum = sum;
+    }
+
+    fn merge_sum(&mut self, other: Self) {
+        self.compensation += other.compensation;
+        self.add_float(other.sum);
+    }
+
+    fn get_value(self) -> f64 {
+        self.sum + self.compensation
+    }
+}
+
+/// A count or a sum. Integers are exact.
 #[derive(Clone, Copy, Default)]
 struct Total {
     integer: i128,
-    float: f64,
-    compensation: f64,
+    float: FloatSum,
+    /// In units of [`LARGE_FLOAT_UNIT`].
+    large_float: FloatSum,
 }
 
 impl Total {
     fn add_float(&mut self, value: f64) {
-        let sum = self.float + value;
-        let (larger, smaller) =
-            if self.float.abs() >= value.abs() { (self.float, value) } else { (value, self.float) };
-        self.compensation += (larger - sum) + smaller;
-        self.float = sum;
+        if value.abs() > f64::MAX / LARGE_FLOAT_UNIT {
+            self.large_float.add_float(value / LARGE_FLOAT_UNIT);
+        } else {
+            self.float.add_float(value);
+        }
     }
 
     fn merge_total(&mut self, other: Self) {
         self.integer += other.integer;
-        self.compensation += other.compensation;
-        self.add_float(other.float);
+        self.float.merge_sum(other.float);
+        self.large_float.merge_sum(other.large_float);
     }
 
     /// An integer sum that overflows its type becomes a float, and a float sum becomes null.
@@ -96,7 +126,7 @@ impl Total {
             ScalarType::Int => self.integer.try_into().map(Value::Int),
             ScalarType::Uint => self.integer.try_into().map(Value::Uint),
             _ => {
-                let sum = self.float + self.compensation;
+                let sum = self.large_float.get_value() * LARGE_FLOAT_UNIT + self.float.get_value();
                 return if sum.is_finite() { Value::Float(sum) } else { Value::Null };
             }
         };

@@ -53,6 +53,11 @@ impl Tokenizer {
         }
     }
 
+    /// Keeps the tokens that exceed `max_token_length`, for the validation of a full-text operand.
+    pub(crate) fn without_length_limit(self) -> Self {
+        Self { max_token_length: u32::MAX as usize, ..self }
+    }
+
     /// Calls `emit` with each token of `text`, in order. A token has 1 to `max_token_length` bytes.
     ///
     /// Without stemming, ASCII tokens share one buffer and are not allocated individually.

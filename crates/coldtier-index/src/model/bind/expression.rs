@@ -2,6 +2,7 @@
 
 use super::number::round_comparison;
 use super::pattern_budget::PatternBudget;
+use super::tokens::{check_token_lengths, check_token_presence};
 use super::value::coerce_scalar;
 use super::{add_context, check_limit, check_positive, check_range};
 use crate::model::limits::{
@@ -9,8 +10,9 @@ use crate::model::limits::{
     OPERATOR_COUNT_MAX, SCORE_PARAMETER_MAX, TEXT_QUERY_LENGTH_MAX,
 };
 use crate::model::{
-    Attribute, Comparison, Curve, Filter, Highlight, ID_ATTRIBUTE, Predicate, Result, ScalarType,
-    Schema, Score, TextInput, TextQuery, TokenizerKind, Value, ValueType, quote_text,
+    Attribute, Comparison, Curve, Filter, FullTextOptions, Highlight, ID_ATTRIBUTE, Predicate,
+    Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value, ValueType,
+    quote_text,
 };
 
 pub(super) fn find_attribute<'a>(schema: &'a Schema, name: &str) -> Result<&'a Attribute> {
@@ -50,10 +52,20 @@ pub(super) fn find_scalar_type(schema: &Schema, name: &str) -> Result<ScalarType
     Ok(scalar_type)
 }
 
+/// The part of a request that holds a filter.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum FilterUsage {
+    Query,
+    WriteFilter,
+    WriteCondition,
+}
+
 /// Binds the expressions of one subquery or write filter, and bounds their total size.
 pub(super) struct ExpressionBinder<'a> {
     schema: &'a Schema,
-    is_write_condition: bool,
+    usage: FilterUsage,
+    /// Whether an odd number of `Not` operators encloses the current filter.
+    is_negated: bool,
     depth: usize,
     operator_count: usize,
     patterns: PatternBudget,
@@ -61,17 +73,18 @@ pub(super) struct ExpressionBinder<'a> {
 
 impl<'a> ExpressionBinder<'a> {
     pub(super) fn new(schema: &'a Schema) -> Self {
+        Self::with_usage(schema, FilterUsage::Query)
+    }
+
+    pub(super) fn with_usage(schema: &'a Schema, usage: FilterUsage) -> Self {
         Self {
             schema,
-            is_write_condition: false,
+            usage,
+            is_negated: false,
             depth: 0,
             operator_count: 0,
             patterns: PatternBudget::default(),
         }
-    }
-
-    pub(super) fn for_write_condition(schema: &'a Schema) -> Self {
-        Self { is_write_condition: true, ..Self::new(schema) }
     }
 
     pub(super) fn bind_filter(&mut self, filter: &Filter) -> Result<Filter> {
@@ -79,17 +92,16 @@ impl<'a> ExpressionBinder<'a> {
             Ok(match filter {
                 Filter::And(filters) => Filter::And(binder.bind_filters(filters)?),
                 Filter::Or(filters) => Filter::Or(binder.bind_filters(filters)?),
-                Filter::Not(filter) => Filter::Not(Box::new(binder.bind_filter(filter)?)),
-                Filter::Attribute(name, predicate)
-                    if let Some(is_match) = binder.evaluate_untyped(name, predicate) =>
-                {
-                    if is_match { Filter::And(Vec::new()) } else { Filter::Or(Vec::new()) }
+                Filter::Not(filter) => {
+                    binder.is_negated ^= true;
+                    let operand = binder.bind_filter(filter);
+                    binder.is_negated ^= true;
+                    Filter::Not(Box::new(operand?))
                 }
                 Filter::Attribute(name, predicate) => {
-                    let predicate = binder.bind_predicate(name, predicate).map_err(|error| {
+                    binder.bind_attribute_filter(name, predicate).map_err(|error| {
                         add_context(error, format_args!("filter on {}", quote_text(name)))
-                    })?;
-                    Filter::Attribute(name.clone(), predicate)
+                    })?
                 }
             })
         })
@@ -131,7 +143,9 @@ impl<'a> ExpressionBinder<'a> {
         let Highlight { attribute, queries, fragment_limit, .. } = highlight;
         check_limit("fragment_limit", *fragment_limit, FRAGMENT_COUNT_MAX)?;
         check_limit("the BM25 count of Highlight", queries.len(), HIGHLIGHT_QUERY_COUNT_MAX)?;
-        queries.iter().try_for_each(|query| self.check_text_query("Highlight", attribute, query))
+        queries
+            .iter()
+            .try_for_each(|query| self.check_text_query("Highlight", attribute, query).map(drop))
     }
 
     /// Counts one operator and runs `bind_operands` one level deeper.
@@ -156,20 +170,53 @@ impl<'a> ExpressionBinder<'a> {
         scores.iter().map(|score| self.bind_score(score)).collect()
     }
 
-    /// Returns the result of `predicate` for every row, if `name` has had only null or `[]`.
-    fn evaluate_untyped(&self, name: &str, predicate: &Predicate) -> Option<bool> {
-        use Comparison::{Eq, Gte, Lt, Lte};
-        let untyped_names = &self.schema.inference.untyped_names;
-        match predicate {
-            _ if !untyped_names.contains(name) => None,
-            Predicate::CompareWithNew(_, new_name) if !untyped_names.contains(new_name) => None,
-            Predicate::Compare(comparison, Value::Null)
-            | Predicate::CompareWithNew(comparison, _) => {
-                Some(matches!(comparison, Eq | Lte | Gte))
+    /// Reports whether `name` has had only null or `[]`.
+    fn is_untyped(&self, name: &str) -> bool {
+        self.schema.inference.untyped_names.contains(name)
+    }
+
+    fn bind_attribute_filter(&self, name: &str, predicate: &Predicate) -> Result<Filter> {
+        self.check_operand(predicate)?;
+        let predicate = match predicate {
+            Predicate::CompareWithNew(comparison, new_name) if self.is_untyped(new_name) => {
+                &Predicate::Compare(*comparison, Value::Null)
             }
-            Predicate::Compare(comparison, _) => Some(matches!(comparison, Lt | Lte)),
-            Predicate::In(operands) => Some(operands.contains(&Value::Null)),
-            _ => Some(false),
+            _ => predicate,
+        };
+        if !self.is_untyped(name) {
+            return Ok(Filter::Attribute(name.into(), self.bind_predicate(name, predicate)?));
+        }
+        Ok(match predicate {
+            Predicate::CompareWithNew(_, new_name) => {
+                find_scalar_type(self.schema, new_name)?;
+                Filter::Attribute(name.into(), predicate.clone())
+            }
+            _ if evaluate_untyped(predicate) => Filter::And(Vec::new()),
+            _ => Filter::Or(Vec::new()),
+        })
+    }
+
+    /// Applies the checks that do not depend on the attribute.
+    fn check_operand(&self, predicate: &Predicate) -> Result<()> {
+        match predicate {
+            Predicate::AnyCompare(_, Value::Null) => {
+                reject!("value is null, which no array has; use Eq null for a missing value")
+            }
+            Predicate::Compare(_, operand) | Predicate::AnyCompare(_, operand) => {
+                check_scalar(operand)
+            }
+            Predicate::In(operands) => {
+                check_limit("the list length", operands.len(), LIST_LENGTH_MAX)?;
+                operands.iter().try_for_each(check_scalar)
+            }
+            Predicate::CompareWithNew(..) if self.usage != FilterUsage::WriteCondition => {
+                reject!("$ref_new is valid only in a write condition")
+            }
+            Predicate::Glob { pattern, case_insensitive } => {
+                self.patterns.charge_glob(pattern, *case_insensitive)
+            }
+            Predicate::Regex(pattern) => self.patterns.charge_regex(pattern),
+            _ => Ok(()),
         }
     }
 
@@ -183,29 +230,31 @@ impl<'a> ExpressionBinder<'a> {
                 return bind_comparison(Predicate::Compare, *comparison, operand, scalar_type);
             }
             Predicate::In(operands) => {
-                check_limit("the list length", operands.len(), LIST_LENGTH_MAX)?;
                 let scalar_type = find_column_type(self.schema, name)?.scalar_type;
-                let operands = (operands.iter())
-                    .filter(|operand| {
-                        round_comparison(Comparison::Eq, operand, scalar_type).is_none()
-                    })
-                    .map(|operand| coerce_operand(operand, scalar_type));
+                let operands = operands.iter().filter_map(|operand| {
+                    match round_comparison(Comparison::Eq, operand, scalar_type) {
+                        None => Some(coerce_operand(operand, scalar_type)),
+                        Some((comparison, bound)) => comparison.map(|_| Ok(bound)),
+                    }
+                });
                 return Ok(Predicate::In(operands.collect::<Result<_>>()?));
             }
             Predicate::AnyCompare(comparison, operand) => {
                 let ColumnType { scalar_type, is_array } = find_column_type(self.schema, name)?;
+                if !is_array && *comparison == Comparison::Eq {
+                    reject!(
+                        "Contains requires an array attribute, not {scalar_type}; use Eq, or Glob \
+                         for a substring"
+                    );
+                }
                 if !is_array {
                     reject!("Any{comparison:?} requires an array attribute, not {scalar_type}");
-                }
-                if *operand == Value::Null {
-                    reject!("value is null, expected type {scalar_type}");
                 }
                 return bind_comparison(Predicate::AnyCompare, *comparison, operand, scalar_type);
             }
             Predicate::CompareWithNew(_, new_name) => self.check_reference(name, new_name)?,
-            Predicate::Glob { pattern, .. } => self.check_glob(name, pattern)?,
-            Predicate::Regex(pattern) => {
-                self.patterns.charge_regex(pattern)?;
+            Predicate::Glob { .. } => self.check_glob(name)?,
+            Predicate::Regex(_) => {
                 if !find_attribute(self.schema, name)?.regex {
                     reject!("Regex requires \"regex\": true in the attribute's schema");
                 }
@@ -213,16 +262,25 @@ impl<'a> ExpressionBinder<'a> {
             Predicate::ContainsAllTokens(query)
             | Predicate::ContainsAnyToken(query)
             | Predicate::ContainsTokenSequence(query) => {
-                self.check_text_query("filters", name, query)?;
+                let options = self.check_text_query("filters", name, query)?;
+                let is_write = self.usage != FilterUsage::Query;
+                // Without a token, `ContainsAnyToken` matches fewer rows, and the others match more.
+                if is_write
+                    || self.is_negated
+                    || !matches!(predicate, Predicate::ContainsAnyToken(_))
+                {
+                    let is_sequence = matches!(predicate, Predicate::ContainsTokenSequence(_));
+                    check_token_lengths(options, query, is_sequence)?;
+                }
+                if is_write {
+                    check_token_presence(options, query)?;
+                }
             }
         }
         Ok(predicate.clone())
     }
 
     fn check_reference(&self, name: &str, new_name: &str) -> Result<()> {
-        if !self.is_write_condition {
-            reject!("$ref_new is valid only in a write condition");
-        }
         let expected = find_scalar_type(self.schema, name)?;
         let actual = find_scalar_type(self.schema, new_name)?;
         if actual != expected {
@@ -231,8 +289,7 @@ impl<'a> ExpressionBinder<'a> {
         Ok(())
     }
 
-    fn check_glob(&self, name: &str, pattern: &str) -> Result<()> {
-        self.patterns.charge_glob(pattern)?;
+    fn check_glob(&self, name: &str) -> Result<()> {
         if self.schema.attributes.get(name).is_some_and(|attribute| attribute.glob) {
             return Ok(());
         }
@@ -242,7 +299,12 @@ impl<'a> ExpressionBinder<'a> {
         }
     }
 
-    fn check_text_query(&self, field: &str, name: &str, query: &TextQuery) -> Result<()> {
+    fn check_text_query(
+        &self,
+        field: &str,
+        name: &str,
+        query: &TextQuery,
+    ) -> Result<&FullTextOptions> {
         let Some(options) = &find_attribute(self.schema, name)?.full_text else {
             reject!("attribute {name:?} does not have full_text_search enabled");
         };
@@ -256,7 +318,7 @@ impl<'a> ExpressionBinder<'a> {
         {
             reject!("invalid input '{text}' for {field} field {name:?}, expecting []string");
         }
-        Ok(())
+        Ok(options)
     }
 
     fn find_score_type(&self, name: &str) -> Result<ScalarType> {
@@ -276,8 +338,28 @@ impl<'a> ExpressionBinder<'a> {
             }
             _ => ScalarType::Float,
         };
-        coerce_scalar(origin, origin_type).map_err(|error| add_context(error, "origin of Dist"))
+        let mut origin = origin.clone();
+        origin.widen_integers(origin_type);
+        coerce_scalar(&origin, origin_type).map_err(|error| add_context(error, "origin of Dist"))
     }
+}
+
+/// Returns the result of `predicate` for a missing value.
+fn evaluate_untyped(predicate: &Predicate) -> bool {
+    use Comparison::{Eq, Gte, Lt, Lte};
+    match predicate {
+        Predicate::Compare(comparison, Value::Null) => matches!(comparison, Eq | Lte | Gte),
+        Predicate::Compare(comparison, _) => matches!(comparison, Lt | Lte),
+        Predicate::In(operands) => operands.contains(&Value::Null),
+        _ => false,
+    }
+}
+
+fn check_scalar(operand: &Value) -> Result<()> {
+    if matches!(operand, Value::Array(_)) {
+        reject!("value is {operand}, expected a scalar type");
+    }
+    Ok(())
 }
 
 fn bind_comparison(

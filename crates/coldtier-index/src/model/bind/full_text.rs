@@ -8,26 +8,20 @@ use crate::model::limits::SCORE_PARAMETER_MAX;
 use crate::model::{FullTextChange, FullTextOptions, Result, TokenizerKind, ValueType, quote_text};
 use crate::segment::FormatVersion;
 
-/// An omitted setting keeps its value. If that is the tokenizer's default, it follows the tokenizer.
+/// An omitted setting keeps its value. Only a new index gets the defaults of its tokenizer.
 pub(super) fn apply_full_text_change(
     current: Option<FullTextOptions>,
     change: &FullTextChange,
     version: FormatVersion,
 ) -> Result<FullTextOptions> {
-    let mut current = current.unwrap_or(FullTextOptions::new(TokenizerKind::WordV4));
+    let current_tokenizer = current.as_ref().map_or(TokenizerKind::WordV4, |c| c.tokenizer);
     let tokenizer = match change.tokenizer.as_deref() {
-        None => current.tokenizer,
+        None => current_tokenizer,
         // Clients repeat their schema in every write, which must not start a rebuild.
-        Some("code") if current.tokenizer.is_code() => current.tokenizer,
+        Some("code") if current_tokenizer.is_code() => current_tokenizer,
         Some(name) => parse_tokenizer(name, version)?,
     };
-    let [old_defaults, new_defaults] = [current.tokenizer, tokenizer].map(FullTextOptions::new);
-    if current.case_sensitive == old_defaults.case_sensitive {
-        current.case_sensitive = new_defaults.case_sensitive;
-    }
-    if current.max_token_length == old_defaults.max_token_length {
-        current.max_token_length = new_defaults.max_token_length;
-    }
+    let current = current.unwrap_or(FullTextOptions::new(tokenizer));
     Ok(FullTextOptions {
         k1: change.k1.unwrap_or(current.k1),
         b: change.b.unwrap_or(current.b),

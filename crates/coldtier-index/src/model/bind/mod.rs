@@ -14,10 +14,12 @@ mod full_text;
 mod inference;
 mod number;
 mod pattern_budget;
+mod pattern_cost;
 mod query;
 mod schema;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod value;
 mod vector;
 mod write;

@@ -1,42 +1,66 @@
-//! Bounds the memory, and so the compilation time, of glob patterns and regular expressions.
+//! Bounds the memory and the compilation time of glob patterns and regular expressions.
 //!
 //! A short pattern such as `\w{200}` compiles to megabytes, so a length limit is not enough.
 
 use std::cell::Cell;
 
 use regex_automata::nfa::thompson::{Compiler, Config};
-use regex_automata::util::syntax;
+use regex_syntax::ParserBuilder;
+use regex_syntax::ast::parse::Parser;
 
 use super::check_limit;
+use super::pattern_cost::estimate_parsing_cost;
 use crate::model::Result;
 use crate::model::limits::{COMPILED_PATTERN_BYTES_MAX, PATTERN_BYTES_MAX};
+use crate::model::pattern::{create_pattern_error, translate_glob};
 
 /// The charge for any pattern, besides its automaton.
 const BASE_BYTES: usize = 2 << 10;
 /// A glob has no counted repetition, so its automaton is proportional to its length.
 const AUTOMATON_BYTES_PER_GLOB_BYTE: usize = 64;
+/// The estimated nanoseconds of parsing, during which a request cannot be cancelled.
+const PARSING_COST_MAX: usize = 1_000_000_000;
 
-/// The compiled size of the patterns of one subquery or write filter.
+/// The compiled size and the parsing time of the patterns of one subquery or write filter.
 #[derive(Default)]
 pub(super) struct PatternBudget {
     used_bytes: Cell<usize>,
+    parsing_cost: Cell<usize>,
 }
 
 impl PatternBudget {
-    pub(super) fn charge_glob(&self, pattern: &str) -> Result<()> {
+    pub(super) fn charge_glob(&self, pattern: &str, case_insensitive: bool) -> Result<()> {
         check_length(pattern)?;
+        let source = translate_glob(pattern, case_insensitive)?;
+        // Only a class is slow to parse.
+        if pattern.contains('[') {
+            self.charge_parsing(&source)?;
+        }
         self.charge_bytes(pattern.len() * AUTOMATON_BYTES_PER_GLOB_BYTE)
     }
 
-    /// Leaves a syntax error to the compilation of the filter.
     pub(super) fn charge_regex(&self, pattern: &str) -> Result<()> {
         check_length(pattern)?;
+        self.charge_parsing(pattern)?;
+        let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
+        let syntax = syntax.map_err(|error| create_pattern_error(pattern, error))?;
         let config = Config::new().utf8(false).nfa_size_limit(Some(COMPILED_PATTERN_BYTES_MAX));
-        let syntax = syntax::Config::new().utf8(false);
-        self.charge_bytes(match Compiler::new().configure(config).syntax(syntax).build(pattern) {
+        self.charge_bytes(match Compiler::new().configure(config).build_from_hir(&syntax) {
             Ok(automaton) => automaton.memory_usage(),
-            Err(error) => error.size_limit().unwrap_or(0),
+            Err(error) => error.size_limit().ok_or_else(|| create_pattern_error(pattern, error))?,
         })
+    }
+
+    fn charge_parsing(&self, pattern: &str) -> Result<()> {
+        let tree = Parser::new().parse(pattern).map_err(|e| create_pattern_error(pattern, e))?;
+        self.parsing_cost.set(self.parsing_cost.get() + estimate_parsing_cost(&tree));
+        if self.parsing_cost.get() > PARSING_COST_MAX {
+            reject!(
+                "the compiled patterns exceed the limit on the size of character classes; use \
+                 fewer or narrower ones, above all without case: (?s:.) equals (?i)[\\s\\S]"
+            );
+        }
+        Ok(())
     }
 
     fn charge_bytes(&self, automaton_bytes: usize) -> Result<()> {

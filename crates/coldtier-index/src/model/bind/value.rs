@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 
+use super::number::convert_to_float;
 use super::vector::coerce_vector;
 use super::{add_context, check_limit};
 use crate::model::limits::{ID_BYTES_MAX, VALUE_BYTES_MAX};
@@ -42,6 +43,10 @@ pub(super) fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Va
                  epoch milliseconds of at least 12 digits"
             )
         }
+        None if scalar_type == ScalarType::Float && read_integer(value).is_some() => reject!(
+            "integer {value} would be rounded in type float; send a float, or use an int or uint \
+             attribute"
+        ),
         None => reject!("value is {value}, expected type {scalar_type}"),
     }
 }
@@ -54,8 +59,9 @@ fn convert_scalar(value: &Value, scalar_type: ScalarType) -> Option<Value> {
         | (ScalarType::Datetime, Value::Datetime(_)) => Some(value.clone()),
         (ScalarType::Int, _) => read_integer(value)?.try_into().ok().map(Value::Int),
         (ScalarType::Uint, _) => read_integer(value)?.try_into().ok().map(Value::Uint),
-        (ScalarType::Float, Value::Int(number)) => Some(Value::Float(*number as f64)),
-        (ScalarType::Float, Value::Uint(number)) => Some(Value::Float(*number as f64)),
+        (ScalarType::Float, Value::Int(_) | Value::Uint(_)) => {
+            convert_to_float(read_integer(value)?).map(Value::Float)
+        }
         // Adding zero turns -0 into +0, so that equal numbers have equal index terms.
         (ScalarType::Float, Value::Float(number)) => {
             number.is_finite().then_some(Value::Float(number + 0.0))

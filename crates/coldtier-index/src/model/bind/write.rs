@@ -2,10 +2,10 @@
 
 use rustc_hash::FxHashSet;
 
-use super::expression::ExpressionBinder;
+use super::expression::{ExpressionBinder, FilterUsage};
 use super::schema::evolve_schema;
 use super::value::{coerce_attribute_value, coerce_id};
-use super::{add_context, bind_filter, check_limit};
+use super::{add_context, check_limit};
 use crate::model::limits::DOCUMENT_BYTES_MAX;
 use crate::model::{
     BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
@@ -87,7 +87,7 @@ impl WriteBinder<'_> {
             patches: request.patches.iter().map(bind_patch).collect::<Result<_>>()?,
             deletes: request.deletes.iter().map(bind_delete).collect::<Result<_>>()?,
             delete_by_filter: (request.delete_by_filter.as_ref())
-                .map(|filter| bind_filter(self.schema, filter))
+                .map(|filter| self.bind_filter(filter))
                 .transpose()
                 .map_err(|error| add_context(error, "delete_by_filter"))?,
             patch_by_filter: (request.patch_by_filter.as_ref())
@@ -156,12 +156,17 @@ impl WriteBinder<'_> {
         filter: &Filter,
         values: &NamedValues,
     ) -> Result<(Filter, Patch)> {
-        Ok((bind_filter(self.schema, filter)?, self.check_patch(self.bind_values(values)?)?))
+        Ok((self.bind_filter(filter)?, self.check_patch(self.bind_values(values)?)?))
+    }
+
+    fn bind_filter(&self, filter: &Filter) -> Result<Filter> {
+        ExpressionBinder::with_usage(self.schema, FilterUsage::WriteFilter).bind_filter(filter)
     }
 
     fn bind_condition(&self, field: &str, condition: &Option<Filter>) -> Result<Option<Filter>> {
         let Some(condition) = condition else { return Ok(None) };
-        let bound = ExpressionBinder::for_write_condition(self.schema).bind_filter(condition);
+        let bound = ExpressionBinder::with_usage(self.schema, FilterUsage::WriteCondition)
+            .bind_filter(condition);
         bound.map(Some).map_err(|error| add_context(error, field))
     }
 }

@@ -42,8 +42,9 @@ pub(super) enum CompiledFilter<'a> {
     Value(AttributeRef<'a>, ValueCondition),
     Pattern(AttributeRef<'a>, Pattern),
     Tokens(AttributeRef<'a>, Arc<TokenCondition>),
-    /// Compares with an attribute of the incoming document, in a write condition.
-    CompareWithNew(AttributeRef<'a>, Comparison, AttributeRef<'a>),
+    /// Compares with an attribute of the incoming document, in a write condition. `None` is an
+    /// attribute without a type, which is missing in every row.
+    CompareWithNew(Option<AttributeRef<'a>>, Comparison, AttributeRef<'a>),
 }
 
 impl<'a> CompiledFilter<'a> {
@@ -53,6 +54,11 @@ impl<'a> CompiledFilter<'a> {
             Filter::And(filters) => Self::And(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Or(filters) => Self::Or(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Not(filter) => Self::Not(Box::new(compile(filter)?)),
+            Filter::Attribute(name, Predicate::CompareWithNew(comparison, source))
+                if schema.inference.untyped_names.contains(name) =>
+            {
+                Self::CompareWithNew(None, *comparison, AttributeRef::find(schema, source)?)
+            }
             Filter::Attribute(name, predicate) => {
                 Self::compile_predicate(schema, AttributeRef::find(schema, name)?, predicate)?
             }
@@ -74,18 +80,18 @@ impl<'a> CompiledFilter<'a> {
             }
             Predicate::CompareWithNew(comparison, name) => {
                 let source = AttributeRef::find(schema, name)?;
-                return Ok(Self::CompareWithNew(attribute, *comparison, source));
+                return Ok(Self::CompareWithNew(Some(attribute), *comparison, source));
             }
             Predicate::AnyCompare(comparison, operand) => {
                 ValueCondition::from_comparison(*comparison, operand).without_missing_values()
             }
             Predicate::In(operands) => ValueCondition::from_list(operands),
             Predicate::Glob { pattern, case_insensitive } => {
-                let pattern = Pattern::from_glob(attribute.name, pattern, *case_insensitive)?;
+                let pattern = Pattern::from_glob(pattern, *case_insensitive)?;
                 return Ok(Self::Pattern(attribute, pattern));
             }
             Predicate::Regex(pattern) => {
-                return Ok(Self::Pattern(attribute, Pattern::from_regex(attribute.name, pattern)?));
+                return Ok(Self::Pattern(attribute, Pattern::from_regex(pattern)?));
             }
             Predicate::ContainsAllTokens(query) => return compile_tokens(query, TokenMode::All),
             Predicate::ContainsAnyToken(query) => return compile_tokens(query, TokenMode::Any),
@@ -111,7 +117,9 @@ impl<'a> CompiledFilter<'a> {
                     |operand: &Value| ValueCondition::from_comparison(*comparison, operand);
                 let condition = new
                     .map_or_else(|| compare(&Value::Null), |new| source.visit_value(new, compare));
-                attribute.visit_value(document, |value| condition.matches_value(value))
+                let is_match = |value: &Value| condition.matches_value(value);
+                attribute
+                    .map_or_else(|| is_match(&Value::Null), |a| a.visit_value(document, is_match))
             }
             Self::Value(attribute, condition)
             | Self::Pattern(attribute, Pattern { condition, .. }) => {

@@ -13,18 +13,24 @@ pub(super) fn parse_filter_field(field: &str, items: Option<List<Json>>) -> Resu
 }
 
 pub(super) fn parse_filter(items: &[Json]) -> Result<Filter> {
+    parse_nested_filter(items, false)
+}
+
+/// `is_negated` is true inside an odd number of `Not` operators.
+fn parse_nested_filter(items: &[Json], is_negated: bool) -> Result<Filter> {
     let parse_operands = |operands: &Json| -> Result<Vec<Filter>> {
-        operands.read_array()?.iter().map(|operand| parse_filter(operand.read_array()?)).collect()
+        let operands = operands.read_array()?.iter();
+        operands.map(|operand| parse_nested_filter(operand.read_array()?, is_negated)).collect()
     };
     match (items.first().and_then(Json::as_str), items) {
         (Some("And"), [_, operands]) => parse_operands(operands).map(Filter::And),
         (Some("Or"), [_, operands]) => parse_operands(operands).map(Filter::Or),
         (Some("Not"), [_, operand]) => {
-            Ok(Filter::Not(Box::new(parse_filter(operand.read_array()?)?)))
+            Ok(Filter::Not(Box::new(parse_nested_filter(operand.read_array()?, !is_negated)?)))
         }
         (Some(attribute), [_, operator, operand, options @ ..]) if options.len() <= 1 => {
             let operator = operator.as_str().ok_or_else(|| operator.reject_type("an operator"))?;
-            parse_attribute_filter(attribute, operator, operand, options.first())
+            parse_attribute_filter(attribute, operator, operand, options.first(), is_negated)
         }
         _ => Err(ApiError::reject_shape(
             "expected [attribute, operator, value], [\"And\" or \"Or\", [filters]] or \
@@ -38,17 +44,27 @@ fn parse_attribute_filter(
     operator: &str,
     operand: &Json,
     options: Option<&Json>,
+    is_negated: bool,
 ) -> Result<Filter> {
     let negated_operator = operator.strip_prefix("Not").filter(|positive| {
         ["Eq", "In", "Contains", "ContainsAny", "Glob", "IGlob"].contains(positive)
     });
-    let predicate = parse_predicate(negated_operator.unwrap_or(operator), operand, options)
-        .map_err(|error| error.add_context(format_args!("filter on {}", quote_text(attribute))))?;
+    let is_negated = is_negated != negated_operator.is_some();
+    let predicate =
+        parse_predicate(negated_operator.unwrap_or(operator), operand, options, is_negated)
+            .map_err(|error| {
+                error.add_context(format_args!("filter on {}", quote_text(attribute)))
+            })?;
     let filter = Filter::Attribute(attribute.to_owned(), predicate);
     Ok(if negated_operator.is_some() { Filter::Not(Box::new(filter)) } else { filter })
 }
 
-fn parse_predicate(operator: &str, operand: &Json, options: Option<&Json>) -> Result<Predicate> {
+fn parse_predicate(
+    operator: &str,
+    operand: &Json,
+    options: Option<&Json>,
+    is_negated: bool,
+) -> Result<Predicate> {
     let predicate = match operator {
         "ContainsAllTokens" => {
             return parse_text_query(operand, options).map(Predicate::ContainsAllTokens);
@@ -60,10 +76,21 @@ fn parse_predicate(operator: &str, operand: &Json, options: Option<&Json>) -> Re
             Predicate::ContainsTokenSequence(parse_text_query(operand, None)?)
         }
         "In" | "ContainsAny" => match operand.read_value()? {
+            Value::Array(values) if operator == "ContainsAny" && values.contains(&Value::Null) => {
+                return Err(ApiError::reject_value(
+                    "the list has null, which no array has; use Eq null for a missing value",
+                ));
+            }
             Value::Array(values) => Predicate::In(values),
+            // Taking `null` or a negated `"a,b"` for one element would match unintended rows.
+            value if is_negated || value == Value::Null => {
+                return Err(ApiError::reject_value(format_args!(
+                    "value is {value}, expected a list"
+                )));
+            }
             value => Predicate::In(vec![value]),
         },
-        "Contains" => Predicate::In(vec![operand.read_value()?]),
+        "Contains" => Predicate::AnyCompare(Comparison::Eq, operand.read_value()?),
         "Glob" | "IGlob" => Predicate::Glob {
             pattern: operand.read_string()?,
             case_insensitive: operator == "IGlob",

@@ -260,10 +260,13 @@ impl Json {
                 let feature = format_args!("the field {}", quote_text(name));
                 return Err(ApiError::reject_unsupported(feature));
             };
-            options[index] =
-                Some(value).filter(|value| !matches!(value, Self::Scalar(Value::Null)));
+            if options[index].replace(value).is_some() {
+                return Err(ApiError::reject_value(format_args!(
+                    "the field {name:?} occurs twice"
+                )));
+            }
         }
-        Ok(options)
+        Ok(options.map(|option| option.filter(|value| !matches!(value, Self::Scalar(Value::Null)))))
     }
 
     pub(super) fn read_value(&self) -> Result<Value> {

@@ -1,6 +1,7 @@
 //! The grammars of `rank_by` and `compute_attributes`.
 
 use std::fmt;
+use std::time::Duration;
 
 use coldtier_index::model::bind::read_vector_elements;
 use coldtier_index::model::{ComputedAttribute, Curve, Ranking, Score, SortKey, VectorQuery};
@@ -157,10 +158,18 @@ pub(super) fn parse_score(items: &[Json]) -> Result<Score> {
 fn parse_curve(options: &Json) -> Result<Curve> {
     let [midpoint, exponent] = options.read_options(["midpoint", "exponent"])?;
     let midpoint = midpoint.ok_or_else(|| ApiError::reject_shape("missing field `midpoint`"))?;
-    let midpoint = match midpoint.as_str().map(humantime::parse_duration) {
+    let midpoint = match midpoint.as_str().map(parse_duration) {
         None => midpoint.read_number()?,
-        Some(Ok(duration)) => duration.as_secs_f64() * 1000.0,
-        Some(Err(_)) => return Err(midpoint.reject_type("a number or a duration such as \"6h\"")),
+        Some(Some(duration)) => duration.as_secs_f64() * 1000.0,
+        Some(None) => return Err(midpoint.reject_type("a number or a duration such as \"6h\"")),
     };
     Ok(Curve { midpoint, exponent: exponent.map_or(Ok(1.0), Json::read_number)? })
+}
+
+/// Adds the terms of a duration such as `1h 30m` itself, since `humantime` can panic in their sum.
+fn parse_duration(text: &str) -> Option<Duration> {
+    let continues_term = |a: &u8, b: &u8| !a.is_ascii_alphabetic() || b.is_ascii_alphabetic();
+    text.trim().as_bytes().chunk_by(continues_term).try_fold(Duration::ZERO, |sum, term| {
+        sum.checked_add(humantime::parse_duration(str::from_utf8(term).ok()?).ok()?)
+    })
 }

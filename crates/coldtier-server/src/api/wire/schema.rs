@@ -39,7 +39,12 @@ struct AnnConfig {
 }
 
 pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, AttributeChange>> {
-    let changes = body.0.into_iter().map(|(name, config)| {
+    let mut changes = BTreeMap::new();
+    for (name, config) in body.0 {
+        if changes.contains_key(&name) {
+            let message = format_args!("attribute {} occurs twice in schema", quote_text(&name));
+            return Err(ApiError::reject_value(message));
+        }
         let config = match config {
             Shorthand::Scalar(name) => {
                 AttributeConfig { type_name: Some(name), ..Default::default() }
@@ -48,9 +53,9 @@ pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, Attribut
         };
         let change = parse_attribute_config(config)
             .map_err(|error| error.add_context(format_args!("attribute {}", quote_text(&name))))?;
-        Ok((name, change))
-    });
-    changes.collect()
+        changes.insert(name, change);
+    }
+    Ok(changes)
 }
 
 fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {

@@ -92,8 +92,9 @@ pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {
 
 fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
     let has_upserts = body.upsert_rows.is_some() || body.upsert_columns.is_some();
-    let has_patches =
-        body.patch_rows.is_some() || body.patch_columns.is_some() || body.patch_by_filter.is_some();
+    let has_patch_rows = body.patch_rows.is_some() || body.patch_columns.is_some();
+    let has_id_fields = [has_upserts, has_patch_rows, body.deletes.is_some()];
+    let has_patches = has_patch_rows || body.patch_by_filter.is_some();
     let has_deletes = body.deletes.is_some() || body.delete_by_filter.is_some();
     let deletes = body.deletes.into_iter().flat_map(|ids| ids.0).map(Json::into_value);
     let patch_by_filter = body.patch_by_filter.map(parse_patch_by_filter).transpose();
@@ -117,6 +118,7 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         return_affected_ids: body.return_affected_ids == Some(true),
         disable_backpressure: body.disable_backpressure == Some(true),
     };
+    check_condition_targets(&request, has_id_fields)?;
     let reads_rows = has_patches
         || request.delete_by_filter.is_some()
         || request.conditions != WriteConditions::default();
@@ -134,6 +136,32 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         logical_bytes: request.upserts.iter().chain(&request.patches).map(get_row_size).sum(),
     };
     Ok((request, summary))
+}
+
+/// Refuses a condition that applies to no id, beside an operation that it could be meant for.
+/// `has_id_fields` tells whether the body has upserts, patches and deletes by id, even empty ones.
+fn check_condition_targets(request: &WriteRequest, has_id_fields: [bool; 3]) -> Result<()> {
+    let WriteRequest { upserts, patches, deletes, conditions, .. } = request;
+    let kinds = [
+        ("upsert", &conditions.upsert, upserts.len(), false),
+        ("patch", &conditions.patch, patches.len(), request.patch_by_filter.is_some()),
+        ("delete", &conditions.delete, deletes.len(), request.delete_by_filter.is_some()),
+    ];
+    let has_unconditional_operation =
+        (kinds.iter()).any(|&(_, condition, id_count, has_filter)| {
+            has_filter || id_count > 0 && condition.is_none()
+        });
+    for ((kind, condition, id_count, has_filter), has_field) in kinds.into_iter().zip(has_id_fields)
+    {
+        let has_other_target = has_filter || !has_field && has_unconditional_operation;
+        if condition.is_some() && id_count == 0 && has_other_target {
+            return Err(ApiError::reject_value(format_args!(
+                "{kind}_condition applies only to {kind} operations by id, and the write has none; \
+                 remove it, or move it to the filter or the condition of the intended operation"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn parse_patch_by_filter(body: PatchByFilter) -> Result<(Filter, NamedValues)> {

@@ -3,12 +3,14 @@
 mod authentication;
 mod client;
 mod code_search;
+mod filter_operands;
 mod fuzz;
 mod highlights;
 mod inference;
 mod invalid_input;
 mod limits;
 mod namespaces;
+mod numbers;
 mod openapi;
 mod panics;
 mod queries;

@@ -52,7 +52,7 @@ async fn an_omitted_full_text_option_keeps_its_value() {
     for (change, expected) in [
         (json!({"k1": 2}), json!(["code", 2.0, 128])),
         (json!(true), json!(["code", 2.0, 128])),
-        (json!({"tokenizer": "word_v2"}), json!(["word_v2", 2.0, 39])),
+        (json!({"tokenizer": "word_v2"}), json!(["word_v2", 2.0, 128])),
         (json!({"max_token_length": 20}), json!(["word_v2", 2.0, 20])),
         (json!({"tokenizer": "code"}), json!(["code", 2.0, 20])),
         (json!(false), json!([null, null, null])),

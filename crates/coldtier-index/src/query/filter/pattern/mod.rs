@@ -4,17 +4,16 @@ mod automaton;
 mod expression;
 mod trigrams;
 
-use std::fmt::Display;
 use std::sync::Arc;
 
-use globset::GlobBuilder;
 use regex_syntax::ParserBuilder;
 use regex_syntax::hir::{Dot, Hir, Look, Repetition};
 
 pub(super) use self::expression::Expression;
 use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
-use crate::model::{IndexError, Result};
+use crate::model::Result;
+use crate::model::pattern::{create_pattern_error, translate_glob};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
 use crate::segment::{KeyRange, Segment};
@@ -48,7 +47,7 @@ impl Matcher {
 impl Pattern {
     /// The literal prefix of the glob restricts the dictionary scan. A glob with one wildcard, such
     /// as `src/**` or `**/*.rs`, compiles no automaton.
-    pub(super) fn from_glob(attribute: &str, glob: &str, case_insensitive: bool) -> Result<Self> {
+    pub(super) fn from_glob(glob: &str, case_insensitive: bool) -> Result<Self> {
         let is_special = |c: char| "*?[]{}\\".contains(c) || case_insensitive && c.is_alphabetic();
         let (prefix, remainder) = glob.split_at(glob.find(is_special).unwrap_or(glob.len()));
         let range = KeyRange::from_prefix(prefix.as_bytes());
@@ -61,23 +60,15 @@ impl Pattern {
             let expression = Arc::new(Expression::new(build_wildcard_syntax(prefix, suffix)));
             return Ok(Self { condition, expression });
         }
-        let parsed = GlobBuilder::new(glob)
-            .case_insensitive(case_insensitive)
-            .empty_alternates(true)
-            .build()
-            .map_err(|error| create_pattern_error(attribute, glob, error.kind()))?;
-        // A pattern of bytes compiles faster, and differs only for these globs.
-        let needs_unicode = !glob.is_ascii() || glob.contains(['?', '[']);
-        let source = parsed.regex();
-        let source = if needs_unicode { &convert_to_unicode(source) } else { source };
+        let source = &translate_glob(glob, case_insensitive)?;
         let syntax =
             ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
-        Ok(Self::from_syntax(range, syntax.map_err(|e| create_pattern_error(attribute, glob, e))?))
+        Ok(Self::from_syntax(range, syntax.map_err(|e| create_pattern_error(glob, e))?))
     }
 
-    pub(super) fn from_regex(attribute: &str, pattern: &str) -> Result<Self> {
+    pub(super) fn from_regex(pattern: &str) -> Result<Self> {
         let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
-        let syntax = syntax.map_err(|error| create_pattern_error(attribute, pattern, error))?;
+        let syntax = syntax.map_err(|error| create_pattern_error(pattern, error))?;
         Ok(Self::from_syntax(KeyRange::default(), syntax))
     }
 
@@ -124,33 +115,10 @@ fn build_wildcard_syntax(prefix: &str, suffix: &str) -> Hir {
     ])
 }
 
-/// Converts a regular expression of `globset`, which matches bytes and has `\xNN` for each byte of a
-/// non-ASCII character, to one that matches characters.
-fn convert_to_unicode(source: &str) -> String {
-    let mut characters = source.trim_start_matches("(?-u)").bytes();
-    let mut bytes = Vec::with_capacity(source.len());
-    while let Some(character) = characters.next() {
-        match (character == b'\\').then(|| characters.next()).flatten() {
-            Some(b'x') => {
-                let digits = characters.by_ref().take(2).filter_map(|d| char::from(d).to_digit(16));
-                bytes.push(digits.fold(0, |byte, digit| byte * 16 + digit as u8));
-            }
-            escaped => bytes.extend([character].into_iter().chain(escaped)),
-        }
-    }
-    String::from_utf8_lossy(&bytes).into_owned()
-}
-
 /// Removes from `remainder` a leading wildcard that matches every string. `*` also matches `/`.
 fn strip_wildcard<'a>(prefix: &str, remainder: &'a str) -> Option<&'a str> {
     let starts_component = prefix.is_empty() || prefix.ends_with('/');
     (remainder.strip_prefix("**/*").filter(|_| starts_component))
         .or_else(|| remainder.strip_prefix("**").filter(|suffix| !suffix.starts_with('/')))
         .or_else(|| remainder.strip_prefix('*'))
-}
-
-fn create_pattern_error(attribute: &str, pattern: &str, cause: impl Display) -> IndexError {
-    IndexError::InvalidRequest(format!(
-        "filter on {attribute:?}: invalid pattern {pattern:?}: {cause}"
-    ))
 }

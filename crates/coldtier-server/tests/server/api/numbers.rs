@@ -1,0 +1,77 @@
+//! Numbers at the limits of their types, and scores of missing values.
+
+use serde_json::json;
+
+use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
+
+const LARGE: i64 = 1 << 60;
+
+#[tokio::test(start_paused = true)]
+async fn an_integer_attribute_is_compared_with_large_floats() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": [1, 2], "n": [LARGE, LARGE + 1], "list": [[LARGE], [LARGE + 1]]});
+    node.write(json!({"upsert_columns": columns})).await;
+    let operand = LARGE as f64;
+    node.assert_matches(json!([
+        [["n", "Eq", operand], [1]],
+        [["n", "Gt", operand], [2]],
+        [["n", "Lt", operand], []],
+        [["n", "NotIn", [operand]], [2]],
+        [["list", "AnyLte", operand], [1]],
+        [["list", "Contains", operand], [1]],
+        [["id", "Lt", 1e19], [1, 2]],
+    ]))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_float_attribute_rounds_no_integer() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": [1, 2, 3], "n": [0.5, LARGE, LARGE + 256]});
+    node.write(json!({"upsert_columns": columns})).await;
+    for operand in [LARGE + 7, LARGE + 250] {
+        node.assert_matches(json!([
+            [["n", "Eq", operand], []],
+            [["n", "In", [operand, 0.5]], [1]],
+            [["n", "Lt", operand], [1, 2]],
+            [["n", "Lte", operand], [1, 2]],
+            [["n", "Gt", operand], [3]],
+            [["n", "Gte", operand], [3]],
+        ]))
+        .await;
+        for row in [json!({"id": 4, "n": operand}), json!({"id": 4, "list": [0.5, -operand]})] {
+            let reply = node.post(NAMESPACE_PATH, json!({"upsert_rows": [row]})).await;
+            reply.assert_error(400, "would be rounded");
+        }
+    }
+    // JavaScript writes the float 2^60 like this.
+    let shortest_form = 1_152_921_504_606_847_000_i64;
+    node.write(json!({"upsert_rows": [{"id": 4, "n": shortest_form}]})).await;
+    node.assert_matches(json!([[["n", "Eq", shortest_form], [2, 4]]])).await;
+    node.query(json!({"rank_by": ["Dist", ["Attribute", "n"], LARGE + 7], "top_k": 1})).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_float_sum_survives_an_intermediate_overflow() {
+    let node = TestNode::start().await;
+    for (values, expected) in [
+        ([1e308, 1e308, -1e308, -1e308, 5.0], json!(5.0)),
+        ([5e-324, f64::MAX, f64::MAX, f64::MIN, f64::MIN], json!(5e-324)),
+        ([1e308, 1e308, 1e308, -1e308, -1e308], json!(1e308)),
+        ([1e308; 5], json!(null)),
+    ] {
+        node.write(json!({"upsert_columns": {"id": [1, 2, 3, 4, 5], "n": values}})).await;
+        let response = node.query(json!({"aggregate_by": {"sum": ["Sum", "n"]}})).await;
+        assert_eq!(response["aggregations"]["sum"], expected, "{values:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duration_that_overflows_is_refused() {
+    let node = TestNode::start_with_documents().await;
+    for fraction in ["1000000000ns", "500ms 500ms", "1s"] {
+        let curve = json!({"midpoint": format!("{}s {fraction}", u64::MAX)});
+        let query = json!({"rank_by": ["Decay", ["Attribute", "size"], curve], "top_k": 1});
+        node.post(QUERY_PATH, query).await.assert_error(422, "a duration");
+    }
+}
