@@ -188,10 +188,7 @@ impl SegmentBuilder {
     /// Writes the data to `output`.
     pub fn finish(self, output: &mut (dyn Write + Send)) -> Result<BuiltSegment> {
         let row_count = self.rows.get_row_count();
-        let build = || {
-            let built = self.write_data(DataWriter::new(output))?;
-            self.rows.verify_and_close().map(|()| built)
-        };
+        let mut build = move || self.write_data(DataWriter::new(output));
         if row_count < PARALLEL_ROW_COUNT_MIN || rayon::current_num_threads() == 1 {
             return build();
         }
@@ -346,7 +343,6 @@ impl SegmentBuilder {
                 FieldSource::Trigrams(_) => unreachable!("a pattern index has its own pass"),
             }
         }
-        spill.verify_checksum()?;
         Ok(root)
     }
 }

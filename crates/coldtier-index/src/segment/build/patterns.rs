@@ -65,7 +65,6 @@ impl SegmentBuilder {
             .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)?
             .write(&mut DataWriter::new(output), &mut spill)?;
         let trigrams = write_field(output, self.version, source, &spill, &runs[0], row_count)?;
-        spill.verify_checksum()?;
         Ok(PatternLayout { rows_start, rows, trigrams })
     }
 }

@@ -50,14 +50,13 @@ impl SpillBuffer {
         self.memory.reserve(byte_count);
     }
 
-    /// Writes all records to `output`, and verifies them.
+    /// Writes all records to `output`.
     pub(super) fn copy_to(&self, output: &mut impl Write) -> io::Result<()> {
         let spilled = RecordReader { spill: self, remaining: 0..self.get_file_length() };
         if self.file.is_some() {
             io::copy(&mut BufReader::with_capacity(MEMORY_LIMIT, spilled), output)?;
         }
-        output.write_all(&self.memory)?;
-        self.verify_checksum()
+        output.write_all(&self.memory)
     }
 
     /// Fills `output` from `offset`. The bytes must lie within one record.
@@ -102,15 +101,6 @@ impl SpillBuffer {
             ranges = &ranges[last_index + 1..];
         }
         Ok(())
-    }
-
-    /// Fails if the disk has changed the file. Call it after the last read.
-    pub(super) fn verify_checksum(&self) -> io::Result<()> {
-        self.file.as_ref().map_or(Ok(()), ScratchFile::verify_checksum)
-    }
-
-    pub(super) fn into_file(self) -> Option<ScratchFile> {
-        self.file
     }
 
     pub(super) fn get_length(&self) -> u64 {

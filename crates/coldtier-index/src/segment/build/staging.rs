@@ -6,7 +6,6 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use fsst::Compressor;
-use rayon::prelude::*;
 
 use super::spill::SpillBuffer;
 use crate::model::{AttributeId, Document, Result, Value};
@@ -91,12 +90,6 @@ impl StagedRows {
             ranges = &ranges[run.len()..];
         }
         Ok(())
-    }
-
-    /// Frees the rows, and fails if the disk has changed any of them.
-    pub(super) fn verify_and_close(self) -> Result<()> {
-        let files = self.buffers.into_iter().filter_map(|(_, buffer)| buffer.into_file());
-        Ok(Vec::from_iter(files).into_par_iter().try_for_each(|file| file.verify_checksum())?)
     }
 
     pub(super) fn get_total_size(&self) -> u64 {
