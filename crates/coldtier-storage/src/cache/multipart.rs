@@ -1,6 +1,7 @@
 //! The requests of one multipart upload.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,9 @@ use crate::{BackendError, ETag, RequestContext, Storage, StorageError};
 
 /// The least time for aborting an upload, which may have failed because its deadline passed.
 const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+/// The attempts to abort a dropped upload, and the time between their starts.
+const BACKGROUND_ABORT_COUNT: u32 = 30;
+const BACKGROUND_ABORT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct MultipartUpload<'a> {
     storage: &'a Storage,
@@ -19,6 +23,8 @@ pub(super) struct MultipartUpload<'a> {
     upload_id: String,
     etags_by_index: Mutex<BTreeMap<usize, ETag>>,
     context: &'a RequestContext,
+    /// Whether the store has completed or aborted the upload.
+    is_closed: AtomicBool,
 }
 
 /// Executes `operation`, in a bulk task if its body is large.
@@ -44,7 +50,8 @@ impl<'a> MultipartUpload<'a> {
     ) -> Result<Self, StorageError> {
         match storage.execute(&key, Operation::CreateUpload, context).await? {
             Response::UploadCreated(upload_id) => {
-                Ok(Self { storage, key, upload_id, etags_by_index: Mutex::default(), context })
+                let (etags_by_index, is_closed) = Default::default();
+                Ok(Self { storage, key, upload_id, etags_by_index, context, is_closed })
             }
             _ => Err(StorageError::from_unexpected_response(&key)),
         }
@@ -82,17 +89,52 @@ impl<'a> MultipartUpload<'a> {
                 let exists = storage.contains_object(key, context).await?;
                 exists.then_some(()).ok_or(StorageError::from_backend(key, error))
             }
-            result => result.map(drop),
+            result => result.map(|_| self.is_closed.store(true, Ordering::Relaxed)),
         }
     }
 
-    /// Discards the parts. A failure is only logged.
+    /// Discards the parts. After a failure, the drop of this upload repeats that.
     pub(super) async fn abort_upload(&self) {
         let (now, mut context) = (self.storage.get_runtime().now(), self.context.clone());
         context.deadline = context.deadline.max(now + ABORT_TIMEOUT_MIN);
-        let operation = Operation::AbortUpload { upload_id: self.upload_id.clone() };
-        if let Err(error) = self.storage.execute(&self.key, operation, &context).await {
+        let is_aborted = send_abort(self.storage, &self.key, &self.upload_id, &context).await;
+        self.is_closed.fetch_or(is_aborted, Ordering::Relaxed);
+    }
+}
+
+/// No listing shows the parts of a cancelled upload, so neither a purge nor the sweep deletes them.
+impl Drop for MultipartUpload<'_> {
+    fn drop(&mut self) {
+        if *self.is_closed.get_mut() {
+            return;
+        }
+        let (storage, mut context) = (self.storage.clone(), self.context.clone());
+        let (key, upload_id) = (self.key.clone(), self.upload_id.clone());
+        self.storage.get_runtime().spawn(async move {
+            for _ in 0..BACKGROUND_ABORT_COUNT {
+                context.deadline = storage.get_runtime().now() + BACKGROUND_ABORT_INTERVAL;
+                if send_abort(&storage, &key, &upload_id, &context).await {
+                    return;
+                }
+                storage.get_runtime().sleep_until(context.deadline).await;
+            }
+        });
+    }
+}
+
+/// Returns whether the upload no longer exists.
+async fn send_abort(
+    storage: &Storage,
+    key: &str,
+    upload_id: &str,
+    context: &RequestContext,
+) -> bool {
+    let operation = Operation::AbortUpload { upload_id: upload_id.to_owned() };
+    match storage.execute(key, operation, context).await {
+        Ok(_) | Err(StorageError::NotFound { .. }) => true,
+        Err(error) => {
             tracing::warn!(%error, "cannot abort a multipart upload");
+            false
         }
     }
 }

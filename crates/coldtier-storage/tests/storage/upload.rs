@@ -123,3 +123,23 @@ async fn object_of_another_length_is_corrupt() {
     let result = object.fetch_ranges(&[0..1, 1..2], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: KEY.into(), offset: 0 }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_upload_is_aborted() {
+    let store = ModelStore::new();
+    let (sender, mut part_requests) = tokio::sync::mpsc::unbounded_channel();
+    store.set_script(move |request| match request.operation {
+        Operation::UploadPart { .. } if sender.send(()).is_ok() => Behavior::HANG,
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store.clone());
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+    tokio::select! {
+        _ = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context) => panic!(),
+        _ = part_requests.recv() => {}
+    }
+    run_background_tasks().await;
+    let operation = store.take_requests().pop().unwrap().operation;
+    assert!(matches!(operation, Operation::AbortUpload { .. }));
+}
