@@ -124,7 +124,7 @@ impl Engine {
                 DataLocation::Inline(Bytes::copy_from_slice(&data)),
             );
         }
-        let name = name.with_stripe_length(self.select_stripe_length(built.data_length));
+        let name = self.select_layout(name, built.data_length);
         let key = ObjectName::Segment(name).get_key(&namespace.name);
         self.block_cache.upload(&key, UploadSource::Bytes(data), context).await?;
         NewSegment::open(name, built, DataLocation::Object(name))
@@ -140,8 +140,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<NewSegment> {
         let estimated_length = builder.estimate_data_length() as u64;
-        let stripe_length = self.select_stripe_length(estimated_length);
-        let name = self.create_segment_name(namespace).with_stripe_length(stripe_length);
+        let name = self.select_layout(self.create_segment_name(namespace), estimated_length);
         let key = ObjectName::Segment(name).get_key(&namespace.name);
         let (mut writer, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
         let build = move || {
@@ -156,6 +155,13 @@ impl Engine {
             (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
             (_, Err(error)) => Err(error.into()),
         }
+    }
+
+    /// Returns the new `name` with the page seed and stripe length of an object of `data_length` bytes.
+    fn select_layout(&self, name: SegmentName, data_length: u64) -> SegmentName {
+        let has_seed = self.ownership.get_write_version() >= FormatVersion::V3;
+        name.with_page_seed(has_seed.then_some((name.nonce >> 96) as u32))
+            .with_stripe_length(self.select_stripe_length(data_length))
     }
 
     fn select_stripe_length(&self, data_length: u64) -> Option<u64> {

@@ -72,6 +72,11 @@ pub fn parse_stripe_length(key: &str) -> Option<u64> {
     key.rsplit_once('/')?.1.rsplit_once(".s")?.1.parse().ok()
 }
 
+/// Returns the digits in the name of the object `key` that seed its page checksums, if it has any.
+pub fn parse_page_seed(key: &str) -> Option<&str> {
+    key.rsplit_once('/')?.1.split_once("-5eed5eed5eed0")?.1.get(..8)
+}
+
 /// Returns the key of the flag that the slot of `key` may have striped objects. It is never deleted.
 pub fn get_striped_flag_key(key: &str) -> String {
     format!("{}/{SEPARATOR}striped", key.split_once('/').unwrap_or_default().0)

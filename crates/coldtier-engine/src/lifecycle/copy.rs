@@ -74,6 +74,7 @@ fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegme
     let Some(original_name) = original.get_name() else {
         return Ok(HeadSegment { id: name.nonce, ..original.clone() });
     };
+    let name = name.with_page_seed(original_name.get_page_seed());
     let name = name.with_stripe_length(original_name.get_stripe_length());
     let root = original.live.segment.encode_root();
     let mut copy = HeadSegment::new(name.nonce, Segment::open(root, DataLocation::Object(name))?);

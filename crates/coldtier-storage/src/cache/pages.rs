@@ -1,7 +1,8 @@
 //! The checksummed page format, used in the store and in the disk cache.
 //!
 //! Each page is up to [`PAGE_SIZE`] logical bytes followed by their XXH3 hash, little-endian. The
-//! hash is seeded with the page's offset, so a valid page at the wrong position is detected too.
+//! hash is seeded with the page's offset, and with the object's seed if it has one, so a valid page
+//! at the wrong position or in the wrong object is detected too.
 
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
 use super::extent_map::get_length;
+use crate::keys::parse_page_seed;
 
 pub(super) const PAGE_SIZE: u64 = 4096;
 const CHECKSUM_SIZE: u64 = 8;
@@ -51,10 +53,10 @@ pub(super) struct PageCodec {
 }
 
 impl PageCodec {
-    /// Returns the codec of a stored object. It omits the key, so the store can copy the object,
-    /// and the length, so an upload can start before that is known.
-    pub(super) fn for_store() -> Self {
-        Self::new(&[])
+    /// Returns the codec of the stored object `key`. It omits all of `key` but the seed, so the store
+    /// can copy the object, and the length, so an upload can start before that is known.
+    pub(super) fn for_store(key: &str) -> Self {
+        Self::new(parse_page_seed(key).unwrap_or_default().as_bytes())
     }
 
     /// Returns the codec of an object in the disk cache, where other objects overwrite it.

@@ -176,7 +176,7 @@ impl CachedObject {
         let length: u64 = extents.iter().map(|extent| get_length(&extent.range)).sum();
         let stored_range =
             compute_encoded_length(*stored_offset)..compute_encoded_length(stored_offset + length);
-        let codec = PageCodec::for_store();
+        let codec = PageCodec::for_store(&self.object.key);
         let decoders = extents.iter().map(|e| codec.create_decoder(e.range.clone())).collect();
         let sink = Arc::new(BlockSink(SinkState { decoders, object_length: 0 }.into()));
         match self.tiers.storage.stream_range(key, stored_range, context, sink.clone()).await {

@@ -269,8 +269,9 @@ impl Upload<'_> {
         let cache_fill = if end <= limits.total_bytes { self.cache_fill } else { CacheFill::Skip };
         let is_bulk = end >= BULK_BODY_LENGTH_MIN as u64;
         let pool = if is_bulk { BlockingClass::BulkDisk } else { BlockingClass::Disk };
+        let codec = PageCodec::for_store(self.get_key());
         let encode = move || {
-            let pages = PageCodec::for_store().encode(&blocks);
+            let pages = codec.encode(&blocks);
             match cache_fill {
                 CacheFill::Skip => (pages, Vec::new()),
                 CacheFill::Copy => {
