@@ -1,11 +1,12 @@
 //! Decides whether a cached head may answer a read, and otherwise reads the head from storage.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
-use coldtier_storage::{GetOutcome, RequestContext, StorageError, keys};
-use futures::future::{BoxFuture, FutureExt, WeakShared};
+use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
+use futures::future::{BoxFuture, FutureExt, WeakShared, pending};
 
 use crate::head::{Head, StoredHead};
 use crate::namespace::{CachedHead, Namespace};
@@ -170,15 +171,31 @@ impl Engine {
         namespace: &Namespace,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
-        let key = namespace.get_head_key();
-        let known = namespace.get_cached_head();
-        let sent_at = self.runtime.now();
-        let mut result = self.fetch_head(&key, &known, context).await;
-        if matches!(result, Err(EngineError::CorruptHead { .. })) {
-            // The body may have been damaged in transit.
-            result = self.fetch_head(&key, &known, context).await;
+        let is_absence_likely = context.class == RequestClass::Foreground
+            && self.registry.was_last_head_absent.load(Ordering::Relaxed);
+        self.read_head_and_markers(namespace, is_absence_likely, context).await
+    }
+
+    /// Like [`Self::read_head`]. An absent head needs a listing of its markers, which
+    /// `is_absence_likely` moves into the same round trip.
+    pub(crate) async fn read_head_and_markers(
+        &self,
+        namespace: &Namespace,
+        is_absence_likely: bool,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let (name, known) = (&namespace.name, namespace.get_cached_head());
+        let (sent_at, is_first_read) = (self.runtime.now(), known.stored.etag.is_none());
+        let is_expected = self.is_head_expected(name, context).shared();
+        let stored = tokio::select! {
+            biased;
+            result = self.fetch_verified_head(name, &known, is_expected.clone(), context) => result?,
+            never = is_expected.then(|_| pending()), if is_absence_likely && is_first_read => never,
+        };
+        if is_first_read {
+            self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
         }
-        Ok(namespace.install_head(result?, sent_at))
+        Ok(namespace.install_head(stored, sent_at))
     }
 
     /// Reads the head without the registry, so that idle namespaces do not evict active ones.
@@ -187,7 +204,31 @@ impl Engine {
         name: &NamespaceName,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
-        self.fetch_head(&keys::get_head_key(name.as_str()), &CachedHead::default(), context).await
+        let is_expected = self.is_head_expected(name, context);
+        self.fetch_verified_head(name, &CachedHead::default(), is_expected, context).await
+    }
+
+    /// Reads the head again if it may have been damaged in transit, or created after the first read.
+    /// An absent head is an error if `is_expected` yields true.
+    async fn fetch_verified_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        is_expected: impl Future<Output = Result<bool>>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let key = keys::get_head_key(name.as_str());
+        match self.fetch_head(&key, known, context).await {
+            Ok(stored) => {
+                if stored.etag.is_some() || !is_expected.await? {
+                    return Ok(stored);
+                }
+            }
+            Err(EngineError::CorruptHead { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let stored = self.fetch_head(&key, known, context).await?;
+        if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
     }
 
     /// Sends one GET of the head, without using or changing the cache.

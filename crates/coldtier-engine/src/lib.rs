@@ -14,6 +14,7 @@ mod head;
 mod lifecycle;
 mod listing;
 mod maintenance;
+mod markers;
 mod metadata;
 mod name;
 mod namespace;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use coldtier_runtime::{Instant, MovingRate};
 use coldtier_storage::keys;
@@ -48,6 +48,10 @@ pub(crate) struct Namespace {
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
+    /// Whether this node has confirmed the listing marker, or is doing so.
+    pub(crate) is_marker_checked: AtomicBool,
+    /// The failures of maintenance since its last success, except for transient ones.
+    pub(crate) maintenance_failure_count: AtomicU32,
     /// The reference bit of the registry's CLOCK eviction.
     pub(crate) was_accessed: AtomicBool,
     /// The memory of all namespaces of the registry.
@@ -78,6 +82,8 @@ impl Namespace {
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             write_activity: Mutex::default(),
+            is_marker_checked: AtomicBool::new(false),
+            maintenance_failure_count: AtomicU32::new(0),
             was_accessed: AtomicBool::new(false),
             total_bytes,
         }

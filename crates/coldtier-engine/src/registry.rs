@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -17,6 +17,8 @@ pub(crate) struct Registry {
     capacity_bytes: AtomicU64,
     total_bytes: Arc<AtomicU64>,
     entries: Mutex<Entries>,
+    /// Whether the latest first read of a head found none, which predicts the next one.
+    pub(crate) was_last_head_absent: AtomicBool,
 }
 
 #[derive(Default)]
@@ -31,6 +33,7 @@ impl Registry {
             capacity_bytes: capacity_bytes.into(),
             total_bytes: Arc::default(),
             entries: Mutex::default(),
+            was_last_head_absent: AtomicBool::new(false),
         }
     }
 

@@ -15,6 +15,9 @@ use crate::{
     StorageMetrics, keys,
 };
 
+/// The scheduler repeats no conditional write whose outcome is unknown.
+const CREATE_ATTEMPTS_MAX: u32 = 6;
+
 /// The result of [`Storage::get`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GetOutcome {
@@ -128,6 +131,26 @@ impl Storage {
     ) -> Result<(), StorageError> {
         let operation = Operation::Put { body, condition: PutCondition::Always };
         self.execute(key, operation, context).await.map(drop)
+    }
+
+    /// Writes an object unless it exists. An attempt that timed out may apply after the call.
+    pub async fn put_if_absent(
+        &self,
+        key: &str,
+        body: Bytes,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let operation = Operation::Put { body, condition: PutCondition::IfAbsent };
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            match self.scheduler.execute(key, operation.clone(), context, None).await {
+                Ok(_) | Err(BackendError::PreconditionFailed) => return Ok(()),
+                Err(BackendError::Unknown(_) | BackendError::Conflict)
+                    if attempt_count < CREATE_ATTEMPTS_MAX => {}
+                Err(error) => return Err(StorageError::from_backend(key, error)),
+            }
+        }
     }
 
     /// Deletes an object, or each member of a striped one, if it exists.

@@ -1,9 +1,11 @@
 //! The compare-and-swap of a head, and its three outcomes: committed, rejected and unknown.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_storage::{RequestContext, SwapOutcome, keys};
+use futures::future::{OptionFuture, join};
 
 use super::{CommitError, HeadRewrite};
 use crate::head::{Head, StoredHead};
@@ -31,11 +33,27 @@ impl Engine {
         head: &mut Head,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        let result = self.send_swap(namespace, base, head, context).await;
+        let has_first_marker = head.contents.is_some() && head.log.incarnation == 0;
+        let is_creation = has_first_marker && base.head.contents.is_none();
+        let confirm_marker = || self.confirm_new_marker(&namespace.name, context);
+        let confirmation =
+            OptionFuture::from((is_creation && base.etag.is_some()).then(confirm_marker));
+        let (result, confirmation) =
+            join(self.send_swap(namespace, base, head, context), confirmation).await;
         if matches!(result, Err(EngineError::UnknownOutcome(_)))
             && namespace.record_unknown_swap(head.log.sequence)
         {
             self.runtime.spawn(self.clone().fence_swap(namespace.clone(), head.log.sequence));
+        }
+        if has_first_marker && matches!(result, Ok(SwapResult::Committed)) {
+            if is_creation {
+                match confirmation {
+                    Some(confirmation) => confirmation?,
+                    None => confirm_marker().await?,
+                }
+                namespace.is_marker_checked.store(true, Ordering::Relaxed);
+            }
+            self.start_marker_check(namespace);
         }
         result
     }

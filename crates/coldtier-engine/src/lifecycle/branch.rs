@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::join;
+use futures::future::{join, join3};
 
 use super::clone::{PreparedClone, replace_segments};
-use crate::commit::CommitResult;
+use crate::commit::{CommitResult, HeadRewrite};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::maintenance::branch_references::BranchReference;
@@ -60,7 +60,7 @@ impl Engine {
         let key = reference.get_key();
         let put = self.storage.put(&key, Bytes::new(), context);
         let (put_result, head_result) =
-            join(put, self.load_current_head(destination, context)).await;
+            join(put, self.read_head_and_markers(destination, true, context)).await;
         put_result?;
         head_result?;
         let prepare = |stored: Arc<StoredHead>| async move {
@@ -71,16 +71,24 @@ impl Engine {
     }
 
     async fn share_contents(
-        &self,
+        self: &Arc<Self>,
         source: &Namespace,
-        destination: &Namespace,
+        destination: &Arc<Namespace>,
         destination_head: &Head,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
         // The reference protects only the segments that are live after it is stored. That must not
         // depend on a lease, so even the owner reads the head.
         let marker = self.store_marker(&destination.name, destination_head, context);
-        let (stored, marker_result) = join(self.read_head(source, context), marker).await;
+        // With a tombstone, the swap and the confirmation of the marker share a round trip.
+        let store_tombstone = async {
+            if destination_head.log.sequence == 0 {
+                let commit = self.commit(destination, Arc::new(HeadRewrite), None);
+                let _ = self.runtime.run_until(context.deadline, commit).await;
+            }
+        };
+        let (stored, marker_result, ()) =
+            join3(self.read_head(source, context), marker, store_tombstone).await;
         let stored = marker_result.and(stored)?;
         let contents = stored.head.get_contents(&source.name)?;
         let share_segment = |segment: &HeadSegment| {

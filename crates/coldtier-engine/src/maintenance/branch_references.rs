@@ -55,8 +55,8 @@ impl BranchReference {
 
 /// The state of a branch after its reference was fenced.
 struct BranchState {
-    /// The origin and name of each shared segment that is in use.
-    segments: Vec<(NamespaceName, SegmentName)>,
+    /// The origin and name of each shared segment that is in use. With a damaged head, any may be.
+    segments: Result<Vec<(NamespaceName, SegmentName)>>,
     /// Listed after `segments` was read.
     references: Vec<BranchReference>,
 }
@@ -68,6 +68,11 @@ pub(super) struct BranchGraph {
 }
 
 impl BranchGraph {
+    /// Fails if the head of a branch is damaged or missing.
+    pub(super) fn check_heads(&self) -> Result<()> {
+        self.states.values().find_map(|state| state.segments.clone().err()).map_or(Ok(()), Err)
+    }
+
     /// Returns the branches that use the segment `name` of `origin`.
     pub(super) fn list_users(
         &self,
@@ -75,7 +80,8 @@ impl BranchGraph {
         name: SegmentName,
     ) -> Vec<NamespaceName> {
         let segment = (origin.clone(), name);
-        let users = self.states.iter().filter(|(_, state)| state.segments.contains(&segment));
+        let users = (self.states.iter())
+            .filter(|(_, state)| state.segments.iter().all(|used| used.contains(&segment)));
         users.map(|(reference, _)| reference.branch.clone()).collect()
     }
 
@@ -92,8 +98,10 @@ impl BranchGraph {
         let branches: BTreeSet<_> = reachable.iter().map(|reference| &reference.branch).collect();
         // Without a cycle, a segment of one of these branches has not passed through `first`.
         let has_cycle = branches.contains(&first.source);
-        let mut segments = reachable.iter().flat_map(|&r| &self.states[r].segments);
-        segments.any(|(origin, _)| has_cycle || !branches.contains(origin))
+        reachable.iter().any(|&reference| match &self.states[reference].segments {
+            Ok(used) => used.iter().any(|(origin, _)| has_cycle || !branches.contains(origin)),
+            Err(_) => true,
+        })
     }
 }
 
@@ -138,7 +146,6 @@ impl Engine {
         Ok(Some(BranchGraph { direct_references, states }))
     }
 
-    /// Fences an attempt that has not committed, which makes it start again if it still runs.
     async fn read_branch_state(
         &self,
         reference: BranchReference,
@@ -150,6 +157,21 @@ impl Engine {
         if self.storage.get(&key, None, &context).await? == GetOutcome::NotFound {
             return Err(create_listing_error(key, "the listed branch reference does not exist"));
         }
+        let segments = match self.read_shared_segments(&reference, grace_period).await {
+            Err(error) if !is_damaged_head(&error) => return Err(error),
+            result => result,
+        };
+        let references = self.list_references(name).await?;
+        Ok((reference, BranchState { segments, references }))
+    }
+
+    /// Fences an attempt that has not committed, which makes it start again if it still runs.
+    async fn read_shared_segments(
+        &self,
+        reference: &BranchReference,
+        grace_period: Duration,
+    ) -> Result<Vec<(NamespaceName, SegmentName)>> {
+        let (name, context) = (&reference.branch, self.create_sweep_context());
         let mut stored = self.read_uncached_head(name, &context).await?;
         while !reference.is_fenced(&stored.head) {
             let fence = |head: &mut Head| reference.fence_attempt(head);
@@ -163,12 +185,10 @@ impl Engine {
             }
         }
         let objects = self.list_used_objects(&stored.head, grace_period).into_iter();
-        let segments = Vec::from_iter(objects.filter_map(|object| match object {
+        Ok(Vec::from_iter(objects.filter_map(|object| match object {
             ObjectName::Shared(origin, name) => Some((origin, name)),
             _ => None,
-        }));
-        let references = self.list_references(name).await?;
-        Ok((reference, BranchState { segments, references }))
+        })))
     }
 
     async fn list_references(&self, source: &NamespaceName) -> Result<Vec<BranchReference>> {
@@ -180,6 +200,14 @@ impl Engine {
                 .ok_or_else(|| create_listing_error(key, "the listed key is no branch reference"))
         };
         entries.into_iter().map(parse_entry).collect()
+    }
+}
+
+/// Reports whether `error` says that a head is corrupt or missing.
+pub(crate) fn is_damaged_head(error: &EngineError) -> bool {
+    match error {
+        EngineError::Storage(StorageError::NotFound { key }) => key.ends_with(keys::HEAD_NAME),
+        _ => matches!(error, EngineError::CorruptHead { .. }),
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{RequestClass, RequestContext};
+use coldtier_storage::{RequestClass, RequestContext, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::branch_references::is_damaged_head;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::engine::create_context;
 use crate::head::{Garbage, Head, HeadSegment, Log, ObjectName};
@@ -26,6 +27,14 @@ const PROMPT_BRANCH_COUNT_MAX: usize = 32;
 pub(super) struct CollectionLimits {
     pub(super) grace_period: Duration,
     pub(super) branch_count_max: usize,
+}
+
+impl CollectionLimits {
+    /// Reports whether the segments that a damaged head may use become orphans. That holds for a
+    /// purge and a sweep. Any other collection fails instead, and is retried.
+    fn tolerates_damage(self) -> bool {
+        self.branch_count_max == usize::MAX
+    }
 }
 
 /// The segments that a collection has kept, each with the branches that use it.
@@ -61,7 +70,7 @@ impl Engine {
 
     /// Deletes the garbage that has outlived its grace period, and then removes it from the head.
     /// An object of a pinned snapshot starts another grace period. A segment that a branch uses
-    /// becomes an orphan.
+    /// becomes an orphan. Garbage that cannot be collected stays in the head and delays no other.
     pub(super) async fn collect_garbage(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -80,23 +89,53 @@ impl Engine {
                 ObjectName::Marker(_) => marker_keys.push(object.get_key(name)),
                 ObjectName::Segment(segment) => own_segments.push(*segment),
                 ObjectName::Shared(origin, segment) => {
-                    shared_segments.entry(origin).or_default().push(*segment);
+                    shared_segments.entry(origin.clone()).or_default().push(*segment);
                 }
             }
         }
-        self.delete_objects(marker_keys, &context).await?;
-        if !own_segments.is_empty() {
-            self.delete_unshared_segments(name, own_segments, limits).await?;
+        let mut errors = Vec::new();
+        if let Err(error) = self.delete_objects(marker_keys, &context).await {
+            collected.retain(|garbage| !matches!(garbage.object, ObjectName::Marker(_)));
+            errors.push(error);
         }
-        for (origin, mut segments) in shared_segments {
-            let stored = self.read_uncached_head(origin, &self.create_sweep_context()).await?;
-            let used = self.list_used_objects(&stored.head, limits.grace_period);
-            segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
-            if !segments.is_empty() {
-                self.delete_unshared_segments(origin, segments, limits).await?;
+        if !own_segments.is_empty()
+            && let Err(error) = self.delete_unshared_segments(name, own_segments, limits).await
+        {
+            collected.retain(|garbage| !matches!(garbage.object, ObjectName::Segment(_)));
+            errors.push(error);
+        }
+        for (origin, segments) in shared_segments {
+            if let Err(error) = self.delete_shared_segments(&origin, segments, limits).await
+                && !(limits.tolerates_damage() && is_damaged_head(&error))
+            {
+                collected
+                    .retain(|g| !matches!(&g.object, ObjectName::Shared(o, _) if *o == origin));
+                errors.push(error);
             }
         }
-        self.commit(namespace, Arc::new(GarbageRemoval { collected, pinned }), None).await.map(drop)
+        if errors.is_empty() || !collected.is_empty() || !pinned.is_empty() {
+            self.commit(namespace, Arc::new(GarbageRemoval { collected, pinned }), None).await?;
+        }
+        errors.pop().map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Deletes those `segments` of `origin` that neither it nor any of its branches uses.
+    async fn delete_shared_segments(
+        &self,
+        origin: &NamespaceName,
+        mut segments: Vec<SegmentName>,
+        limits: CollectionLimits,
+    ) -> Result<()> {
+        let stored = self.read_uncached_head(origin, &self.create_sweep_context()).await?;
+        if stored.etag.is_none() {
+            return Err(StorageError::NotFound { key: keys::get_head_key(origin.as_str()) }.into());
+        }
+        let used = self.list_used_objects(&stored.head, limits.grace_period);
+        segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
+        if !segments.is_empty() {
+            self.delete_unshared_segments(origin, segments, limits).await?;
+        }
+        Ok(())
     }
 
     fn is_expired(&self, garbage: &Garbage, grace_period: Duration) -> bool {
@@ -115,12 +154,15 @@ impl Engine {
         &self,
         name: &NamespaceName,
         segments: Vec<SegmentName>,
-        CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
+        limits @ CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
     ) -> Result<RetainedSegments> {
         let Some(graph) = self.read_branch_graph(name, grace_period, branch_count_max).await?
         else {
             return Ok(RetainedSegments::new());
         };
+        if !limits.tolerates_damage() {
+            graph.check_heads()?;
+        }
         let (unused, retained): (RetainedSegments, _) = (segments.into_iter())
             .map(|segment| (segment, graph.list_users(name, segment)))
             .partition(|(_, users)| users.is_empty());

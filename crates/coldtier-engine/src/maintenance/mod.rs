@@ -9,33 +9,49 @@ pub(crate) mod sweep;
 pub(crate) mod sweep_schedule;
 pub(crate) mod trim;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, catch_panic};
 use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 
 use crate::commit::{CommitError, CommitResult};
 use crate::compaction::policy;
 use crate::engine::create_context;
+use crate::head::StoredHead;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, OwnershipError};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(600);
+/// A collection also renews pinned objects, so its backoff stays far below the grace period.
+const COLLECTION_RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The next time at which each namespace is maintained. A timer does not pin its namespace.
 #[derive(Default)]
-pub(crate) struct MaintenanceTimers(Mutex<BTreeMap<NamespaceName, Instant>>);
+pub(crate) struct MaintenanceTimers {
+    due_times: Mutex<BTreeMap<NamespaceName, Instant>>,
+    /// The namespaces whose garbage collection is running, or waits for its retry.
+    collecting_names: Mutex<BTreeSet<NamespaceName>>,
+}
+
+/// Returns the mean delay before the retry that follows `retry_count` others.
+fn compute_retry_delay(retry_count: u32) -> Duration {
+    RETRY_DELAY.saturating_mul(2u32.saturating_pow(retry_count)).min(RETRY_DELAY_MAX)
+}
 
 impl Engine {
     /// Starts the compactions that the cached head needs now, and sets a timer for later work.
     /// The caller holds the namespace's commit lock.
     pub(crate) fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let stored = namespace.get_cached_head().stored;
-        if let Some(delay) = self.get_collection_delay(&namespace.name, &stored.head.log) {
+        if !self.maintenance_timers.collecting_names.lock().contains(&namespace.name)
+            && let Some(delay) = self.get_collection_delay(&namespace.name, &stored.head.log)
+        {
             self.schedule_maintenance(&namespace.name, delay);
         }
         // A running compaction calls this again when it ends.
@@ -102,15 +118,17 @@ impl Engine {
         self.schedule_maintenance(name, Duration::ZERO);
     }
 
-    /// Continues after a `task` that succeeded or may succeed later.
+    /// Continues after a `task`, with a backoff if it failed.
     pub(crate) fn finish_maintenance(
         self: &Arc<Self>,
         name: &NamespaceName,
         task: &str,
         result: CommitResult<()>,
     ) {
+        let failure_count = &self.registry.open_namespace(name).maintenance_failure_count;
         match result {
             Ok(()) | Err(CommitError::Stale | CommitError::Backpressure) => {
+                failure_count.store(0, Ordering::Relaxed);
                 self.resume_maintenance(name)
             }
             Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {}
@@ -118,15 +136,50 @@ impl Engine {
                 tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
                 self.schedule_maintenance(name, self.runtime.add_jitter(RETRY_DELAY));
             }
-            Err(error) => tracing::error!(namespace = %name, task, %error, "maintenance failed"),
+            Err(error) => {
+                tracing::error!(namespace = %name, task, %error, "maintenance failed");
+                let delay = compute_retry_delay(failure_count.fetch_add(1, Ordering::Relaxed));
+                self.schedule_maintenance(name, self.runtime.add_jitter(delay));
+            }
         }
+    }
+
+    /// Collects the due garbage of `name` in a task of its own, until that succeeds. It depends on
+    /// other namespaces and buckets, whose faults must not delay compaction.
+    fn start_collection(self: &Arc<Self>, name: &NamespaceName) {
+        if !self.maintenance_timers.collecting_names.lock().insert(name.clone()) {
+            return;
+        }
+        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        self.runtime.spawn(async move {
+            for retry_count in 0.. {
+                let Some(engine) = engine.upgrade() else { return };
+                let collection = catch_panic(async {
+                    let (namespace, stored) = engine.load_owned_head(&name).await?;
+                    engine.collect_due_garbage(&namespace, &stored.head.log).await
+                });
+                match collection.await.unwrap_or_else(|error| Err(error.into())) {
+                    Ok(()) | Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {
+                        engine.maintenance_timers.collecting_names.lock().remove(&name);
+                        return engine.resume_maintenance(&name);
+                    }
+                    Err(error) => {
+                        let task = "garbage collection";
+                        tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
+                    }
+                }
+                drop(engine);
+                let delay = compute_retry_delay(retry_count).min(COLLECTION_RETRY_DELAY_MAX);
+                runtime.sleep(runtime.add_jitter(delay)).await;
+            }
+        });
     }
 
     /// Maintains `name` after `delay`, unless an earlier timer is set.
     fn schedule_maintenance(self: &Arc<Self>, name: &NamespaceName, delay: Duration) {
         let due_at = self.runtime.now() + delay;
         {
-            let mut timers = self.maintenance_timers.0.lock();
+            let mut timers = self.maintenance_timers.due_times.lock();
             if timers
                 .get(name)
                 .is_some_and(|&earlier| earlier <= due_at + Duration::from_millis(10))
@@ -143,24 +196,34 @@ impl Engine {
             };
             // Boxed, so that a sleeping timer stays small.
             if let Err(error) = Box::pin(engine.maintain_namespace(&name)).await {
-                engine.finish_maintenance(&name, "garbage collection", Err(error));
+                engine.finish_maintenance(&name, "trim", Err(error));
             }
         });
     }
 
     /// Removes the timer of `name`, unless the one that is due at `due_at` has been replaced.
     fn take_timer(&self, name: &NamespaceName, due_at: Instant) -> bool {
-        let mut timers = self.maintenance_timers.0.lock();
+        let mut timers = self.maintenance_timers.due_times.lock();
         timers.get(name) == Some(&due_at) && timers.remove(name).is_some()
     }
 
-    async fn maintain_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+    async fn load_owned_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+    ) -> CommitResult<(Arc<Namespace>, Arc<StoredHead>)> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, deadline);
         let stored = self.load_current_head(&namespace, &context).await?;
-        self.collect_due_garbage(&namespace, &stored.head.log).await?;
+        Ok((namespace, stored))
+    }
+
+    async fn maintain_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+        let (namespace, stored) = self.load_owned_head(name).await?;
+        if self.get_collection_delay(name, &stored.head.log) == Some(Duration::ZERO) {
+            self.start_collection(name);
+        }
         self.trim_namespace(&namespace).await?;
         let _commit_guard = namespace.commit_lock.lock().await;
         self.start_maintenance(&namespace);

@@ -102,13 +102,19 @@ impl Engine {
             self.resume_maintenance(name);
         }
 
-        if head.contents.is_none() || head.log.incarnation > 0 {
+        let delete_markers = async {
+            if head.contents.is_some() && head.log.incarnation == 0 {
+                return Ok(());
+            }
             let incarnations = self.list_markers(name, &context).await?;
-            self.delete_orphaned_markers(name, head, incarnations, &context).await?;
-        }
-        self.delete_orphaned_segments(name, head, listed_keys, self.config.garbage_grace_period)
-            .await?;
-        self.erase_overdue_rows(name, head).await
+            self.delete_orphaned_markers(name, head, incarnations, &context).await
+        };
+        // A step that fails skips no other.
+        let (marker_result, grace_period) =
+            (delete_markers.await, self.config.garbage_grace_period);
+        let segment_result =
+            self.delete_orphaned_segments(name, head, listed_keys, grace_period).await;
+        marker_result.and(segment_result).and(self.erase_overdue_rows(name, head).await)
     }
 
     /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
@@ -185,7 +191,7 @@ fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])>
     groups.filter_map(|group| Some((parse_name(&group[0])?, group))).collect()
 }
 
-fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
+pub(crate) fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
     listed_keys
         .iter()
         .filter_map(|key| SegmentName::parse(keys::parse_object_key(key)?.1))

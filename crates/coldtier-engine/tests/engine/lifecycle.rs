@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineError};
-use coldtier_storage::keys;
+use coldtier_storage::backend::Operation;
+use coldtier_storage::{BackendError, keys};
 
 use crate::harness::*;
 
@@ -120,5 +121,28 @@ async fn listing_is_complete_when_a_page_is_in_one_shard() {
         let page = node.engine.list_namespaces("", None, page_size).await.unwrap();
         assert_eq!(page.names, names[..page_size]);
         assert_eq!(page.next_cursor.is_some(), page_size < names.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_is_acknowledged_only_when_the_name_is_unlisted() {
+    for outage_seconds in [3, 30] {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        let started_at = tokio::time::Instant::now();
+        node.store.set_handler(move |objects, request| match request.operation {
+            Operation::Delete if started_at.elapsed().as_secs() < outage_seconds => {
+                Err(BackendError::NotSent("connection refused".into()))
+            }
+            _ => objects.apply_request(request),
+        });
+        let result = node.delete_namespace().await;
+        if outage_seconds == 3 {
+            result.unwrap();
+        } else {
+            assert!(matches!(result, Err(EngineError::UnknownOutcome(_))), "{result:?}");
+            sleep_seconds(25).await;
+        }
+        assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, [""; 0]);
     }
 }

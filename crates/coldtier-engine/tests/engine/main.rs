@@ -4,6 +4,7 @@ mod branches;
 mod commit;
 mod commit_queue;
 mod compaction;
+mod damaged_objects;
 mod erasure;
 mod freshness;
 mod garbage;
