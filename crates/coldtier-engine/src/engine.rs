@@ -3,6 +3,7 @@ use std::sync::Arc;
 use coldtier_runtime::{Instant, Runtime, Ticket};
 use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 
+use crate::commit::WriteOrder;
 use crate::compaction::Compactor;
 use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
 use crate::query::snapshot_pins::SnapshotPins;
@@ -21,6 +22,7 @@ pub struct Engine {
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
     pub(crate) snapshot_pins: SnapshotPins,
+    pub(crate) write_order: WriteOrder,
 }
 
 impl Engine {
@@ -40,6 +42,7 @@ impl Engine {
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
             snapshot_pins: SnapshotPins::default(),
+            write_order: WriteOrder::default(),
             config,
             runtime,
             storage,

@@ -36,6 +36,9 @@ pub enum EngineError {
     /// The write waited too long behind other writes to its namespace.
     #[error("namespace '{0}' receives writes faster than it commits them; send larger batches")]
     CommitQueueFull(NamespaceName),
+    /// A write that arrived later was committed first, and this one could undo it.
+    #[error("the write was delayed behind a newer one to namespace '{0}' that it could overwrite")]
+    WriteOvertaken(NamespaceName),
     /// The request waited too long for a thread or for memory.
     #[error(transparent)]
     Overloaded(#[from] coldtier_runtime::Overloaded),

@@ -9,6 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
+pub use crate::commit::order::{OrderRegistration, WritePosition};
 use crate::{NamespaceName, WriteGuard};
 
 /// The longest time by which an eventual query lags.
@@ -37,10 +38,21 @@ pub struct WriteOptions {
     pub idempotency: Option<Idempotency>,
     /// Identifies the attempts of a call that has no key.
     pub attempt: Option<RequestAttempt>,
+    /// Orders the write among overlapping ones. See [`crate::Engine::register_write`].
+    pub position: Option<WritePosition>,
     /// No group starts to apply the write after this instant.
     pub deadline: Instant,
     /// Checked before each swap.
     pub guard: Arc<dyn WriteGuard>,
+}
+
+/// When the cluster received a write, on this node's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteArrival {
+    /// The arrival of its body at the first node.
+    pub arrived_at: Instant,
+    /// The start of its search for an owner, which restarts when a former owner returns it.
+    pub routed_at: Instant,
 }
 
 /// When a write is bound to the schema and its segment is built.

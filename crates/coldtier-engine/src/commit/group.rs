@@ -8,7 +8,9 @@ use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
 use super::swap::SwapResult;
-use super::{CommitError, CommitResult, CommitScope, Committed, PendingCommit, receipt};
+use super::{
+    CommitError, CommitResult, CommitScope, Committed, PendingCommit, WriteStage, receipt,
+};
 use crate::engine::create_context;
 use crate::head::{Head, StoredHead};
 use crate::namespace::Namespace;
@@ -35,7 +37,16 @@ impl PendingCommit {
         Ok(self.options.as_ref().map_or(Ok(()), |options| options.guard.check_write())?)
     }
 
+    /// Makes later writes wait for this one only if it will be submitted again.
+    fn record_result<T>(&self, result: &CommitResult<T>) {
+        self.set_stage(match result {
+            Ok(_) | Err(CommitError::Failed(_)) => WriteStage::Resolved,
+            Err(_) => WriteStage::Preparing,
+        });
+    }
+
     pub(super) fn send_reply(self, result: CommitResult<Committed>) {
+        self.record_result(&result);
         // The caller may have stopped waiting.
         let _ = self.reply.send(result);
     }
@@ -122,6 +133,7 @@ impl Engine {
             {
                 return Ok(None);
             }
+            pending.record_result(&outcome);
             outcomes.push(outcome);
             if self.runtime.now() >= apply_deadline {
                 break;
@@ -178,11 +190,15 @@ async fn apply_pending(
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
+            options.position.iter().try_for_each(|p| p.check_order(scope, &base.head))?;
             let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
             let scope = &CommitScope { is_ambiguous_retry, ..*scope };
             let mut outcome = pending.mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
+            if let Some(position) = &options.position {
+                scope.engine.record_applied_write(position, outcome.snapshot_version);
+            }
             scope.engine.record_write(&mut head.log, options, &outcome, scope.now_ms);
             head.contents.iter_mut().for_each(|contents| contents.updated_at_ms = scope.now_ms);
             outcome

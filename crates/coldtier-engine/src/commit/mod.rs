@@ -1,7 +1,9 @@
 //! Group commit. Every change to a namespace is a [`Mutation`] of its head; the mutations that wait
 //! while a swap is in flight share the next one.
 
+mod footprint;
 mod group;
+pub(crate) mod order;
 mod queue;
 mod receipt;
 mod swap;
@@ -14,6 +16,9 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
+pub(crate) use self::footprint::Footprint;
+pub(crate) use self::order::WriteOrder;
+use self::order::{WritePosition, WriteStage};
 pub(crate) use self::queue::CommitQueue;
 pub(crate) use self::receipt::get_history_expiry_ms;
 use crate::head::{Head, HeadSegment, StoredHead};
@@ -69,6 +74,9 @@ pub(crate) enum CommitError {
     /// The mutation may be submitted again after a compaction.
     #[error("the namespace has too many segments")]
     Backpressure,
+    /// The mutation must be submitted again after an earlier write.
+    #[error("an earlier write to the same rows is pending")]
+    Blocked,
     #[error(transparent)]
     Failed(EngineError),
 }
@@ -103,9 +111,38 @@ pub(crate) struct PendingCommit {
     reply: oneshot::Sender<CommitResult<Committed>>,
 }
 
+impl PendingCommit {
+    fn get_position(&self) -> Option<&WritePosition> {
+        self.options.as_ref()?.position.as_ref()
+    }
+
+    fn set_stage(&self, stage: WriteStage) {
+        if let Some(position) = self.get_position() {
+            position.set_stage(stage);
+        }
+    }
+}
+
 impl Engine {
     /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied.
     pub(crate) async fn commit(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        mutation: Arc<dyn Mutation>,
+        options: Option<WriteOptions>,
+    ) -> CommitResult<Committed> {
+        loop {
+            if let Some(WriteOptions { position: Some(position), deadline, .. }) = &options {
+                self.wait_for_predecessors(position, *deadline).await?;
+            }
+            match self.submit_mutation(namespace, mutation.clone(), options.clone()).await {
+                Err(CommitError::Blocked) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn submit_mutation(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         mutation: Arc<dyn Mutation>,
@@ -141,8 +178,8 @@ impl Engine {
         });
     }
 
-    /// Commits a client's mutation. `prepare` does the work that need not hold up other writes,
-    /// and runs again whenever its result has become stale.
+    /// Commits a client's mutation of a whole namespace. `prepare` does the work that can precede
+    /// the commit, and runs again whenever its result has become stale.
     pub(crate) async fn commit_write<M: PreparedMutation, F: Future<Output = Result<M>>>(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -150,6 +187,7 @@ impl Engine {
         context: &RequestContext,
         prepare: impl Fn(Arc<StoredHead>) -> F,
     ) -> Result<WriteOutcome> {
+        options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
         loop {
             if let Some(outcome) =
                 self.attempt_mutation(namespace, options, context, &prepare).await?
@@ -174,6 +212,7 @@ impl Engine {
         let stored = self.load_current_head(namespace, context).await?;
         let now_ms = self.runtime.get_unix_time_ms();
         let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
+            options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
             self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
         } else {
             let mutation = Arc::new(prepare(stored).await?);
@@ -186,7 +225,7 @@ impl Engine {
         };
         match result {
             Ok(committed) => Ok(Some(committed.outcome)),
-            Err(CommitError::Stale) => Ok(None),
+            Err(CommitError::Stale | CommitError::Blocked) => Ok(None),
             Err(CommitError::Backpressure) => {
                 Err(EngineError::CompactionBehind(namespace.name.clone()))
             }

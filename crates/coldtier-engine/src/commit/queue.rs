@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
-use super::PendingCommit;
+use super::{PendingCommit, WritePosition, WriteStage};
 use crate::{EngineError, NamespaceName};
 
 /// Bounds the segments that one swap merges into the tail.
@@ -31,6 +31,7 @@ pub(crate) struct CommitQueue {
 impl CommitQueue {
     /// Returns whether the caller must start the task that takes groups.
     pub(super) fn push_commit(&mut self, pending: PendingCommit) -> bool {
+        pending.set_stage(WriteStage::Queued);
         self.pending.push_back(pending);
         !std::mem::replace(&mut self.has_consumer, true)
     }
@@ -59,6 +60,9 @@ impl CommitQueue {
                 self.pending.push_back(pending);
             }
         }
+        self.pending.make_contiguous().sort_by_key(|pending| {
+            pending.get_position().map_or((pending.queued_at, 0), WritePosition::get_key)
+        });
         self.taken_at = now;
         self.has_consumer = !self.pending.is_empty();
         let group_size = self.pending.len().min(GROUP_SIZE_MAX);

@@ -21,7 +21,7 @@ use futures::future::{ready, try_join};
 use self::resolve::{Resolution, RowOperations, resolve_write};
 use self::serial::SerialWrite;
 use crate::commit::{
-    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
+    CommitError, CommitResult, CommitScope, Footprint, Mutation, PreparedMutation, check_generation,
 };
 use crate::compaction::activity::ActiveWrite;
 use crate::compaction::policy::WriteKind;
@@ -30,7 +30,10 @@ use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
 use crate::segment_writer::{NewSegment, SegmentOutput, select_build_pool};
-use crate::{Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome};
+use crate::{
+    Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
+    WritePosition,
+};
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
@@ -80,8 +83,9 @@ impl Engine {
             ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let (namespace, context, request) = (&namespace, &context, Arc::new(request));
+        let position = options.position.clone();
         if preparation == Preparation::Serial {
-            let prepare = |_| ready(Ok(SerialWrite::new(request)));
+            let prepare = |_| ready(Ok(SerialWrite::new(request, position)));
             return self.attempt_mutation(namespace, options, context, prepare).await;
         }
         let prepare = |stored: Arc<StoredHead>| async move {
@@ -90,7 +94,8 @@ impl Engine {
             {
                 return Err(EngineError::AmbiguousRetry);
             }
-            self.prepare_write(namespace, &stored.head, request, reservation, context).await
+            self.prepare_write(namespace, &stored.head, request, position, reservation, context)
+                .await
         };
         match self.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.
@@ -104,6 +109,7 @@ impl Engine {
         namespace: &Namespace,
         head: &Head,
         request: Arc<WriteRequest>,
+        position: Option<WritePosition>,
         reservation: impl Send + 'static,
         context: &RequestContext,
     ) -> Result<PreparedWrite> {
@@ -119,7 +125,13 @@ impl Engine {
             let version = self.ownership.get_write_version();
             move || {
                 let _reservation = reservation;
-                build_write(base_schema.as_deref(), request, version, uncompressed_bytes_max)
+                build_write(
+                    base_schema.as_deref(),
+                    request,
+                    position,
+                    version,
+                    uncompressed_bytes_max,
+                )
             }
         };
         let (schema, operations, output) = self.runtime.run_blocking(pool, build).await?;
@@ -146,10 +158,14 @@ impl Engine {
 fn build_write(
     base_schema: Option<&Schema>,
     request: Arc<WriteRequest>,
+    position: Option<WritePosition>,
     version: FormatVersion,
     uncompressed_bytes_max: u64,
 ) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
     let (schema, mut bound) = bind_write(base_schema, &request, version)?;
+    if let Some(position) = position {
+        position.set_footprint(Footprint::new(&request, &bound, base_schema, &schema));
+    }
     let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
     let operations = RowOperations::new(bound, &documents, &request);
     drop(request);

@@ -7,19 +7,20 @@ use coldtier_index::model::WriteRequest;
 use parking_lot::Mutex;
 
 use super::PreparedWrite;
-use crate::WriteOutcome;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, PreparedMutation};
 use crate::head::{Head, HeadSegment};
+use crate::{WriteOutcome, WritePosition};
 
 pub(super) struct SerialWrite {
     request: Arc<WriteRequest>,
+    position: Option<WritePosition>,
     /// Kept for the next application, after a rejected swap or backpressure.
     prepared: Mutex<Option<Arc<PreparedWrite>>>,
 }
 
 impl SerialWrite {
-    pub(super) fn new(request: Arc<WriteRequest>) -> Self {
-        Self { request, prepared: Mutex::default() }
+    pub(super) fn new(request: Arc<WriteRequest>, position: Option<WritePosition>) -> Self {
+        Self { request, position, prepared: Mutex::default() }
     }
 }
 
@@ -50,7 +51,8 @@ impl Mutation for SerialWrite {
         if head.log.incarnation != namespace.get_cached_head().stored.head.log.incarnation {
             return Err(CommitError::Stale);
         }
-        let prepare = engine.prepare_write(namespace, head, self.request.clone(), (), context);
+        let (request, position) = (self.request.clone(), self.position.clone());
+        let prepare = engine.prepare_write(namespace, head, request, position, (), context);
         let prepared = Arc::new(prepare.await?);
         *self.prepared.lock() = Some(prepared.clone());
         prepared.apply(scope, head).await

@@ -139,6 +139,7 @@ impl From<EngineError> for ApiError {
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
             | EngineError::CommitQueueFull(_)
+            | EngineError::WriteOvertaken(_)
             | EngineError::Overloaded(_)
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,

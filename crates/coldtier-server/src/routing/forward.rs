@@ -44,6 +44,17 @@ pub(super) struct ForwardedWrite {
     pub(super) map_epoch: u64,
     /// The time that was left until the write's deadline. Clocks of different nodes do not compare.
     pub(super) timeout: Duration,
+    /// `None` from releases before 0.3.
+    pub(super) age: Option<WriteAge>,
+}
+
+/// A [`coldtier_engine::WriteArrival`], relative to the time at which the write was forwarded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct WriteAge {
+    pub(super) since_arrival: Duration,
+    pub(super) since_routing: Duration,
+    /// That time on the forwarder's wall clock.
+    pub(super) sent_at_ms: i64,
 }
 
 impl ForwardHeader {

@@ -39,6 +39,8 @@ pub(crate) enum PeerMessage {
     /// Asks the receiver to erase the namespace's cached objects, except for `stored_keys`. The
     /// reply is `true` if it has.
     EraseCache { name: NamespaceName, stored_keys: Vec<String> },
+    /// Asks for the receiver's wall clock. The reply is an `i64` of milliseconds.
+    GetUnixTime,
 }
 
 pub(super) async fn handle_peer_message(
@@ -61,6 +63,7 @@ pub(super) async fn handle_peer_message(
         PeerMessage::InheritHead { name, known, epoch } => {
             encode_message(&routing.export_tenure_head(&name, &known, epoch))
         }
+        PeerMessage::GetUnixTime => encode_message(&routing.runtime.get_unix_time_ms()),
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),
         PeerMessage::CheckHead(check) => encode_message(&routing.answer_head_check(check).await?),

@@ -1,13 +1,15 @@
 //! Routes writes. A write is attempted again only after a definite refusal, so it applies at most
 //! once.
 
+mod arrival;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
-use coldtier_engine::{EngineError, OwnershipError, WriteOptions};
+use coldtier_engine::{EngineError, OwnershipError, WriteArrival, WriteOptions};
 
 use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
 use super::guard::{ReplayGuard, check_admission};
@@ -33,20 +35,22 @@ impl Routing {
         request: NamespaceRequest,
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
-        let staging_time =
-            Duration::from_secs_f64(request.body.len() as f64 / BODY_BYTES_PER_SECOND)
-                .min(STAGING_TIME_MAX);
         let options = WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
             attempt: None,
-            deadline: self.runtime.now() + WRITE_TIMEOUT + staging_time,
+            position: None,
+            deadline: self.runtime.now() + WRITE_TIMEOUT + compute_staging_time(&request.body),
             guard: Arc::new(guard),
         };
+        let now = self.runtime.now();
+        let mut arrival = WriteArrival { arrived_at: now, routed_at: now };
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
             let map = self.cluster.get_map();
-            if let Some(response) = self.attempt_write(&request, &options, &map).await? {
+            if let Some(response) =
+                self.attempt_write(&request, &options, &mut arrival, &map).await?
+            {
                 if request.is_operation(NamespaceOperation::Purge) && response.status().is_success()
                 {
                     self.erase_member_caches(&request.name).await?;
@@ -70,13 +74,16 @@ impl Routing {
         &self,
         request: &NamespaceRequest,
         options: &WriteOptions,
+        arrival: &mut WriteArrival,
         map: &RoutingMap,
     ) -> Result<Option<Response>, ApiError> {
         let (incarnation, slot) = (self.cluster.get_incarnation(), map.get_slot(request.key_slot));
         let owner = slot.owner.and_then(|owner| map.find_member(owner));
         let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
         if owner.incarnation == incarnation {
-            return Ok(self.write_locally(request, options.clone()).await);
+            let response = self.write_locally(request, options.clone(), *arrival).await;
+            arrival.routed_at = self.runtime.now();
+            return Ok(response);
         }
         // A write that is sent to a failed owner has an unknown outcome; one that waits does not.
         if !self.cluster.is_available(owner).await {
@@ -88,6 +95,7 @@ impl Routing {
             forwarder: incarnation,
             map_epoch: map.get_epoch(),
             timeout: options.deadline - self.runtime.now(),
+            age: Some(self.measure_write_age(*arrival)),
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
@@ -108,6 +116,9 @@ impl Routing {
         match outcome {
             ForwardOutcome::Answered(response) => Ok(Some(response)),
             ForwardOutcome::Refused { map_epoch } => {
+                if map_epoch > 0 {
+                    arrival.routed_at = self.runtime.now();
+                }
                 self.cluster.refresh_map(map_epoch, options.deadline).await;
                 Ok(None)
             }
@@ -144,8 +155,12 @@ impl Routing {
     async fn write_locally(
         &self,
         request: &NamespaceRequest,
-        options: WriteOptions,
+        mut options: WriteOptions,
+        arrival: WriteArrival,
     ) -> Option<Response> {
+        let registration = (!request.is_operation(NamespaceOperation::Purge))
+            .then(|| self.engine.register_write(&request.name, arrival));
+        options.position = registration.as_ref().map(|registration| registration.get_position());
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
         let handler = self.serve_locally(&parts, &request.body, None);
@@ -162,7 +177,7 @@ impl Routing {
     ) -> Response {
         let attempt = WriteAttempt::from_headers(&request.parts.headers);
         let error = match self.accept_forwarded_write(&request, header).await {
-            Ok(options) => match self.write_locally(&request, options).await {
+            Ok((options, arrival)) => match self.write_locally(&request, options, arrival).await {
                 Some(response) => return attempt.qualify_refusal(response),
                 None => OwnershipError::NotOwner,
             },
@@ -175,19 +190,27 @@ impl Routing {
         &self,
         request: &NamespaceRequest,
         header: ForwardHeader,
-    ) -> Result<WriteOptions, OwnershipError> {
+    ) -> Result<(WriteOptions, WriteArrival), OwnershipError> {
         let write = header.write.ok_or(OwnershipError::NotOwner)?;
         let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write))?;
-        let deadline = self.runtime.now() + write.timeout;
+        let received_at = self.runtime.now();
+        let deadline = received_at + write.timeout;
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);
         if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
             return Err(OwnershipError::NotOwner);
         }
         let (commit_id, guard) = (write.commit_id, Arc::new(guard));
-        let options = WriteOptions { commit_id, idempotency: None, attempt: None, deadline, guard };
+        let options = WriteOptions {
+            commit_id,
+            idempotency: None,
+            attempt: None,
+            position: None,
+            deadline,
+            guard,
+        };
         self.check_write(&options)?;
-        Ok(options)
+        Ok((options, self.estimate_arrival(request, write, received_at).await))
     }
 }
 
@@ -195,6 +218,10 @@ impl NamespaceRequest {
     fn is_operation(&self, expected: NamespaceOperation) -> bool {
         matches!(self.parts.extensions.get(), Some(&Route::Namespace(_, actual)) if actual == expected)
     }
+}
+
+fn compute_staging_time(body: &[u8]) -> Duration {
+    Duration::from_secs_f64(body.len() as f64 / BODY_BYTES_PER_SECOND).min(STAGING_TIME_MAX)
 }
 
 fn convert_error(error: OwnershipError) -> ApiError {

@@ -113,6 +113,7 @@ impl TestNode {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
             attempt: None,
+            position: None,
             deadline: self.runtime.now() + Duration::from_secs(10),
             guard: Arc::new(self.ownership.clone()),
         }

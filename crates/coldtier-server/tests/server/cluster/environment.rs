@@ -45,6 +45,8 @@ pub(crate) enum StorageFault {
     Throttle { percent: u64 },
     /// A copy inside the store takes this long.
     DelayCopy(Duration),
+    /// No upload of a segment completes before this time.
+    DelayUploadsUntil(tokio::time::Instant),
     /// Responses other than those for the routing map take this much longer.
     DelayData(Duration),
     /// Likewise, and meanwhile they report a transfer rate far below the nominal one.
@@ -247,6 +249,13 @@ impl Backend for Endpoint {
                 if matches!(request.operation, backend::Operation::Copy { .. }) =>
             {
                 sleep(delay).await
+            }
+            Some(StorageFault::DelayUploadsUntil(time))
+                if matches!(request.operation, backend::Operation::Put { .. })
+                    && request.key != MAP_KEY
+                    && !request.key.ends_with("/head") =>
+            {
+                tokio::time::sleep_until(time).await
             }
             Some(StorageFault::DelayData(delay)) if request.key != MAP_KEY => sleep(delay).await,
             Some(StorageFault::Congest(duration)) if request.key != MAP_KEY => {

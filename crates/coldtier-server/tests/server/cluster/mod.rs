@@ -18,3 +18,4 @@ mod scale;
 mod scratch;
 mod sdk_retries;
 mod upgrade;
+mod write_order;

@@ -1,0 +1,162 @@
+//! What a write may touch, so that only writes whose order matters wait for each other.
+
+use std::collections::BTreeMap;
+
+use coldtier_index::model::{
+    BoundWrite, Comparison, Filter, ID_ATTRIBUTE, Id, Predicate, Schema, Value, WriteConditions,
+    WriteRequest,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The prefix of a string that its hash covers.
+const HASHED_BYTES_MAX: usize = 256;
+
+/// A superset of the effects of a write. The lists hold hashes in ascending order.
+#[derive(Default)]
+pub(crate) struct Footprint {
+    /// The write changes the namespace itself, or one of its attributes.
+    is_global: bool,
+    /// The ids of its operations, and the attributes that it declares first.
+    keys: Vec<u64>,
+    /// The values of its upserts.
+    values: Vec<u64>,
+    /// Whether it has a patch or a condition.
+    reads_rows: bool,
+    /// For each operation by filter, values of which every match has one; `None` for any row.
+    filters: Vec<Option<Vec<u64>>>,
+}
+
+impl Footprint {
+    pub(crate) fn create_global() -> Self {
+        Self { is_global: true, ..Self::default() }
+    }
+
+    /// Describes `request`, which is bound as `write` and turns `base_schema` into `schema`.
+    pub(crate) fn new(
+        request: &WriteRequest,
+        write: &BoundWrite,
+        base_schema: Option<&Schema>,
+        schema: &Schema,
+    ) -> Self {
+        let seeds =
+            schema.attributes.iter().map(|(name, attribute)| (attribute.id, hash_name(name)));
+        let seeds = BTreeMap::from_iter(seeds);
+        let mut keys = Vec::from_iter(write.upserts.iter().map(|document| hash_id(&document.id)));
+        let mut values = keys.clone();
+        for (id, value) in write.upserts.iter().flat_map(|document| &document.attributes) {
+            let elements = match value {
+                Value::Array(elements) => elements,
+                _ => std::slice::from_ref(value),
+            };
+            values.extend(elements.iter().filter_map(|element| hash_value(seeds[id], element)));
+        }
+        keys.extend(write.patches.iter().map(|(id, _)| id).chain(&write.deletes).map(hash_id));
+
+        let mut is_global = request
+            .schema
+            .keys()
+            .any(|name| name != ID_ATTRIBUTE && !schema.attributes.contains_key(name));
+        if let Some(Schema { attributes, .. }) = base_schema {
+            is_global |=
+                attributes.iter().any(|(name, old)| schema.attributes.get(name) != Some(old));
+            let is_new = |name: &&String| *name != ID_ATTRIBUTE && !attributes.contains_key(*name);
+            keys.extend(request.schema.keys().filter(is_new).map(|name| hash_name(name)));
+        }
+        let patch_filter = write.patch_by_filter.as_ref().map(|(filter, _)| filter);
+        let filters = write.delete_by_filter.iter().chain(patch_filter);
+        Self {
+            is_global,
+            keys: sort_hashes(keys),
+            values: sort_hashes(values),
+            reads_rows: !write.patches.is_empty()
+                || patch_filter.is_some()
+                || write.conditions != WriteConditions::default(),
+            filters: filters.map(|filter| list_required_values(filter).map(sort_hashes)).collect(),
+        }
+    }
+
+    /// Reports whether the resulting rows or schema may depend on the order of the two writes.
+    pub(super) fn overlaps_footprint(&self, other: &Self) -> bool {
+        self.is_global
+            || other.is_global
+            || have_common_hash(&self.keys, &other.keys)
+            || self.may_match_rows_of(other)
+            || other.may_match_rows_of(self)
+    }
+
+    fn may_match_rows_of(&self, other: &Self) -> bool {
+        self.filters.iter().any(|required| match required {
+            _ if other.reads_rows => true,
+            Some(values) => have_common_hash(values, &other.values),
+            None => !other.values.is_empty(),
+        })
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        let lists = self.filters.iter().flatten().chain([&self.keys, &self.values]);
+        size_of::<Self>() + lists.map(|hashes| size_of_val(&hashes[..])).sum::<usize>()
+    }
+}
+
+fn list_required_values(filter: &Filter) -> Option<Vec<u64>> {
+    let (name, values) = match filter {
+        Filter::And(filters) => return filters.iter().find_map(list_required_values),
+        Filter::Or(filters) => {
+            let lists: Option<Vec<_>> = filters.iter().map(list_required_values).collect();
+            return Some(lists?.concat());
+        }
+        Filter::Attribute(name, Predicate::In(values)) => (name, &values[..]),
+        Filter::Attribute(name, Predicate::Compare(Comparison::Eq, value)) => {
+            (name, std::slice::from_ref(value))
+        }
+        _ => return None,
+    };
+    values.iter().map(|value| hash_value(hash_name(name), value)).collect()
+}
+
+fn hash_name(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+fn hash_id(id: &Id) -> u64 {
+    let seed = hash_name(ID_ATTRIBUTE);
+    match id {
+        Id::Uint(number) => hash_integer(seed, (*number).into()),
+        Id::Uuid(number) => hash_integer(seed, *number as i128),
+        Id::String(text) => hash_text(seed, text),
+    }
+}
+
+/// Hashes a scalar. Equal numbers have equal hashes, whatever their types.
+fn hash_value(seed: u64, value: &Value) -> Option<u64> {
+    let number = match *value {
+        Value::String(ref text) => return Some(hash_text(seed, text)),
+        Value::Bool(flag) => flag.into(),
+        Value::Int(number) | Value::Datetime(number) => number.into(),
+        Value::Uint(number) => number.into(),
+        Value::Float(number) => number as i128,
+        Value::Uuid(number) => number as i128,
+        _ => return None,
+    };
+    Some(hash_integer(seed, number))
+}
+
+fn hash_integer(seed: u64, number: i128) -> u64 {
+    xxh3_64_with_seed(&number.to_le_bytes(), seed)
+}
+
+fn hash_text(seed: u64, text: &str) -> u64 {
+    xxh3_64_with_seed(&text.as_bytes()[..text.len().min(HASHED_BYTES_MAX)], seed)
+}
+
+fn sort_hashes(mut hashes: Vec<u64>) -> Vec<u64> {
+    hashes.sort_unstable();
+    hashes.dedup();
+    hashes.shrink_to_fit();
+    hashes
+}
+
+fn have_common_hash(left: &[u64], right: &[u64]) -> bool {
+    let (shorter, longer) = if left.len() < right.len() { (left, right) } else { (right, left) };
+    shorter.iter().any(|hash| longer.binary_search(hash).is_ok())
+}

@@ -1,0 +1,327 @@
+//! Commits overlapping writes in their order of arrival, so that a write whose client has left
+//! unnoticed cannot overwrite a newer one. See `journal/loss-8-abandoned-write.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{CommitError, CommitResult, CommitScope, Footprint};
+use crate::head::Head;
+use crate::{Engine, EngineError, NamespaceName, Result, WriteArrival};
+
+/// Writes that reach the owner in reverse order count as concurrent if they arrived within this time.
+const REORDERING_TOLERANCE: Duration = Duration::from_millis(400);
+
+/// The longest wait for an earlier write if it is unknown whether the two overlap.
+const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The share of its remaining time for which a write waits before it overtakes earlier ones.
+const WAIT_SHARE: f64 = 0.75;
+
+/// For this time after an overtaken write was refused, none is overtaken, so that its retry commits.
+const PROTECTION_PERIOD: Duration = Duration::from_secs(120);
+
+/// An applied write is remembered for longer than the deadline of any earlier one.
+const RETENTION_PERIOD: Duration = Duration::from_secs(45);
+const RETAINED_BYTES_MAX: usize = 16 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// The time of arrival, and a number that is unique on this node.
+type OrderKey = (Instant, u64);
+
+type OrderTable = Mutex<BTreeMap<NamespaceName, Weak<NamespaceOrder>>>;
+
+/// The pending and recently applied writes of a node.
+#[derive(Default)]
+pub(crate) struct WriteOrder {
+    namespaces: Arc<OrderTable>,
+    next_number: AtomicU64,
+    retained: Mutex<RetainedWrites>,
+}
+
+#[derive(Default)]
+struct RetainedWrites {
+    /// Each applied write with its memory, oldest first.
+    writes: VecDeque<(WritePosition, usize)>,
+    byte_count: usize,
+}
+
+/// Exists while a [`WritePosition`] of the namespace does.
+struct NamespaceOrder {
+    name: NamespaceName,
+    table: Arc<OrderTable>,
+    created_at: Instant,
+    state: Mutex<OrderState>,
+}
+
+#[derive(Default)]
+struct OrderState {
+    pending: BTreeMap<OrderKey, PendingWrite>,
+    applied: BTreeMap<OrderKey, AppliedWrite>,
+    /// The latest arrival of a write that was removed from `applied`.
+    forgotten_write_at: Instant,
+    /// The latest commit of a write that was never in `applied`, such as an earlier owner's.
+    untracked_write_at: Instant,
+    /// The version up to which these three fields cover the writes.
+    snapshot_version: u64,
+    protected_until: Instant,
+}
+
+#[derive(Default)]
+struct PendingWrite {
+    /// `None` until the write is bound to a schema.
+    footprint: Option<Arc<Footprint>>,
+    routed_at: Instant,
+    is_overtaken: bool,
+    stage: WriteStage,
+    wait_policy: WaitPolicy,
+    changed: Arc<Notify>,
+}
+
+struct AppliedWrite {
+    footprint: Arc<Footprint>,
+    tolerance: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(super) enum WriteStage {
+    #[default]
+    Preparing,
+    Queued,
+    /// Its group has applied or refused it.
+    Resolved,
+}
+
+/// The earlier writes that a write still waits for.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum WaitPolicy {
+    #[default]
+    PossibleOverlap,
+    KnownOverlap,
+    Never,
+}
+
+/// The position of a write among those of its namespace.
+#[derive(Clone)]
+pub struct WritePosition {
+    order: Arc<NamespaceOrder>,
+    key: OrderKey,
+}
+
+/// Makes later overlapping writes wait for a write, until it is dropped.
+pub struct OrderRegistration(WritePosition);
+
+impl OrderRegistration {
+    /// Returns the value for [`crate::WriteOptions::position`].
+    pub fn get_position(&self) -> WritePosition {
+        self.0.clone()
+    }
+}
+
+impl Drop for OrderRegistration {
+    fn drop(&mut self) {
+        if let Some(write) = self.0.order.state.lock().pending.remove(&self.0.key) {
+            write.changed.notify_waiters();
+        }
+    }
+}
+
+impl Drop for NamespaceOrder {
+    fn drop(&mut self) {
+        let mut table = self.table.lock();
+        if table.get(&self.name).is_some_and(|order| order.strong_count() == 0) {
+            table.remove(&self.name);
+        }
+    }
+}
+
+impl OrderState {
+    /// Returns an earlier write that must reach `stage` before the write `key` does.
+    fn find_predecessor(&self, key: OrderKey, stage: WriteStage) -> Option<&PendingWrite> {
+        let write =
+            self.pending.get(&key).filter(|write| write.wait_policy != WaitPolicy::Never)?;
+        let earlier = self.pending.range(..key).rev().map(|(_, other)| other);
+        earlier.filter(|other| other.stage < stage).find(|other| {
+            match write.footprint.as_ref().zip(other.footprint.as_ref()) {
+                Some((footprint, other)) => footprint.overlaps_footprint(other),
+                None => write.wait_policy == WaitPolicy::PossibleOverlap,
+            }
+        })
+    }
+
+    fn is_overtaken(&self, key: OrderKey, write: &PendingWrite) -> bool {
+        write.is_overtaken
+            || self.untracked_write_at - write.routed_at > REORDERING_TOLERANCE
+            || self
+                .applied
+                .range(key..)
+                .any(|(later, other)| other.excludes_write(write, later.0 - key.0))
+    }
+
+    fn forget_applied_write(&mut self, key: OrderKey) {
+        let Some(applied) = self.applied.remove(&key) else { return };
+        self.forgotten_write_at = self.forgotten_write_at.max(key.0);
+        for (earlier, write) in self.pending.range_mut(..key) {
+            write.is_overtaken |= applied.excludes_write(write, key.0 - earlier.0);
+        }
+    }
+}
+
+impl AppliedWrite {
+    /// Reports whether `write`, which arrived `interval` before this one, must not follow it.
+    fn excludes_write(&self, write: &PendingWrite, interval: Duration) -> bool {
+        interval > self.tolerance
+            && write.footprint.as_ref().is_none_or(|other| self.footprint.overlaps_footprint(other))
+    }
+}
+
+impl WritePosition {
+    pub(super) fn get_key(&self) -> OrderKey {
+        self.key
+    }
+
+    pub(crate) fn set_footprint(&self, footprint: Footprint) {
+        self.update_write(|write| write.footprint = Some(Arc::new(footprint)));
+    }
+
+    pub(super) fn set_stage(&self, stage: WriteStage) {
+        self.update_write(|write| write.stage = stage);
+    }
+
+    fn update_write(&self, update: impl FnOnce(&mut PendingWrite)) {
+        if let Some(write) = self.order.state.lock().pending.get_mut(&self.key) {
+            update(write);
+            write.changed.notify_waiters();
+        }
+    }
+
+    /// Completes when every earlier write that may overlap this one is in the commit queue.
+    async fn wait_until_unblocked(&self) {
+        let find_notification = || {
+            let state = self.order.state.lock();
+            let predecessor = state.find_predecessor(self.key, WriteStage::Queued)?;
+            Some(predecessor.changed.clone().notified_owned())
+        };
+        while let Some(changed) = find_notification() {
+            changed.await;
+        }
+    }
+
+    /// Fails unless the write may be the next one that a group applies to `base`.
+    pub(super) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
+        let CommitScope { engine, namespace, .. } = *scope;
+        let (now, state) = (engine.runtime.now(), &mut *self.order.state.lock());
+        if base.log.snapshot_version > state.snapshot_version {
+            // Unlike the head's wall-clock time, this bound holds whatever the clock offsets.
+            let activated_at = engine.ownership.get_activation_time(namespace.slot).unwrap_or(now);
+            let written_at =
+                estimate_write_time(engine, base).min(activated_at.max(self.order.created_at));
+            state.untracked_write_at = state.untracked_write_at.max(written_at);
+            state.snapshot_version = base.log.snapshot_version;
+        }
+        let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
+        if state.is_overtaken(self.key, write) {
+            state.protected_until = now + PROTECTION_PERIOD;
+            return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
+        }
+        match state.find_predecessor(self.key, WriteStage::Resolved) {
+            Some(_) => Err(CommitError::Blocked),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Converts the time of the last write of `head` to this node's monotonic clock.
+fn estimate_write_time(engine: &Engine, head: &Head) -> Instant {
+    let time_ms = match &head.contents {
+        Some(contents) => Some(contents.updated_at_ms),
+        None => head.log.request_history.as_ref().and_then(|history| history.get_latest_time_ms()),
+    };
+    let age_ms = engine.runtime.get_unix_time_ms().saturating_sub(time_ms.unwrap_or(i64::MIN));
+    engine.runtime.now() - Duration::from_millis(age_ms.max(0) as u64)
+}
+
+impl Engine {
+    /// Gives a write to namespace `name` its position. Call it before any work that may take long.
+    pub fn register_write(&self, name: &NamespaceName, arrival: WriteArrival) -> OrderRegistration {
+        let WriteOrder { namespaces, next_number, .. } = &self.write_order;
+        let order = {
+            let mut table = namespaces.lock();
+            table.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let order = Arc::new(NamespaceOrder {
+                    name: name.clone(),
+                    table: namespaces.clone(),
+                    created_at: self.runtime.now(),
+                    state: Mutex::default(),
+                });
+                table.insert(name.clone(), Arc::downgrade(&order));
+                order
+            })
+        };
+        let key = (arrival.arrived_at, next_number.fetch_add(1, Ordering::Relaxed));
+        let routed_at = arrival.routed_at;
+        let is_overtaken = order.state.lock().forgotten_write_at - routed_at > REORDERING_TOLERANCE;
+        let write = PendingWrite { routed_at, is_overtaken, ..PendingWrite::default() };
+        order.state.lock().pending.insert(key, write);
+        OrderRegistration(WritePosition { order, key })
+    }
+
+    /// Waits a bounded time for the earlier writes that may overlap the one at `position`.
+    pub(super) async fn wait_for_predecessors(
+        &self,
+        position: &WritePosition,
+        deadline: Instant,
+    ) -> Result<()> {
+        let now = self.runtime.now();
+        let timeout = (deadline - now).mul_f64(WAIT_SHARE);
+        let steps = [
+            (timeout.min(UNBOUND_WAIT_TIMEOUT), WaitPolicy::KnownOverlap),
+            (timeout, WaitPolicy::Never),
+        ];
+        for (timeout, next_policy) in steps {
+            if self.runtime.run_until(now + timeout, position.wait_until_unblocked()).await.is_ok()
+            {
+                return Ok(());
+            }
+            if position.order.state.lock().protected_until <= now {
+                position.update_write(|write| write.wait_policy = next_policy);
+            } else if next_policy == WaitPolicy::Never {
+                return Err(EngineError::CommitQueueFull(position.order.name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Remembers that a group has applied the write at `position`, as part of `snapshot_version`.
+    pub(super) fn record_applied_write(&self, position: &WritePosition, snapshot_version: u64) {
+        let byte_count = {
+            let state = &mut *position.order.state.lock();
+            let write = state.pending.get(&position.key);
+            let footprint = write.and_then(|write| write.footprint.clone());
+            let footprint = footprint.unwrap_or_else(|| Arc::new(Footprint::create_global()));
+            let byte_count = footprint.count_bytes() + ENTRY_OVERHEAD_BYTES;
+            let tolerance = match write.map(|write| write.wait_policy) {
+                Some(WaitPolicy::Never) => Duration::ZERO,
+                _ => REORDERING_TOLERANCE,
+            };
+            state.applied.insert(position.key, AppliedWrite { footprint, tolerance });
+            state.snapshot_version = snapshot_version;
+            byte_count
+        };
+        let (now, mut retained) = (self.runtime.now(), self.write_order.retained.lock());
+        retained.writes.push_back((position.clone(), byte_count));
+        retained.byte_count += byte_count;
+        while let Some((oldest, _)) = retained.writes.front()
+            && (retained.byte_count > RETAINED_BYTES_MAX || now - oldest.key.0 > RETENTION_PERIOD)
+            && let Some((WritePosition { order, key }, byte_count)) = retained.writes.pop_front()
+        {
+            retained.byte_count -= byte_count;
+            order.state.lock().forget_applied_write(key);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Overlapping writes commit in their order of arrival, although their connections stay open.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::environment::StorageFault;
+use crate::cluster::harness::{Client, TestCluster};
+
+type PendingWrite = JoinHandle<Result<Value, String>>;
+
+/// Returns the clients of the owner and of two forwarders.
+async fn start_cluster() -> (TestCluster, [Client; 3]) {
+    let cluster = TestCluster::start_configured(3, |config| config.engine.tail_bytes = 16 << 10);
+    let cluster = cluster.await;
+    let namespace = cluster.find_namespace(0);
+    let clients = [0, 1, 2].map(|index| cluster.create_client(index, &namespace));
+    let schema = json!({"path": "string", "text": {"type": "string", "filterable": false}});
+    let write = json!({"upsert_rows": [{"id": 1, "value": 0}], "schema": schema});
+    clients[0].send_write(write).await.unwrap();
+    (cluster, clients)
+}
+
+fn start_write(client: &Client, body: Value) -> PendingWrite {
+    let client = client.clone();
+    tokio::spawn(async move { client.send_write(body).await })
+}
+
+fn build_file_save(id: u64, path: &str) -> Value {
+    let rows = json!([{"id": id, "path": path, "value": 1}]);
+    json!({"delete_by_filter": ["path", "Eq", path], "upsert_rows": rows})
+}
+
+/// Starts a save of id 1 whose upload takes `upload_seconds`, and returns during that upload.
+async fn start_slow_write(
+    cluster: &TestCluster,
+    client: &Client,
+    upload_seconds: u64,
+) -> PendingWrite {
+    let mut body = build_file_save(1, "a");
+    let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(0), 40_000);
+    body["upsert_rows"][0]["text"] = text.into();
+    let fault =
+        StorageFault::DelayUploadsUntil(Instant::now() + Duration::from_secs(upload_seconds));
+    cluster.set_storage_fault(0..1, Some(fault));
+    let write = start_write(client, body);
+    sleep(Duration::from_millis(100)).await;
+    write
+}
+
+#[tokio::test(start_paused = true)]
+async fn newer_write_waits_for_an_overlapping_upload() {
+    let newer_writes = [
+        Some(json!({"upsert_rows": [{"id": 1, "value": 2}]})),
+        Some(json!({"deletes": [1]})),
+        Some(json!({"upsert_rows": [{"id": 2, "path": "a"}]})),
+        Some(json!({"delete_by_filter": ["path", "In", ["a", "b"]]})),
+        Some(json!({"delete_by_filter": ["value", "Gt", 0]})),
+        Some(json!({"patch_by_filter": {"filters": ["id", "Eq", 1], "patch": {"value": 2}}})),
+        Some(json!({"schema": {"value": {"filterable": false}}})),
+        None,
+    ];
+    for body in newer_writes {
+        let (cluster, clients) = start_cluster().await;
+        let older = start_slow_write(&cluster, &clients[1], 2).await;
+        let newer = match body.clone() {
+            Some(body) => clients[2].send_write(body).await,
+            None => clients[2].delete_namespace().await,
+        };
+        let versions =
+            [older.await.unwrap(), newer].map(|r| r.unwrap()["snapshot_version"].as_u64());
+        assert!(versions.is_sorted(), "{body:?}: {versions:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn save_of_another_file_does_not_wait_for_an_upload() {
+    let (cluster, clients) = start_cluster().await;
+    let older = start_slow_write(&cluster, &clients[1], 2).await;
+    clients[2].send_write(build_file_save(2, "b")).await.unwrap();
+    assert!(!older.is_finished());
+    older.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_writer_does_not_starve_a_bulk_write() {
+    // The longer upload outlasts the small write's wait. It is overtaken once, but not again.
+    for (upload_seconds, expected) in [(2, [true, true]), (9, [false, true])] {
+        let (cluster, clients) = start_cluster().await;
+        for is_acknowledged in expected {
+            let bulk_write = start_slow_write(&cluster, &clients[1], upload_seconds).await;
+            while !bulk_write.is_finished() {
+                while let Err(code) = clients[2].write_value(2).await {
+                    assert_eq!((&*code, upload_seconds, is_acknowledged), ("overloaded", 9, true));
+                }
+            }
+            assert_eq!(bulk_write.await.unwrap().is_ok(), is_acknowledged, "{upload_seconds} s");
+            assert_eq!(clients[0].read_value().await, Ok(2));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_is_delayed_on_its_way_to_the_owner_is_refused_if_it_overlaps() {
+    let (cluster, clients) = start_cluster().await;
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(2);
+    let overlapping = start_write(&clients[1], build_file_save(1, "a"));
+    let disjoint = start_write(&clients[1], build_file_save(2, "b"));
+    sleep(Duration::from_secs(1)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    clients[0].write_value(2).await.unwrap();
+    assert_eq!(overlapping.await.unwrap(), Err("overloaded".into()));
+    disjoint.await.unwrap().unwrap();
+    assert_eq!(clients[0].read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_in_a_forwarder_does_not_follow_a_newer_one_of_the_previous_owner() {
+    let (mut cluster, clients) = start_cluster().await;
+    cluster.break_links(1..2, 0..1);
+    sleep(Duration::from_secs(2)).await;
+    let older = start_write(&clients[1], build_file_save(1, "a"));
+    sleep(Duration::from_secs(1)).await;
+    clients[0].write_value(2).await.unwrap();
+    cluster.kill_node(0);
+    let _ = older.await.unwrap();
+    assert_eq!(clients[2].read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_writes_to_one_id_all_succeed_during_a_handover() {
+    let (cluster, clients) = start_cluster().await;
+    let writers = (0..200).zip(clients[1..].iter().cycle()).map(async |(value, client)| {
+        sleep(Duration::from_millis(value)).await;
+        for _ in 0..20 {
+            client.write_value(value).await.unwrap();
+        }
+    });
+    tokio::join!(join_all(writers), cluster.get_node(0).drain());
+}
