@@ -44,7 +44,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tower::{Service, ServiceExt};
 
-use crate::socket::{ConnectionCounter, Socket};
+use crate::socket::{ConnectionCounter, ProbedStream, Socket};
 use crate::tls::CONTROL_PROTOCOL;
 use crate::{ClientConnection, NodeService};
 use unauthenticated::{Authentication, UnauthenticatedConnections};
@@ -336,6 +336,7 @@ async fn serve_client(
 ) -> io::Result<()> {
     let stream = Socket::new(TcpStream::from_std(socket)?, counter);
     let connection = stream.observe_connection(handshake.is_some());
+    let socket = stream.get_weak_stream();
     let is_closing =
         if level == ServiceLevel::KeepAlive { is_closing } else { Arc::new(true.into()) };
     let serve = async {
@@ -343,10 +344,12 @@ async fn serve_client(
         match handshake {
             Some(handshake) => {
                 let stream = handshake.finish_handshake(stream).await?;
+                let stream = ProbedStream::new(stream, socket);
                 serve_requests(stream, connection, authentication, router, is_closing, watcher)
                     .await
             }
             None => {
+                let stream = ProbedStream::new(stream, socket);
                 serve_requests(stream, connection, authentication, router, is_closing, watcher)
                     .await
             }
@@ -358,16 +361,18 @@ async fn serve_client(
 /// A connection stays open only after an authenticated request. It also closes after a membership
 /// message, so that the peer's next one reaches the control thread.
 async fn serve_requests(
-    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    stream: ProbedStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
     connection: ClientConnection,
     authentication: Arc<Authentication>,
     router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
 ) -> io::Result<()> {
+    let probe = stream.create_probe();
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut parts, body) = request.into_parts();
         parts.extensions.insert(connection.clone());
+        parts.extensions.insert(probe.clone());
         if !authentication.is_complete()
             && (router.has_api_key(&parts) || router.is_peer_request(&parts))
         {

@@ -1,9 +1,12 @@
 //! Counts connections, and divides the file descriptors between their kinds.
 
+mod client_probe;
+mod tcp_state;
+
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use hyper_util::client::legacy::connect::{Connected, Connection};
@@ -13,6 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::ClientConnection;
+pub(crate) use client_probe::{ClientProbe, ProbedStream};
+use tcp_state::read_tcp_state;
 
 /// The descriptors for storage connections and cache files, besides an eighth of all for the
 /// probes of peers.
@@ -69,14 +74,19 @@ impl Socket {
         pin!(tokio::task::yield_now()).poll(context)
     }
 
+    pub(crate) fn get_weak_stream(&self) -> Weak<Mutex<TcpStream>> {
+        Arc::downgrade(&self.stream)
+    }
+
     /// Returns a handle that asks the kernel whether the other side has closed the connection. An
     /// unread TLS record may be the closure alert, so it counts as a close.
     pub(crate) fn observe_connection(&self, is_tls: bool) -> ClientConnection {
         let stream = Arc::downgrade(&self.stream);
         ClientConnection::new(move || {
             stream.upgrade().is_some_and(|stream| {
-                match SockRef::from(&*stream.lock()).peek(&mut [MaybeUninit::uninit()]) {
-                    Ok(byte_count) => byte_count > 0 && !is_tls,
+                let stream = stream.lock();
+                match SockRef::from(&*stream).peek(&mut [MaybeUninit::uninit()]) {
+                    Ok(byte_count) => byte_count > 0 && !is_tls && read_tcp_state(&stream).is_ok(),
                     Err(error) => {
                         matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
                     }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use coldtier_cluster::{Cluster, Incarnation, WriteRefusal};
 use coldtier_engine::{OwnershipError, WriteGuard};
+use coldtier_runtime::Instant;
 use http::request::Parts;
 
 use super::forward::ForwardedWrite;
@@ -28,9 +29,14 @@ impl ClientConnection {
     }
 }
 
-/// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
+/// A request extension with the result of [`Cluster::admit_write`] when the headers arrived, and
+/// that time.
 #[derive(Clone, Copy)]
-pub(super) struct ArrivalState(pub(super) Result<Incarnation, WriteRefusal>);
+pub(super) struct ArrivalState(pub(super) Result<Incarnation, WriteRefusal>, pub(super) Instant);
+
+pub(super) fn get_arrival_state(request: &Parts) -> ArrivalState {
+    *request.extensions.get().expect("`receive_request` wraps every route")
+}
 
 pub(super) fn check_admission(
     admission: Result<Incarnation, WriteRefusal>,
@@ -55,11 +61,10 @@ impl ReplayGuard {
         request: &Parts,
         forwarded: Option<ForwardedWrite>,
     ) -> Result<Self, OwnershipError> {
-        let admission = request.extensions.get::<ArrivalState>();
-        let ArrivalState(admission) = admission.expect("`receive_request` wraps every route");
+        let ArrivalState(admission, _) = get_arrival_state(request);
         Ok(Self {
             cluster: cluster.clone(),
-            incarnation: check_admission(*admission)?,
+            incarnation: check_admission(admission)?,
             forwarded,
             is_unconfirmed: AtomicBool::new(false),
             connection: request.extensions.get().cloned(),

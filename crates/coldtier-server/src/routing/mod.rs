@@ -160,7 +160,7 @@ async fn receive_request(routing: Arc<Routing>, mut request: Request) -> Respons
         request.extensions_mut().insert(header);
         request.extensions_mut().insert(Forwarded { read_timeout: header.read_timeout });
     }
-    request.extensions_mut().insert(ArrivalState(cluster.admit_write()));
+    request.extensions_mut().insert(ArrivalState(cluster.admit_write(), routing.runtime.now()));
     let route = |parts, body| route_request(&routing, parts, body);
     api::process_request(&routing.api_state, request, route).await
 }

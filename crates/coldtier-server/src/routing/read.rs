@@ -106,7 +106,7 @@ impl Routing {
     ) -> Response {
         let was_paused = matches!(
             request.parts.extensions.get(),
-            Some(ArrivalState(Err(WriteRefusal::RecentlyPaused)))
+            Some(ArrivalState(Err(WriteRefusal::RecentlyPaused), _))
         );
         let _permit = match received {
             None if was_paused => {

@@ -43,8 +43,7 @@ impl Routing {
             deadline: self.runtime.now() + WRITE_TIMEOUT + compute_staging_time(&request.body),
             guard: Arc::new(guard),
         };
-        let now = self.runtime.now();
-        let mut arrival = WriteArrival { arrived_at: now, routed_at: now };
+        let mut arrival = self.confirm_arrival(&request, options.deadline).await?;
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
             let map = self.cluster.get_map();

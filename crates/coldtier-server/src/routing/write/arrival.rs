@@ -1,4 +1,4 @@
-//! Converts the arrival of a write at its forwarder to the owner's clock.
+//! Determines when a write arrived, and converts that time to the owner's clock.
 
 use std::time::Duration;
 
@@ -6,8 +6,11 @@ use coldtier_engine::WriteArrival;
 use coldtier_runtime::Instant;
 
 use super::compute_staging_time;
+use crate::api::{ApiError, ErrorKind};
 use crate::routing::forward::{ForwardedWrite, WriteAge};
+use crate::routing::guard::{ArrivalState, get_arrival_state};
 use crate::routing::{NamespaceRequest, PeerMessage, Routing};
+use crate::socket::ClientProbe;
 
 /// A larger difference between the wall-clock times of sending and receiving may be a clock offset.
 const UNVERIFIED_TRANSIT_MS_MAX: i64 = 200;
@@ -15,6 +18,25 @@ const UNVERIFIED_TRANSIT_MS_MAX: i64 = 200;
 const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Routing {
+    /// Returns the arrival of a client's write, or fails if that client may have left before it.
+    pub(super) async fn confirm_arrival(
+        &self,
+        request: &NamespaceRequest,
+        deadline: Instant,
+    ) -> Result<WriteArrival, ApiError> {
+        let mut buffered_time = Duration::ZERO;
+        if let Some(probe) = request.parts.extensions.get::<ClientProbe>() {
+            let Ok(Ok(time)) = self.runtime.run_until(deadline, probe.confirm_client()).await
+            else {
+                let message = "the write was refused: the client's connection is closed or cut";
+                return Err(ApiError::new(ErrorKind::Unavailable, message));
+            };
+            buffered_time = time;
+        }
+        let now = self.runtime.now();
+        Ok(WriteArrival { arrived_at: now - buffered_time, routed_at: now })
+    }
+
     pub(super) fn measure_write_age(&self, arrival: WriteArrival) -> WriteAge {
         let now = self.runtime.now();
         WriteAge {
@@ -34,8 +56,9 @@ impl Routing {
         let Some(age) = write.age else {
             return WriteArrival { arrived_at: body_received_at, routed_at: body_received_at };
         };
-        let sent_at = self.estimate_send_time(write, age.sent_at_ms).await.min(body_received_at);
-        let receive_time = body_received_at - sent_at;
+        let ArrivalState(_, headers_received_at) = get_arrival_state(&request.parts);
+        let sent_at = self.estimate_send_time(write, age.sent_at_ms).await.min(headers_received_at);
+        let receive_time = body_received_at - headers_received_at;
         let sent_at = sent_at + receive_time.min(compute_staging_time(&request.body));
         WriteArrival {
             arrived_at: sent_at - age.since_arrival,
