@@ -1,5 +1,7 @@
 # Retried writes
 
+A [request history](loss-7-retry-applies-twice.md) has since replaced the check of conditions that this entry chose.
+
 ## Problem
 
 The Python and TypeScript SDKs retry a write up to four times after a 408, 409, 429, 5xx, timeout or lost connection. Both
