@@ -67,6 +67,28 @@ def test_parquet_time_of_day_becomes_a_string(
     assert json.loads((tmp_path / "output.jsonl").read_text())["start"] == f"00:00:00.{fraction}"
 
 
+def test_parquet_duration_keeps_its_days_and_sign(
+    cluster: Cluster, namespace_name: str, tmp_path: Path
+) -> None:
+    durations = pyarrow.array([172_805_000_000, -1_500_000], pyarrow.time64("us"))
+    table = pyarrow.table({"id": [1, 2], "duration": durations})
+    pyarrow.parquet.write_table(table, tmp_path / "input.parquet")
+    cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
+    cluster.run_command("export", namespace_name, tmp_path / "output.parquet")
+    actual = pyarrow.parquet.read_table(tmp_path / "output.parquet")["duration"].to_pylist()
+    assert actual == ["48:00:05", "-00:00:01.500"]
+
+
+def test_parquet_page_checksums_are_verified(
+    cluster: Cluster, namespace_name: str, tmp_path: Path
+) -> None:
+    path, table = tmp_path / "input.parquet", pyarrow.table({"id": [1], "text": ["original"]})
+    pyarrow.parquet.write_table(table, path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(b"original", b"modified"))
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command("import", namespace_name, path)
+
+
 def test_readme_requests_work_as_written(cluster: Cluster) -> None:
     script = (REPOSITORY_ROOT / "crates/coldtier/src/dev/first_requests.sh").read_text()
     readme = (REPOSITORY_ROOT / "README.md").read_text()

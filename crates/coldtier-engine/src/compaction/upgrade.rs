@@ -22,6 +22,11 @@ fn is_outdated(segment: &HeadSegment, version: FormatVersion) -> bool {
 }
 
 impl Engine {
+    /// Returns the newest format version that every node of the cluster reads.
+    pub fn get_write_version(&self) -> FormatVersion {
+        self.ownership.get_write_version()
+    }
+
     /// Calls [`Self::start_upgrade`] after a query of `segments`, if this node owns the namespace.
     pub(crate) fn upgrade_after_query(
         self: &Arc<Self>,

@@ -207,6 +207,15 @@ pub enum TokenizerKind {
 }
 
 impl TokenizerKind {
+    /// Returns the name that selects exactly this revision of `code`.
+    pub fn get_revision_name(self) -> Option<&'static str> {
+        match self {
+            Self::CodeV1 => Some("code_v1"),
+            Self::Code => Some("code_v2"),
+            _ => None,
+        }
+    }
+
     /// Reports whether this is a revision of the `code` tokenizer.
     pub(crate) fn is_code(self) -> bool {
         matches!(self, Self::CodeV1 | Self::Code)

@@ -92,6 +92,8 @@ pub struct AttributeChange {
     pub distance_metric: Option<DistanceMetric>,
     /// Removes the attribute.
     pub drop: bool,
+    /// Treats the type as inferred, or without a type, the attribute as one that has had only null.
+    pub is_inferred: bool,
 }
 
 /// A change of [`super::FullTextOptions`]. `None` keeps the current or default setting.

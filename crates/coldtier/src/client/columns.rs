@@ -1,6 +1,6 @@
 //! Maps the columns of a file to the id, the vectors and the other attributes of a row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -31,12 +31,28 @@ pub(super) struct ColumnMapping {
 }
 
 /// A row as the API takes it.
+#[derive(Default)]
 pub(super) struct MappedRow {
     pub(super) number: u64,
     pub(super) progress: u64,
     pub(super) id: Value,
     /// A JSON object.
     pub(super) json: String,
+    /// The columns whose value is a list of objects.
+    pub(super) object_list_names: Vec<String>,
+    /// The columns whose value is `[]`, with its offset in `json`.
+    empty_lists: Vec<(String, usize)>,
+}
+
+impl MappedRow {
+    /// Turns the empty lists of `text_columns` into JSON text, like their lists of objects.
+    pub(super) fn quote_empty_lists(&mut self, text_columns: &BTreeSet<String>) {
+        for (name, offset) in self.empty_lists.drain(..).rev() {
+            if text_columns.contains(&name) {
+                self.json.replace_range(offset..offset + "[]".len(), r#""[]""#);
+            }
+        }
+    }
 }
 
 impl ColumnMapping {
@@ -83,7 +99,7 @@ impl ColumnMapping {
 
     pub(super) fn map_row(&self, row: SourceRow) -> Result<MappedRow> {
         let SourceRow { number, progress, cells } = row;
-        let mut row = MappedRow { number, progress, id: Value::Null, json: String::new() };
+        let mut row = MappedRow { number, progress, ..MappedRow::default() };
         for (name, cell) in cells {
             self.append_cell(&mut row, &name, cell).with_context(|| format!("column {name:?}"))?;
         }
@@ -114,7 +130,13 @@ impl ColumnMapping {
                     |(field, cell)| self.append_cell(row, &format!("{name}.{field}"), cell);
                 return parse_cells(json.as_bytes())?.into_iter().try_for_each(append_field);
             }
-            (None, Cell::Json(json)) if is_object_list(&json) => serde_json::to_string(&json)?,
+            (None, Cell::Json(json)) if is_object_list(&json) => {
+                row.object_list_names.push(name.to_owned());
+                serde_json::to_string(&json)?
+            }
+            (None, Cell::Json(json)) if json.strip_prefix('[').map(str::trim) == Some("]") => {
+                "[]".into()
+            }
             (None, Cell::Json(json)) => json,
         };
         let is_id = name == self.id_column;
@@ -125,8 +147,12 @@ impl ColumnMapping {
         if is_id {
             row.id = parse_json(&json)?;
         }
-        let name = serde_json::to_string(if is_id { ID_ATTRIBUTE } else { name })?;
-        row.json.extend([if row.json.is_empty() { "{" } else { "," }, &name, ":", &json]);
+        let key = serde_json::to_string(if is_id { ID_ATTRIBUTE } else { name })?;
+        row.json.extend([if row.json.is_empty() { "{" } else { "," }, &key, ":"]);
+        if json == "[]" {
+            row.empty_lists.push((name.to_owned(), row.json.len()));
+        }
+        row.json.push_str(&json);
         Ok(())
     }
 }
@@ -146,7 +172,10 @@ impl Cell {
 }
 
 fn is_object_list(json: &str) -> bool {
-    json.strip_prefix('[').is_some_and(|elements| elements.trim_start().starts_with('{'))
+    json.strip_prefix('[').is_some_and(|elements| {
+        let first = elements.split(',').map(str::trim).find(|element| *element != "null");
+        first.is_some_and(|element| element.starts_with('{'))
+    })
 }
 
 /// Returns a JSON string in base64, which is a quarter as long as the decimal form.

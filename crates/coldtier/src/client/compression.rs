@@ -1,6 +1,7 @@
 //! The compression of JSON Lines files, which their extension selects.
 
 use std::io::{self, Read, Write};
+use std::mem::ManuallyDrop;
 use std::path::Path;
 
 use flate2::read::MultiGzDecoder;
@@ -36,7 +37,10 @@ impl Compression {
     pub(super) fn create_encoder<W: Write>(self, output: W) -> io::Result<Encoder<W>> {
         Ok(match self {
             Self::None => Encoder::None(output),
-            Self::Gzip => Encoder::Gzip(GzEncoder::new(output, flate2::Compression::default())),
+            Self::Gzip => Encoder::Gzip(ManuallyDrop::new(GzEncoder::new(
+                output,
+                flate2::Compression::default(),
+            ))),
             Self::Zstd => {
                 let mut encoder = zstd::Encoder::new(output, zstd::DEFAULT_COMPRESSION_LEVEL)?;
                 encoder.include_checksum(true)?;
@@ -48,7 +52,8 @@ impl Compression {
 
 pub(super) enum Encoder<W: Write> {
     None(W),
-    Gzip(GzEncoder<W>),
+    /// Dropping this encoder would write the trailer that makes a failed export look complete.
+    Gzip(ManuallyDrop<GzEncoder<W>>),
     Zstd(zstd::Encoder<'static, W>),
 }
 
@@ -56,7 +61,7 @@ impl<W: Write> Encoder<W> {
     pub(super) fn get_writer(&mut self) -> &mut dyn Write {
         match self {
             Self::None(writer) => writer,
-            Self::Gzip(writer) => writer,
+            Self::Gzip(writer) => &mut **writer,
             Self::Zstd(writer) => writer,
         }
     }
@@ -64,7 +69,7 @@ impl<W: Write> Encoder<W> {
     pub(super) fn finish_file(self) -> io::Result<()> {
         match self {
             Self::None(mut writer) => writer.flush(),
-            Self::Gzip(writer) => writer.finish()?.flush(),
+            Self::Gzip(writer) => ManuallyDrop::into_inner(writer).finish()?.flush(),
             Self::Zstd(writer) => writer.finish()?.flush(),
         }
     }

@@ -1,18 +1,21 @@
 //! `coldtier export`.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use reqwest::StatusCode;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::api::{ApiClient, ApiError, ConnectionArgs, parse_response};
 use super::compression::Compression;
-use super::format::{FileFormat, STANDARD_STREAM};
+use super::format::{FileFormat, MISSING_VECTORS_SETTING, STANDARD_STREAM};
+use super::output_file::{OutputFile, resolve_regular_file};
 use super::parquet_writer::ParquetWriter;
 use super::{create_progress_bar, parse_json};
 
@@ -57,64 +60,92 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
         format == FileFormat::Jsonl || compression == Compression::None,
         "Parquet is compressed internally; name the file *.parquet"
     );
-    let write_snapshot = async |path: &Path| {
-        let metadata = client.pin_snapshot(&namespace).await?;
-        if let Some(path) = &schema_output {
-            fs::write(path, format!("{:#}\n", metadata["schema"]))
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        write_rows(&client, &namespace, &metadata, format, compression, open_output(path)?).await
-    };
-    if file == *STANDARD_STREAM || file.symlink_metadata().is_ok_and(|entry| !entry.is_file()) {
-        return write_snapshot(&file).await;
-    }
+    let final_path =
+        resolve_regular_file(&file).with_context(|| format!("cannot create {}", file.display()))?;
+    let schema_path = schema_output.as_deref().and_then(|path| resolve_regular_file(path).ok()?);
+    ensure!(
+        final_path.is_none() || final_path != schema_path,
+        "--schema-output names the file of the rows"
+    );
     // A failed export must neither replace an earlier file nor leave one that looks complete.
-    let partial_path = file.with_added_extension("partial");
+    let write_snapshot = async || {
+        let output = OutputFile::create(&file)?;
+        let mut schema_file = schema_output.as_deref().map(OutputFile::create).transpose()?;
+        let metadata = client.pin_snapshot(&namespace).await?;
+        let schema =
+            write_rows(&client, &namespace, &metadata, format, compression, &output.file).await?;
+        if let Some(OutputFile { file, .. }) = &mut schema_file {
+            file.write_all(format!("{schema:#}\n").as_bytes())
+                .context("cannot write the schema")?;
+        }
+        let outputs = Vec::from_iter(schema_file.into_iter().chain([output]));
+        outputs.iter().try_for_each(OutputFile::sync_contents).context("cannot sync the export")?;
+        outputs.into_iter().try_for_each(OutputFile::publish_file)
+    };
     let mut restart_count = 0;
-    while let Err(error) = write_snapshot(&partial_path).await {
+    while let Err(error) = write_snapshot().await {
         let status = error.downcast_ref::<ApiError>().map(|error| error.status);
-        if status != Some(StatusCode::GONE) || restart_count == RESTART_COUNT_MAX {
+        if status != Some(StatusCode::GONE)
+            || final_path.is_none()
+            || restart_count == RESTART_COUNT_MAX
+        {
             return Err(error);
         }
         eprintln!("warning: {error}; restarting the export");
         restart_count += 1;
     }
-    fs::rename(&partial_path, &file)
-        .with_context(|| format!("cannot rename {}", partial_path.display()))
+    Ok(())
 }
 
-fn open_output(path: &Path) -> Result<Box<dyn Write + Send>> {
-    if path == STANDARD_STREAM {
-        return Ok(Box::new(io::stdout()));
-    }
-    Ok(Box::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?))
-}
-
+/// Returns the schema that restores the rows.
 async fn write_rows(
     client: &ApiClient,
     namespace: &str,
     metadata: &Value,
     format: FileFormat,
     compression: Compression,
-    output: Box<dyn Write + Send>,
-) -> Result<()> {
+    output: &File,
+) -> Result<Value> {
+    let mut schema = metadata.get("restore_schema").unwrap_or(&metadata["schema"]).clone();
+    let attributes = schema.as_object().into_iter().flatten();
+    let vector_names = attributes.filter(|(_, options)| options["ann"].is_object());
+    let vector_names = Vec::from_iter(vector_names.map(|(name, _)| name.clone()));
+    let mut missing_names = BTreeSet::new();
+    let mut find_missing_vectors = |rows: &[&RawValue]| {
+        for row in rows.iter().filter(|_| !vector_names.is_empty()) {
+            let row: HashMap<String, IgnoredAny> = serde_json::from_str(row.get())?;
+            missing_names.extend(vector_names.iter().filter(|name| !row.contains_key(*name)));
+        }
+        Ok(())
+    };
     let output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, output);
     match format {
         FileFormat::Jsonl => {
             let mut encoder = compression.create_encoder(output)?;
             let write_page = |rows: &[&RawValue]| {
-                Ok(rows.iter().try_for_each(|row| writeln!(encoder.get_writer(), "{row}"))?)
+                rows.iter().try_for_each(|row| writeln!(encoder.get_writer(), "{row}"))?;
+                find_missing_vectors(rows)
             };
             scan_pages(client, namespace, metadata, "float", write_page).await?;
-            Ok(encoder.finish_file()?)
+            encoder.finish_file()?;
         }
         FileFormat::Parquet => {
-            let mut writer = ParquetWriter::new(output, &metadata["schema"])?;
-            let write_page = |rows: &[&RawValue]| writer.write_row_group(rows);
+            let mut writer = ParquetWriter::new(output, &schema)?;
+            let write_page = |rows: &[&RawValue]| {
+                writer.write_row_group(rows)?;
+                find_missing_vectors(rows)
+            };
             scan_pages(client, namespace, metadata, "base64", write_page).await?;
-            writer.finish_file()
+            mark_missing_vectors(&mut schema, &missing_names);
+            writer.finish_file(&schema)?;
         }
     }
+    mark_missing_vectors(&mut schema, &missing_names);
+    Ok(schema)
+}
+
+fn mark_missing_vectors(schema: &mut Value, names: &BTreeSet<&String>) {
+    names.iter().for_each(|name| schema[*name][MISSING_VECTORS_SETTING] = true.into());
 }
 
 /// Sends `query`, and halves its `top_k` while the page exceeds the size limit of a response.

@@ -9,6 +9,8 @@ use serde_json::Value;
 pub(super) const STANDARD_STREAM: &str = "-";
 /// The Parquet metadata key under which `export` stores the namespace's schema.
 pub(super) const SCHEMA_METADATA_KEY: &str = "coldtier.schema";
+/// In an exported schema, marks a vector column that some rows lack.
+pub(super) const MISSING_VECTORS_SETTING: &str = "allow_missing_vectors";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum FileFormat {

@@ -1,9 +1,9 @@
 //! `coldtier import`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use super::api::{ApiClient, ApiError, ConnectionArgs};
 use super::columns::{ColumnMapping, MappedRow};
 use super::format::{FileFormat, SourceRow};
+use super::import_schema::{merge_schemas, take_missing_vector_marks};
 use super::{create_progress_bar, json_lines, parquet_reader, parse_json};
 
 /// The number of rows from which vector columns are detected.
@@ -67,8 +68,9 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         FileFormat::Parquet => parquet_reader::open_source(&file, &columns.skipped_columns),
     };
     let mut source = source.with_context(|| format!("cannot read {}", file.display()))?;
-    let schema =
-        args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema).or(source.schema);
+    let declared_schema = args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema);
+    let mut schema = merge_schemas(source.schema, declared_schema);
+    let has_missing_vectors = take_missing_vector_marks(&mut schema);
     let client = ApiClient::new(args.connection)?;
     let has_id_type = schema.as_ref().is_some_and(|schema| !schema["id"].is_null());
     let mut sample = Vec::new();
@@ -79,9 +81,13 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         sample.push(row);
     }
     let current_schema = fetch_schema(&client, &namespace).await?;
+    let declared_types = list_declared_types(&schema, &current_schema);
+    let has_uuids = declared_types.get("id") == Some(&"uuid");
+    let text_columns = declared_types.iter().filter(|(_, type_name)| **type_name == "string");
+    let mut text_columns = BTreeSet::from_iter(text_columns.map(|(name, _)| name.to_string()));
     let mut options =
         build_write_options(schema, &current_schema, args.distance_metric, &mut columns, &sample)?;
-    if args.allow_missing_vectors {
+    if args.allow_missing_vectors || has_missing_vectors {
         options.push_str(r#""allow_missing_vectors":true,"#);
     }
     let rows = sample.into_iter().chain(source.rows).map(move |row| {
@@ -92,23 +98,43 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
 
     // The next batch is parsed while the previous one is written.
     let (sender, mut batches) = mpsc::channel(1);
-    std::thread::spawn(move || {
-        group_rows(rows, batch_size.as_u64()).try_for_each(|batch| sender.blocking_send(batch)).ok()
+    let reader = std::thread::spawn(move || {
+        group_rows(rows, batch_size.as_u64(), has_uuids)
+            .try_for_each(|batch| sender.blocking_send(batch))
+            .ok()
     });
     let progress_bar = create_progress_bar(source.progress_length)?;
     let mut row_count = 0;
     while let Some(batch) = batches.recv().await {
         let describe_progress =
-            || format!("import of {} stopped after {row_count} rows", file.display());
-        let batch = batch.with_context(describe_progress)?;
-        if let Err(error) = client.send_write(&namespace, batch.build_body(&options).into()).await {
-            let location = batch.locate_error(&error, format.get_row_noun());
-            return Err(error.context(location).context(describe_progress()));
+            |row_count| format!("import of {} stopped after {row_count} rows", file.display());
+        let mut batch = batch.with_context(|| describe_progress(row_count))?;
+        text_columns.extend(batch.rows.iter_mut().flat_map(|row| row.object_list_names.drain(..)));
+        batch.rows.iter_mut().for_each(|row| row.quote_empty_lists(&text_columns));
+        let mut parts = vec![batch];
+        while let Some(mut batch) = parts.pop() {
+            if let Err(error) =
+                client.send_write(&namespace, batch.build_body(&options).into()).await
+            {
+                // A node also limits the number of values in a request.
+                let status = get_api_error(&error).map(|error| error.status);
+                if status == Some(StatusCode::PAYLOAD_TOO_LARGE) && batch.rows.len() > 1 {
+                    parts.extend([batch.split_off_half(), batch]);
+                    continue;
+                }
+                let location = batch.locate_error(&error, format.get_row_noun());
+                return Err(error.context(location).context(describe_progress(row_count)));
+            }
+            row_count += batch.row_count;
+            progress_bar.set_position(batch.progress);
+            progress_bar.set_message(format!("{row_count} rows"));
         }
-        row_count += batch.row_count;
-        progress_bar.set_position(batch.progress);
-        progress_bar.set_message(format!("{row_count} rows"));
     }
+    ensure!(
+        reader.join().is_ok(),
+        "the reader of {} panicked after {row_count} rows",
+        file.display()
+    );
     if row_count == 0 && has_id_type {
         let body = format!(r#"{{{options}"create_namespace":true}}"#);
         client.send_write(&namespace, body.into()).await?;
@@ -146,15 +172,10 @@ fn build_write_options(
     columns: &mut ColumnMapping,
     sample: &[Result<SourceRow>],
 ) -> Result<String> {
-    let attributes = Vec::from_iter(
-        schema.iter().chain([current_schema]).filter_map(Value::as_object).flatten(),
-    );
-    let declared_types = BTreeMap::from_iter(attributes.iter().filter_map(|(name, attribute)| {
-        Some((name.as_str(), attribute.as_str().or(attribute["type"].as_str())?))
-    }));
-    let mut metrics =
-        attributes.iter().filter_map(|(_, attribute)| attribute["ann"]["distance_metric"].as_str());
-    let metric = json!(distance_metric.as_deref().or(metrics.next()).unwrap_or("cosine_distance"));
+    let declared_types = list_declared_types(&schema, current_schema);
+    let declared_metric = iter_attributes(&schema, current_schema)
+        .find_map(|(_, attribute)| attribute["ann"]["distance_metric"].as_str());
+    let metric = json!(distance_metric.as_deref().or(declared_metric).unwrap_or("cosine_distance"));
     for (name, dimension_count) in
         columns.detect_vector_columns(sample.iter().flatten(), &declared_types)?
     {
@@ -173,6 +194,40 @@ fn build_write_options(
         .collect())
 }
 
+fn iter_attributes<'a>(
+    schema: &'a Option<Value>,
+    current_schema: &'a Value,
+) -> impl Iterator<Item = (&'a String, &'a Value)> {
+    schema.iter().chain([current_schema]).filter_map(Value::as_object).flatten()
+}
+
+fn list_declared_types<'a>(
+    schema: &'a Option<Value>,
+    current_schema: &'a Value,
+) -> BTreeMap<&'a str, &'a str> {
+    let types = iter_attributes(schema, current_schema).filter_map(|(name, attribute)| {
+        Some((name.as_str(), attribute.as_str().or(attribute["type"].as_str())?))
+    });
+    types.collect()
+}
+
+/// Returns one value for all spellings of `id`.
+fn normalize_id(id: &Value, is_uuid: bool) -> Value {
+    match id {
+        Value::String(text) if is_uuid && let Ok(uuid) = uuid::Uuid::parse_str(text) => {
+            uuid.to_string().into()
+        }
+        Value::Number(_)
+            if id.is_f64()
+                && let Some(number) = id.as_f64()
+                && number as u64 as f64 == number =>
+        {
+            (number as u64).into()
+        }
+        _ => id.clone(),
+    }
+}
+
 fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
     error.downcast_ref()
 }
@@ -181,16 +236,17 @@ fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
 fn group_rows(
     rows: impl Iterator<Item = Result<MappedRow>>,
     batch_bytes: u64,
+    has_uuids: bool,
 ) -> impl Iterator<Item = Result<Batch>> {
     let mut rows = rows.peekable();
     std::iter::from_fn(move || {
         Some(rows.next()?.map(|first_row| {
             let mut batch = Batch::default();
-            batch.add_row(first_row);
+            batch.add_row(first_row, has_uuids);
             while let Some(Ok(row)) = rows
                 .next_if(|row| row.as_ref().is_ok_and(|row| batch.can_add_row(row, batch_bytes)))
             {
-                batch.add_row(row);
+                batch.add_row(row, has_uuids);
             }
             batch
         }))
@@ -202,15 +258,22 @@ impl Batch {
         ((self.byte_count + row.json.len()) as u64) < batch_bytes
     }
 
-    fn add_row(&mut self, row: MappedRow) {
+    fn add_row(&mut self, row: MappedRow, has_uuids: bool) {
         self.row_count += 1;
         self.byte_count += row.json.len() + 1;
         self.progress = row.progress;
-        let index = *self.indexes_by_id.entry(row.id.clone()).or_insert(self.rows.len());
+        let index =
+            *self.indexes_by_id.entry(normalize_id(&row.id, has_uuids)).or_insert(self.rows.len());
         match self.rows.get_mut(index) {
             Some(previous_row) => *previous_row = row,
             None => self.rows.push(row),
         }
+    }
+
+    fn split_off_half(&mut self) -> Self {
+        let rows = self.rows.split_off(self.rows.len() / 2);
+        let row_count = std::mem::replace(&mut self.row_count, self.rows.len()) - self.rows.len();
+        Self { rows, row_count, progress: self.progress, ..Self::default() }
     }
 
     fn build_body(&self, options: &str) -> String {

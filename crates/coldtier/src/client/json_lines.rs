@@ -2,11 +2,11 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use coldtier_server::api::replace_lone_surrogates;
+use coldtier_server::api::{BODY_BYTES_MAX, replace_lone_surrogates};
 use serde::Deserializer;
 use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -14,17 +14,23 @@ use serde_json::value::RawValue;
 use super::compression::Compression;
 use super::format::{Cell, RowSource, STANDARD_STREAM, SourceRow};
 
-/// Twice the largest document, so that a file without line breaks is not read into memory.
-const LINE_LENGTH_MAX: u64 = 128 << 20;
+/// The largest write, so that a file without line breaks is not read into memory.
+const LINE_LENGTH_MAX: u64 = BODY_BYTES_MAX as u64;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) fn open_source(path: &Path) -> Result<RowSource> {
     let (input, progress_length): (Box<dyn Read + Send>, _) = if path == STANDARD_STREAM {
         (Box::new(io::stdin()), None)
     } else {
-        let file = File::open(path)?;
+        let mut file = File::open(path)?;
         let length = file.metadata()?.len();
         let compression = Compression::infer_from_path(path);
+        // The checksum is at the end, so rows that are imported before it may be wrong.
+        if length > 0 && compression != Compression::None {
+            io::copy(&mut compression.create_decoder(file.try_clone()?)?, &mut io::sink())
+                .context("the file is damaged, or not compressed as its name says")?;
+            file.rewind()?;
+        }
         let has_length = length > 0 && compression == Compression::None;
         (compression.create_decoder(file)?, has_length.then_some(length))
     };

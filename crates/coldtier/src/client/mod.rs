@@ -6,7 +6,10 @@ mod compression;
 mod export;
 mod format;
 mod import;
+mod import_schema;
 mod json_lines;
+mod output_file;
+mod parquet_checksum;
 mod parquet_reader;
 mod parquet_writer;
 mod query;
@@ -31,8 +34,8 @@ pub(crate) enum ClientCommand {
 
 pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
     let result = match command {
-        ClientCommand::Import(args) => import::import_rows(args).await,
-        ClientCommand::Export(args) => export::export_rows(args).await,
+        ClientCommand::Import(args) => return import::import_rows(args).await,
+        ClientCommand::Export(args) => return export::export_rows(args).await,
         ClientCommand::Query(args) => query::run_query(args).await,
         ClientCommand::Inspect(args) => report::inspect_namespace(args).await,
         ClientCommand::Status(args) => report::print_status(args).await,

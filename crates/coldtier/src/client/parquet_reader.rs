@@ -1,42 +1,70 @@
 //! Reading Parquet rows as JSON.
 
 use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use chrono::{NaiveTime, TimeDelta};
-use parquet::basic::{LogicalType, TimeUnit};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::{Field, Row};
 use parquet::schema::types::Type;
 use serde_json::Value;
 
 use super::format::{Cell, RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow};
+use super::parquet_checksum::{CHECKSUM_METADATA_KEY, WRITER_NAME, verify_checksum};
 
 pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<RowSource> {
     ensure!(path != STANDARD_STREAM, "Parquet cannot be read from standard input");
     ensure!(!path.is_dir(), "it is a directory; import each of its files");
     let reader = SerializedFileReader::new(File::open(path)?)?;
     let metadata = reader.metadata().file_metadata();
-    let progress_length = metadata.num_rows().try_into().ok();
-    let schema = (metadata.key_value_metadata().into_iter().flatten())
-        .find(|entry| entry.key == SCHEMA_METADATA_KEY)
-        .and_then(|entry| entry.value.as_deref().map(serde_json::from_str))
+    let row_count = u64::try_from(metadata.num_rows()).context("its row count is negative")?;
+    let find_value = |key| {
+        let mut entries = metadata.key_value_metadata().into_iter().flatten();
+        entries.find(|entry| entry.key == key)?.value.as_deref()
+    };
+    // Another program may have copied the metadata of an export to a file of its own.
+    if let Some(checksum) = find_value(CHECKSUM_METADATA_KEY)
+        && metadata.created_by().is_some_and(|name| name.starts_with(WRITER_NAME))
+    {
+        verify_checksum(File::open(path)?, checksum).context("the file is damaged")?;
+    }
+    let mut schema: Option<Value> = (find_value(SCHEMA_METADATA_KEY).map(serde_json::from_str))
         .transpose()
         .with_context(|| format!("metadata {SCHEMA_METADATA_KEY} is not JSON"))?;
+    if let Some(Value::Object(attributes)) = &mut schema {
+        attributes.retain(|name, _| !skipped_columns.contains(name));
+    }
+    for column in metadata.schema_descr().columns() {
+        let name = &column.path().parts()[0];
+        ensure!(
+            column.converted_type() != ConvertedType::INTERVAL || skipped_columns.contains(name),
+            "column {name:?} has the type INTERVAL; cast it to text, or add --skip-column"
+        );
+    }
     let mut fields = metadata.schema().get_fields().to_vec();
     fields.retain(|field| skipped_columns.iter().all(|name| name != field.name()));
     let row_type =
         Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
-    let reader = reader.into_iter().project(Some(row_type.clone()))?;
-    let rows = (1..).zip(reader).map(move |(number, row)| {
-        let row = row.map_err(anyhow::Error::from);
-        row.and_then(|row| convert_row(number, &row, &row_type))
-            .with_context(|| format!("row {number}"))
+    let mut reader = reader.into_iter().project(Some(row_type.clone()))?;
+    let mut read_row = move |number| {
+        let row = reader.next().transpose()?;
+        ensure!(
+            row.is_some() || number > row_count,
+            "the file ends, but declares {row_count} rows"
+        );
+        row.map(|row| convert_row(number, &row, &row_type)).transpose()
+    };
+    let rows = (1..).map_while(move |number| {
+        let row = catch_unwind(AssertUnwindSafe(|| read_row(number)))
+            .unwrap_or_else(|_| Err(anyhow!("the file is damaged, or has an unsupported type")));
+        row.with_context(|| format!("row {number}")).transpose()
     });
-    Ok(RowSource { rows: Box::new(rows), progress_length, schema })
+    Ok(RowSource { rows: Box::new(rows), progress_length: Some(row_count), schema })
 }
 
 fn convert_row(number: u64, row: &Row, row_type: &Type) -> Result<SourceRow> {
@@ -136,8 +164,11 @@ fn convert_field(field: &Field, field_type: &Type) -> Result<Value> {
     })
 }
 
+/// Some writers store a duration as a time, so it may be negative or exceed a day.
 fn convert_time_of_day(since_midnight: TimeDelta) -> Value {
-    (NaiveTime::MIN + since_midnight).to_string().into()
+    let sign = if since_midnight < TimeDelta::zero() { "-" } else { "" };
+    let time = (NaiveTime::MIN + since_midnight.abs()).to_string();
+    format!("{sign}{:02}{}", since_midnight.abs().num_hours(), &time[2..]).into()
 }
 
 /// JSON has no NaN or infinity, and writing null instead would drop the value silently.

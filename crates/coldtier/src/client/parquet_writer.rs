@@ -17,10 +17,11 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::format::SCHEMA_METADATA_KEY;
+use super::parquet_checksum::{CHECKSUM_METADATA_KEY, ChecksumWriter, PLACEHOLDER, WRITER_NAME};
 use super::parse_json;
 
 pub(super) struct ParquetWriter<W: Write + Send> {
-    writer: SerializedFileWriter<W>,
+    writer: SerializedFileWriter<ChecksumWriter<W>>,
     columns: Vec<Column>,
 }
 
@@ -36,19 +37,19 @@ struct Column {
 }
 
 impl<W: Write + Send> ParquetWriter<W> {
-    /// `schema` is the namespace's, and is also stored in the file's metadata.
+    /// `schema` is the namespace's. An attribute without a type has no values, and no column.
     pub(super) fn new(output: W, schema: &Value) -> Result<Self> {
         let attributes = schema.as_object().context("the namespace has no schema")?;
         let columns: Vec<_> = attributes
             .iter()
-            .map(|(name, options)| Column::new(name, options["type"].as_str().unwrap_or_default()))
+            .filter_map(|(name, options)| Some(Column::new(name, options["type"].as_str()?)))
             .collect();
         let fields = columns.iter().map(Column::build_field).collect::<Result<_>>()?;
         let message = Type::group_type_builder("rows").with_fields(fields).build()?;
-        let metadata = KeyValue::new(SCHEMA_METADATA_KEY.to_owned(), schema.to_string());
+        let output = ChecksumWriter::new(output);
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
-            .set_key_value_metadata(Some(vec![metadata]))
+            .set_created_by(format!("{WRITER_NAME} version {}", env!("CARGO_PKG_VERSION")))
             .build();
         Ok(Self {
             writer: SerializedFileWriter::new(output, message.into(), properties.into())?,
@@ -74,9 +75,15 @@ impl<W: Write + Send> ParquetWriter<W> {
         Ok(())
     }
 
-    /// Writes the footer.
-    pub(super) fn finish_file(self) -> Result<()> {
-        Ok(self.writer.into_inner()?.flush()?)
+    /// Writes the footer, with `schema` and the checksum.
+    pub(super) fn finish_file(mut self, schema: &Value) -> Result<()> {
+        for (key, value) in
+            [(SCHEMA_METADATA_KEY, schema.to_string()), (CHECKSUM_METADATA_KEY, PLACEHOLDER.into())]
+        {
+            self.writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value));
+        }
+        self.writer.inner_mut().start_footer();
+        self.writer.into_inner()?.finish_file()
     }
 }
 

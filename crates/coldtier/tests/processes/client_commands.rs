@@ -11,29 +11,29 @@ use crate::namespace::Namespace;
 use crate::support::{EXECUTABLE, create_client, reserve_core, start_cluster};
 
 /// Runs commands in the cluster's temporary directory.
-struct Shell(LocalCluster);
+pub(crate) struct Shell(pub(crate) LocalCluster);
 
 impl Shell {
-    async fn start_node() -> Self {
+    pub(crate) async fn start_node() -> Self {
         Self(start_cluster(1, "instant").await)
     }
 
-    fn write_file(&self, name: &str, content: impl ToString) {
+    pub(crate) fn write_file(&self, name: &str, content: impl ToString) {
         std::fs::write(self.0.get_data_directory().join(name), content.to_string()).unwrap();
     }
 
-    fn build_command(&self, command_line: &str) -> Command {
+    pub(crate) fn build_command(&self, command_line: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(command_line.split(' ')).current_dir(self.0.get_data_directory());
         command.env("COLDTIER_URL", &self.0.get_node_urls()[0]).env("NO_PROXY", "*");
         command
     }
 
-    fn run_command(&self, command_line: &str) -> Output {
+    pub(crate) fn run_command(&self, command_line: &str) -> Output {
         self.build_command(command_line).output().unwrap()
     }
 
-    fn get_output(&self, command_line: &str) -> String {
+    pub(crate) fn get_output(&self, command_line: &str) -> String {
         let output = self.run_command(command_line);
         assert!(
             output.status.success(),
@@ -43,19 +43,19 @@ impl Shell {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    fn get_error(&self, command_line: &str) -> String {
+    pub(crate) fn get_error(&self, command_line: &str) -> String {
         let output = self.run_command(command_line);
         assert_eq!(output.status.code(), Some(1), "{command_line}");
         String::from_utf8(output.stderr).unwrap()
     }
 
-    fn import_revision(&self, row_count: u64, attribute: &str) {
+    pub(crate) fn import_revision(&self, row_count: u64, attribute: &str) {
         let lines = (0..row_count).map(|id| format!("{}\n", create_row(id, attribute)));
         self.write_file("rows.jsonl", String::from_iter(lines));
         self.get_output("import busy rows.jsonl");
     }
 
-    fn export_rows(&self, namespace: &str) -> Vec<Value> {
+    pub(crate) fn export_rows(&self, namespace: &str) -> Vec<Value> {
         let text = self.get_output(&format!("export {namespace}"));
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
@@ -66,7 +66,7 @@ fn create_row(id: u64, attribute: &str) -> Value {
 }
 
 #[track_caller]
-fn assert_contains(text: &str, expected: &str) {
+pub(crate) fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
 }
 
@@ -150,7 +150,8 @@ async fn import_maps_columns_and_compressed_files_round_trip() {
         assert_eq!(shell.export_rows(name), expected);
         assert_contains(&shell.get_output(&format!("inspect {name}")), "[2]f32");
         std::fs::write(&path, &bytes[..bytes.len() - 2]).unwrap();
-        assert_contains(&shell.get_error(&format!("import truncated {name}")), "stopped after");
+        assert_contains(&shell.get_error(&format!("import truncated {name}")), "is damaged");
+        assert_contains(&shell.get_error("export truncated"), "status 404");
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the `coldtier` binary as real processes with real sockets and disks.
 
+mod backups;
 mod bench;
 mod cache_disk;
 mod client_commands;

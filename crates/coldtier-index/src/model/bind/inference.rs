@@ -7,8 +7,8 @@ use super::vector::read_vector_elements;
 use super::{add_context, check_name};
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
 use crate::model::{
-    Attribute, DeclaredType, ElementType, NamedValues, Result, ScalarType, Schema,
-    VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
+    Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, NamedValues, Result,
+    ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
 };
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
@@ -50,13 +50,14 @@ pub(super) fn update_inference_state(
     let integers = attributes.iter().filter(|(name, attribute)| {
         matches!(attribute.value_type.get_scalar_type(), Some(ScalarType::Int | ScalarType::Uint))
             && (attribute.id.0 >= first_new_id || inference.integer_ids.contains(&attribute.id))
-            && request.schema.get(*name).is_none_or(|change| change.declared_type.is_none())
+            && request.schema.get(*name).is_none_or(|change| !declares_type(change))
     });
     inference.integer_ids = integers.map(|(_, attribute)| attribute.id).collect();
 
     let names = &mut inference.untyped_names;
     let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
-    for (name, _) in rows.chain(request.patch_by_filter.iter().map(|(_, patch)| patch)).flatten() {
+    let values = rows.chain(request.patch_by_filter.iter().map(|(_, patch)| patch)).flatten();
+    for name in values.map(|(name, _)| name).chain(request.schema.keys()) {
         if !attributes.contains_key(name)
             && names.len() < ATTRIBUTE_COUNT_MAX
             && check_name(name).is_ok()
@@ -64,7 +65,17 @@ pub(super) fn update_inference_state(
             names.insert(name.clone());
         }
     }
-    names.retain(|name| !attributes.contains_key(name) && !request.schema.contains_key(name));
+    names.retain(|name| {
+        !attributes.contains_key(name)
+            && request
+                .schema
+                .get(name)
+                .is_none_or(|change| change.is_inferred && name != ID_ATTRIBUTE)
+    });
+}
+
+fn declares_type(change: &AttributeChange) -> bool {
+    change.declared_type.is_some() && !change.is_inferred
 }
 
 fn add_inferred_types<'a>(
@@ -74,7 +85,7 @@ fn add_inferred_types<'a>(
     values: &'a NamedValues,
 ) -> Result<()> {
     for (name, value) in values {
-        let is_declared = request.schema.get(name).is_some_and(|c| c.declared_type.is_some());
+        let is_declared = request.schema.get(name).is_some_and(declares_type);
         let current = schema.attributes.get(name);
         let keeps_type = |current: &Attribute| {
             !schema.inference.integer_ids.contains(&current.id)

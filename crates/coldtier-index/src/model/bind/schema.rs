@@ -24,7 +24,19 @@ pub(super) fn evolve_schema(
     let changes = declared.chain(undeclared.map(|name| (*name, &no_change)));
 
     for (name, change) in changes.filter(|(name, _)| *name != ID_ATTRIBUTE) {
-        let declared_type = change.declared_type.or(inferred_types.get(name).copied());
+        let (inferred_type, is_new) =
+            (inferred_types.get(name).copied(), !schema.attributes.contains_key(name));
+        let declared_type = match (change.is_inferred, change.declared_type, inferred_type) {
+            (true, ..) if !is_new => inferred_type,
+            (true, Some(initial), Some(inferred)) => Some(widen_type(initial, inferred)),
+            (true, None, None)
+                if *change == (AttributeChange { is_inferred: true, ..no_change.clone() }) =>
+            {
+                check_name(name)?;
+                continue;
+            }
+            (_, declared, inferred) => declared.or(inferred),
+        };
         let metric = change.distance_metric.or(request.distance_metric);
         apply_change(&mut schema, name, change, declared_type, metric, version)
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;

@@ -1,13 +1,14 @@
 //! The routes that list and describe namespaces.
 
 use coldtier_engine::{NamespaceMetadata, NamespaceName};
+use coldtier_index::segment::FormatVersion;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::{RequestScope, encode_json};
 use crate::api::Api;
 use crate::api::error::{ApiError, Result};
-use crate::api::wire::{describe_metadata, describe_schema};
+use crate::api::wire::{describe_metadata, describe_restore_schema, describe_schema};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const PAGE_SIZE_MAX: usize = 1000;
@@ -66,7 +67,13 @@ pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<
 }
 
 pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    encode_json(&describe_metadata(&api.engine.pin_snapshot(name).await?))
+    let metadata = api.engine.pin_snapshot(name).await?;
+    let mut body = describe_metadata(&metadata);
+    // A node of an earlier release refuses its settings.
+    if api.engine.get_write_version() >= FormatVersion::V3 {
+        body["restore_schema"] = describe_restore_schema(&metadata.schema, body["schema"].clone());
+    }
+    encode_json(&body)
 }
 
 pub(super) async fn inspect_namespace(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {

@@ -46,6 +46,7 @@ fn describe_attribute_config() -> Value {
         "glob": boolean,
         "regex": boolean,
         "drop": boolean,
+        "inferred": boolean,
         "fuzzy": {"enum": [false]},
         "embed": {"enum": [null]},
         "sparse_knn": {"enum": [null]},

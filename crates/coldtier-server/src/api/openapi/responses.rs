@@ -47,7 +47,10 @@ fn describe_metadata() -> Value {
         "index": index,
         "snapshot_version": integer,
     });
-    describe_object(required, json!({"read_only": describe_type("boolean")}))
+    describe_object(
+        required,
+        json!({"read_only": describe_type("boolean"), "restore_schema": describe_type("object")}),
+    )
 }
 
 fn describe_write() -> Value {

@@ -22,6 +22,6 @@ pub(super) use response::{
     VectorEncoding, WireRow, encode_query_response, encode_write_response, get_cache_temperature,
     get_result_size,
 };
-pub(super) use schema::{describe_metadata, describe_schema};
+pub(super) use schema::{describe_metadata, describe_restore_schema, describe_schema};
 pub use surrogates::replace_lone_surrogates;
 pub(super) use write::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};

@@ -26,6 +26,7 @@ pub(super) struct AttributeConfig {
     glob: Option<bool>,
     regex: Option<bool>,
     drop: Option<bool>,
+    inferred: Option<bool>,
     fuzzy: Option<bool>,
     embed: Option<Json>,
     sparse_knn: Option<Json>,
@@ -94,6 +95,7 @@ fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
         ann,
         distance_metric,
         drop: config.drop == Some(true),
+        is_inferred: config.inferred == Some(true),
     })
 }
 
@@ -161,6 +163,27 @@ pub(in crate::api) fn describe_metadata(metadata: &NamespaceMetadata) -> serde_j
     });
     if metadata.read_only {
         description["read_only"] = true.into();
+    }
+    description
+}
+
+/// Adds to the metadata's `description` of `schema` what else a write needs to recreate it.
+pub(in crate::api) fn describe_restore_schema(
+    schema: &Schema,
+    mut description: serde_json::Value,
+) -> serde_json::Value {
+    for (name, attribute) in &schema.attributes {
+        if schema.inference.integer_ids.contains(&attribute.id) {
+            description[name]["inferred"] = true.into();
+        }
+        if let Some(revision) =
+            attribute.full_text.as_ref().and_then(|text| text.tokenizer.get_revision_name())
+        {
+            description[name]["full_text_search"]["tokenizer"] = revision.into();
+        }
+    }
+    for name in &schema.inference.untyped_names {
+        description[name]["inferred"] = true.into();
     }
     description
 }

@@ -1,0 +1,12 @@
+# `import` refused an empty list of objects, and one UUID in two spellings
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** Both gave a 400.
+
+**Cause.** Each cell chose its type by its first element, and ids were compared as JSON.
+
+**Fix.** `[]` becomes JSON text in a column that is a string, or has had a list of objects up to the end of the batch. Ids
+are compared as UUIDs or integers.
+
+**Test.** `import_accepts_empty_object_lists_and_each_spelling_of_an_id`.
