@@ -1,5 +1,6 @@
 """`examples/code-search`, with hashed words in place of the model."""
 
+import os
 import re
 import zlib
 from pathlib import Path
@@ -70,12 +71,49 @@ def test_sync_uploads_only_changes(
         assert list_locations(namespace, "parse the response", path) == ["src/größe.py:1"]
 
 
+def test_sync_has_submodules_and_any_name_but_nothing_behind_a_link(
+    namespace: Namespace, tmp_path: Path
+) -> None:
+    root = tmp_path / "checkout"
+    for path in ["config/key.py", "library/util.py", os.fsdecode(b"caf\xe9.py")]:
+        (root / path).parent.mkdir(parents=True, exist_ok=True)
+        (root / path).write_text("text")
+    commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
+    for directory in [root / "library", root]:
+        for arguments in (["init"], ["add", "--all"], commit):
+            checkout.run_git(directory, *arguments)
+    (root / "config").rename(tmp_path / "external")
+    (root / "config").symlink_to(tmp_path / "external")
+    assert sync_checkout(namespace, root) == ([r"caf\xe9.py", "library/util.py"], [])
+    assert [match.is_current(root) for match in find_matches(namespace, "text")] == [True, True]
+
+
+def test_sync_deletes_more_files_than_one_filter_lists(namespace: Namespace) -> None:
+    paths = [f"{number}.js" for number in range(100_001)]
+    uploads = index.Changes([checkout.SourceFile(paths[-1], "text")], [], 0)
+    for changes in [uploads, index.Changes([], paths, 0)]:
+        index.apply_changes(namespace, changes, embed_texts, lambda file_count: None)
+    assert find_matches(namespace, "text") == []
+
+
+def test_cache_is_recreated_after_deletion_or_damage(tmp_path: Path) -> None:
+    path, model = tmp_path / "vectors.sqlite", Mock(side_effect=embed_texts)
+    cache = embedding_cache.EmbeddingCache(path, model)
+    cache.embed_texts(["a"])
+    path.unlink()
+    assert cache.embed_texts(["b"]) == embed_texts(["b"])
+    path.write_bytes(path.read_bytes()[:5000])
+    assert cache.embed_texts(["c"]) == cache.embed_texts(["c"]) == embed_texts(["c"])
+    assert model.mock_calls == [call(["a"]), call(["b"]), call(["c"])]
+
+
 def test_path_starts_at_the_working_directory(tmp_path: Path) -> None:
     root = tmp_path.resolve()
     for path, expected in [("a/", "src/a"), (".", "src"), ("../*.py", "*.py"), ("..", None)]:
         assert checkout.resolve_path(root, root / "src", path) == expected
     (root / "[id]").mkdir()
     assert checkout.resolve_path(root, root, "[id]") == r"\[id\]"
+    assert checkout.resolve_path(root, root / "[id]", "*.tsx") == r"\[id\]/*.tsx"
     with pytest.raises(checkout.CheckoutError, match="outside the checkout"):
         checkout.resolve_path(root, root, "..")
 

@@ -89,6 +89,17 @@ def test_parquet_page_checksums_are_verified(
         cluster.run_command("import", namespace_name, path)
 
 
+def test_skipped_parquet_field_is_not_converted(
+    cluster: Cluster, namespace_name: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "input.parquet"
+    table = pyarrow.table({"id": [1], "meta": [{"raw": float("nan"), "size": 2}]})
+    pyarrow.parquet.write_table(table, path)
+    cluster.run_command("import", namespace_name, path, "--skip-column=meta.raw")
+    cluster.run_command("export", namespace_name, tmp_path / "output.jsonl")
+    assert json.loads((tmp_path / "output.jsonl").read_text()) == {"id": 1, "meta.size": 2}
+
+
 def test_readme_requests_work_as_written(cluster: Cluster) -> None:
     script = (REPOSITORY_ROOT / "crates/coldtier/src/dev/first_requests.sh").read_text()
     readme = (REPOSITORY_ROOT / "README.md").read_text()

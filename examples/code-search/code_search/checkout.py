@@ -74,22 +74,43 @@ def resolve_path(root: Path, directory: Path, path: str) -> str | None:
         raise CheckoutError(f"path {resolved_path} is outside the checkout {root}")
     if resolved_path == root:
         return None
-    pattern = resolved_path.relative_to(root).as_posix()
     # An existing name such as `app/[id]` is literal.
-    return re.sub(r"[][*?{}\\]", r"\\\g<0>", pattern) if resolved_path.exists() else pattern
+    literal_path = next(path for path in [resolved_path, *resolved_path.parents] if path.exists())
+    prefix = re.sub(r"[][*?{}\\]", r"\\\g<0>", literal_path.relative_to(root).as_posix())
+    return (prefix / resolved_path.relative_to(literal_path)).as_posix()
 
 
 def read_source_files(root: Path) -> Iterator[SourceFile]:
     """Yields the text files that git does not ignore, as they are on disk."""
+    return filter(None, (read_source_file(root, path) for path in sorted(list_paths(root))))
+
+
+def list_paths(root: Path) -> Iterator[str]:
+    """Yields the paths that git does not ignore, also in submodules."""
     options = ["-z", "--deduplicate", "--cached", "--others", "--exclude-standard"]
-    paths = sorted(run_git(root, "ls-files", *options).split("\0"))
-    return filter(None, (read_source_file(root, path) for path in paths))
+    for path in filter(None, run_git(root, "ls-files", *options).split("\0")):
+        # Git lists a nested repository that is no submodule with a final slash.
+        is_submodule = not path.endswith("/") and (root / path / ".git").exists()
+        if is_submodule and not has_link(root, path):
+            yield from (f"{path}/{inner_path}" for inner_path in list_paths(root / path))
+        else:
+            yield path
+
+
+def has_link(root: Path, path: str) -> bool:
+    return any((root / prefix).is_symlink() for prefix in [Path(path), *Path(path).parents[:-1]])
+
+
+def unescape_path(path: str) -> str:
+    """Returns the name on disk of a `SourceFile.path` whose bytes are not UTF-8."""
+    escapes = re.compile(rb"\\x([89a-f][0-9a-f])")
+    return os.fsdecode(escapes.sub(lambda match: bytes([int(match[1], 16)]), path.encode()))
 
 
 def read_source_file(root: Path, path: str) -> SourceFile | None:
-    """Returns `None` if `path` is absent, a link, too large, blank or binary."""
+    """Returns `None` if `path` is absent, behind a link, too large, blank or binary."""
     file = root / path
-    if file.is_symlink() or not file.is_file() or file.stat().st_size > FILE_BYTES_MAX:
+    if has_link(root, path) or not file.is_file() or file.stat().st_size > FILE_BYTES_MAX:
         return None
     text = file.read_bytes().decode("utf-8-sig", errors="replace")
     if not text.strip() or "\0" in text:

@@ -10,7 +10,7 @@ from typing import Any
 from turbopuffer import NotFoundError
 from turbopuffer.lib.namespace import Namespace
 
-from code_search.checkout import Chunk, SourceFile, read_source_file
+from code_search.checkout import Chunk, SourceFile, read_source_file, unescape_path
 from code_search.embedding_cache import EmbedTexts
 
 PAGE_ROW_COUNT = 10_000
@@ -40,8 +40,8 @@ class Match:
 
     def is_current(self, root: Path) -> bool:
         """Reports whether the file in the checkout at `root` is the one that was synced."""
-        file = read_source_file(root, self.path)
-        return file is not None and file.compute_hash() == self.file_hash
+        files = (read_source_file(root, path) for path in {self.path, unescape_path(self.path)})
+        return any(file and file.compute_hash() == self.file_hash for file in files)
 
 
 @dataclass(frozen=True)
@@ -93,8 +93,9 @@ def apply_changes(
 
     `report_progress` receives the number of files in each write.
     """
-    if changes.deleted_paths:
-        namespace.write(delete_by_filter=("path", "In", changes.deleted_paths))
+    for start in range(0, len(changes.deleted_paths), PAGE_ROW_COUNT):
+        paths = changes.deleted_paths[start : start + PAGE_ROW_COUNT]
+        namespace.write(delete_by_filter=("path", "In", paths))
     for files in group_files(changes.changed_files):
         rows = [row for file in files for row in build_rows(file)]
         vectors = embed_texts([f"{row['path']}\n{row['text']}" for row in rows])

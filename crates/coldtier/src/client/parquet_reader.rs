@@ -51,13 +51,17 @@ pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<Row
     let row_type =
         Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
     let mut reader = reader.into_iter().project(Some(row_type.clone()))?;
+    let skipped_columns = skipped_columns.to_vec();
     let mut read_row = move |number| {
         let row = reader.next().transpose()?;
         ensure!(
             row.is_some() || number > row_count,
             "the file ends, but declares {row_count} rows"
         );
-        row.map(|row| convert_row(number, &row, &row_type)).transpose()
+        row.map(|row| {
+            convert_row(number, &clear_skipped_fields(row, "", &skipped_columns), &row_type)
+        })
+        .transpose()
     };
     let rows = (1..).map_while(move |number| {
         let row = catch_unwind(AssertUnwindSafe(|| read_row(number)))
@@ -65,6 +69,25 @@ pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<Row
         row.with_context(|| format!("row {number}")).transpose()
     });
     Ok(RowSource { rows: Box::new(rows), progress_length: Some(row_count), schema })
+}
+
+/// Replaces the skipped fields of structs with null, since their values may not convert.
+fn clear_skipped_fields(row: Row, prefix: &str, skipped_columns: &[String]) -> Row {
+    if !skipped_columns.iter().any(|name| name.starts_with(prefix)) {
+        return row;
+    }
+    let fields = row.into_columns().into_iter().map(|(name, field)| {
+        let path = format!("{prefix}{name}");
+        let field = match field {
+            _ if skipped_columns.contains(&path) => Field::Null,
+            Field::Group(row) => {
+                Field::Group(clear_skipped_fields(row, &format!("{path}."), skipped_columns))
+            }
+            field => field,
+        };
+        (name, field)
+    });
+    Row::new(fields.collect())
 }
 
 fn convert_row(number: u64, row: &Row, row_type: &Type) -> Result<SourceRow> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
 
 use coldtier_simstore::{Fault, FaultKind};
@@ -69,6 +69,17 @@ async fn export_waits_for_another_export_to_its_file() {
     assert!(export.wait().unwrap().success());
     assert_eq!(first_output.metadata().unwrap().len(), 0);
     assert_eq!(fs::read_to_string(path.with_extension("")).unwrap(), "{\"id\":1}\n");
+}
+
+#[tokio::test]
+async fn export_keeps_the_permissions_of_its_file() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    shell.import_revision(1, "text");
+    let path = shell.0.get_data_directory().join("rows.jsonl");
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+    shell.get_output("export busy rows.jsonl");
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]
