@@ -1,6 +1,5 @@
 //! A client of a cluster's HTTP API.
 
-mod close_tracking;
 mod retry;
 mod wire;
 
@@ -18,8 +17,6 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 
-use self::close_tracking::CloseTracker;
-pub use self::close_tracking::PendingClose;
 use self::retry::RETRY_COUNT_HEADER;
 pub use self::retry::RetryHeaders;
 pub(crate) use self::wire::encode_bulk_write;
@@ -51,12 +48,6 @@ pub enum RequestError {
     /// No complete response arrived.
     #[error("no response")]
     Transport(#[from] reqwest::Error),
-    /// A request with close tracking got no response.
-    #[error("no response")]
-    Connection(#[from] hyper_util::client::legacy::Error),
-    /// A request with close tracking was abandoned.
-    #[error("no response within the timeout")]
-    Timeout,
     /// The request was not sent, because the node has too many unanswered ones.
     #[error("not sent: the node holds its whole share of the client's file descriptors")]
     ConnectionLimit,
@@ -85,10 +76,9 @@ impl RequestError {
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
             Self::Transport(error) => !error.is_connect(),
-            Self::Connection(error) => !error.is_connect(),
             Self::Status { status, .. } => *status >= 500,
             Self::ConnectionLimit => false,
-            Self::Timeout | Self::Json(_) => true,
+            Self::Json(_) => true,
         }
     }
 
@@ -96,8 +86,6 @@ impl RequestError {
         matches!(
             self,
             Self::Transport(_)
-                | Self::Connection(_)
-                | Self::Timeout
                 | Self::ConnectionLimit
                 | Self::Status { status: 408 | 409 | 429 | 500.., .. }
         )
@@ -108,7 +96,6 @@ impl RequestError {
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
-    close_tracker: CloseTracker,
     connections: Arc<ConnectionBudget>,
     node_urls: Arc<[String]>,
     /// By node: whether it failed its last health check.
@@ -129,7 +116,6 @@ impl Client {
         let idle_count_per_node = (descriptor_limit / 4).div_ceil(node_urls.len());
         Ok(Self {
             http: builder.pool_max_idle_per_host(idle_count_per_node).build()?,
-            close_tracker: CloseTracker::new(),
             connections: Arc::new(ConnectionBudget::new(descriptor_limit / 2)),
             node_urls: node_urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             is_excluded: node_urls.iter().map(|_| AtomicBool::new(false)).collect(),
@@ -230,38 +216,18 @@ impl Client {
     pub async fn send_once(
         &self,
         node_index: usize,
-        route: &str,
-        body: Bytes,
-        timeout: Duration,
-    ) -> Result<Bytes, RequestError> {
-        let _permit = self.reserve_connection(node_index)?;
-        let request = self.build_request(node_index, Method::POST, route, body);
-        read_response(request.timeout(timeout).send().await?).await
-    }
-
-    /// Like [`Self::send_once`], but also returns the close of an abandoned request.
-    /// With TLS, the close is not tracked.
-    pub async fn send_with_close_tracking(
-        &self,
-        node_index: usize,
         method: Method,
         route: &str,
         body: Bytes,
         idempotency_key: Option<&str>,
         timeout: Duration,
-    ) -> (Result<Bytes, RequestError>, Option<PendingClose>) {
+    ) -> Result<Bytes, RequestError> {
+        let _permit = self.reserve_connection(node_index)?;
         let mut request = self.build_request(node_index, method, route, body);
         if let Some(key) = idempotency_key {
             request = request.header("Idempotency-Key", key);
         }
-        let send = async {
-            let _permit = self.reserve_connection(node_index)?;
-            if self.node_urls[node_index].starts_with("https:") {
-                return Ok((read_response(request.timeout(timeout).send().await?).await, None));
-            }
-            Ok(self.close_tracker.send_request(request.build()?.try_into()?, timeout).await)
-        };
-        send.await.unwrap_or_else(|error| (Err(error), None))
+        read_response(request.timeout(timeout).send().await?).await
     }
 
     /// Sends a POST to a random node and discards the response as it arrives. Buffering a large one

@@ -43,14 +43,6 @@ pub struct Exchange<T> {
     pub result: Result<T, Failure>,
 }
 
-impl<T> Exchange<T> {
-    /// Returns a time after which the node could see that the request had ended.
-    pub fn get_end(&self) -> Micros {
-        let failure = self.result.as_ref().err();
-        failure.and_then(|failure| failure.close_acknowledged).unwrap_or(self.finished)
-    }
-}
-
 /// A request without a 2xx response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
@@ -60,9 +52,6 @@ pub struct Failure {
     pub is_refusal: bool,
     /// The response body or the transport's error.
     pub message: String,
-    /// If packet loss delayed the client's close, a time after the node's kernel acknowledged it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub close_acknowledged: Option<Micros>,
 }
 
 /// A write that may apply at most once. A retry without `Idempotency-Key` is a new entry.
@@ -84,11 +73,10 @@ impl WriteEntry {
         self.attempts.first().map_or(0, |attempt| attempt.sent)
     }
 
-    /// Returns the time of the first acknowledgement, or else the latest end of an attempt.
+    /// Returns the time of the first acknowledgement, or else the end of the last attempt.
     pub fn get_end(&self) -> Micros {
         let attempt = self.attempts.iter().find(|attempt| attempt.result.is_ok());
-        let latest_end = self.attempts.iter().map(Exchange::get_end).max().unwrap_or(0);
-        attempt.map_or(latest_end, |attempt| attempt.finished)
+        attempt.or(self.attempts.last()).map_or(0, |attempt| attempt.finished)
     }
 
     /// Returns the `snapshot_version` of the first acknowledgement.

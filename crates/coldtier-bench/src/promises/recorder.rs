@@ -19,7 +19,7 @@ use super::record::{
     Answer, Consistency, Entry, Exchange, Failure, Micros, QueryEntry, QuerySource, WriteEntry,
     WriteLogEntry,
 };
-use crate::client::{PendingClose, RequestError, decode_rows};
+use crate::client::{RequestError, decode_rows};
 use crate::driver::Driver;
 use crate::loader::for_each_namespace;
 use crate::model::{Filter, Query, Ranking, ResultRow};
@@ -155,40 +155,21 @@ impl Recorder {
     async fn execute_write(&self, namespace_index: usize, first_node: usize, random: &mut Random) {
         let (has_key, timeout) = (random.sample_bool(0.5), *random.choose_item(&WRITE_TIMEOUTS));
         let mut write = self.create_write(namespace_index, random.sample_u64());
-        let (mut node_index, mut closes, mut writes) = (first_node, Vec::new(), Vec::new());
+        let mut node_index = first_node;
         for attempt_index in 1..=ATTEMPT_COUNT_MAX {
-            closes.push(self.attempt_write(&mut write, node_index, has_key, timeout).await);
+            self.attempt_write(&mut write, node_index, has_key, timeout).await;
             let is_done = write.get_version().is_some() && !(has_key && random.sample_bool(0.1));
             if is_done || attempt_index == ATTEMPT_COUNT_MAX {
                 break;
             }
             if !has_key {
                 let retry = self.create_write(namespace_index, write.seed);
-                writes.push((std::mem::replace(&mut write, retry), std::mem::take(&mut closes)));
+                self.add_entry(Entry::Write(std::mem::replace(&mut write, retry)));
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
             node_index = self.responsive_node.load(Relaxed);
         }
-        for (mut write, closes) in writes.into_iter().chain([(write, closes)]) {
-            self.record_closes(&mut write.attempts, closes).await;
-            self.add_entry(Entry::Write(write));
-        }
-    }
-
-    /// Waits for `closes`, which has an element for each of `attempts`, and records the delayed ones.
-    pub(super) async fn record_closes<T>(
-        &self,
-        attempts: &mut [Exchange<T>],
-        closes: Vec<Option<PendingClose>>,
-    ) {
-        for (attempt, close) in attempts.iter_mut().zip(closes) {
-            if let (Err(failure), Some(close)) = (&mut attempt.result, close)
-                && let Ok(Some(acknowledged_at)) = close.await
-            {
-                let age = acknowledged_at.elapsed().as_micros() as Micros;
-                failure.close_acknowledged = Some(self.get_time() - age);
-            }
-        }
+        self.add_entry(Entry::Write(write));
     }
 
     async fn write_to_all_namespaces(&self) -> Result<()> {
@@ -221,23 +202,20 @@ impl Recorder {
         node_index: usize,
         has_key: bool,
         timeout: Duration,
-    ) -> Option<PendingClose> {
+    ) {
         let &mut WriteEntry { namespace_index, write_id, seed, .. } = write;
         let namespace = &self.namespaces[namespace_index];
         let body = crate::run_blocking(move || encode_write(namespace_index, write_id, seed)).await;
         let key = has_key.then(|| write_id.to_string());
         let route = format!("/v2/namespaces/{}", namespace.name);
-        let mut close = None;
         let request = async {
-            let (client, key) = (&self.driver.client, key.as_deref());
-            let result;
-            (result, close) = client
-                .send_with_close_tracking(node_index, Method::POST, &route, body?, key, timeout)
-                .await;
-            namespace.observe_version(&result?)
+            let client = &self.driver.client;
+            let body = client
+                .send_once(node_index, Method::POST, &route, body?, key.as_deref(), timeout)
+                .await?;
+            namespace.observe_version(&body)
         };
         write.attempts.push(self.record_exchange(node_index, request).await);
-        close
     }
 
     async fn execute_random_query(&self, namespace_index: usize, random: &mut Random) {
@@ -264,7 +242,9 @@ impl Recorder {
         let (node_index, mut rows) = (client.choose_node(), None);
         let route = format!("/v2/namespaces/{}/query", namespace.name);
         let request = async {
-            let body = client.send_once(node_index, &route, body?, QUERY_TIMEOUT).await?;
+            let body = client
+                .send_once(node_index, Method::POST, &route, body?, None, QUERY_TIMEOUT)
+                .await?;
             Ok(Answer::new(namespace.observe_version(&body)?, rows.insert(decode_rows(&body)?)))
         };
         let exchange = self.record_exchange(node_index, request).await;
@@ -341,7 +321,7 @@ fn convert_error(error: RequestError) -> Failure {
             (Some(*status), serde_json::from_str(message).ok().map(|ErrorResponse { code }| code))
         }
         RequestError::Json(_) => (Some(200), None),
-        _ => (None, None),
+        RequestError::Transport(_) | RequestError::ConnectionLimit => (None, None),
     };
     let is_refusal = !error.is_outcome_unknown() || code.as_deref() == Some("unavailable");
     let message = match error {
@@ -349,5 +329,5 @@ fn convert_error(error: RequestError) -> Failure {
         RequestError::Transport(error) => format!("{:#}", anyhow::Error::new(error.without_url())),
         error => format!("{:#}", anyhow::Error::new(error)),
     };
-    Failure { status, is_refusal, message, close_acknowledged: None }
+    Failure { status, is_refusal, message }
 }

@@ -1,8 +1,6 @@
 //! Tests of the corpus generator, oracle, checker and load generator.
 
 mod checker;
-#[cfg(target_os = "linux")]
-mod close_tracking;
 mod corpus;
 mod oracle;
 mod promise_rounds;

@@ -23,15 +23,7 @@ fn create_answer(time: u64, reply: Reply) -> Attempt {
 
 fn create_failure(time: u64, code: &str) -> Attempt {
     let is_refusal = code == "unavailable";
-    create_attempt(
-        time,
-        Err(Failure {
-            status: Some(503),
-            is_refusal,
-            message: code.into(),
-            close_acknowledged: None,
-        }),
-    )
+    create_attempt(time, Err(Failure { status: Some(503), is_refusal, message: code.into() }))
 }
 
 fn create_call(time: u64, namespace_index: usize, operation: Operation, reply: Reply) -> Call {
@@ -193,17 +185,6 @@ fn rejects_an_abandoned_deletion_that_follows_a_newer_write() {
         ]
     };
     assert_verdicts(create_history(2), create_history(3));
-}
-
-#[test]
-fn an_abandoned_deletion_may_apply_until_its_close_arrives() {
-    let create_history = |close_acknowledged| {
-        let mut deletion = create_unknown(DeleteNamespace, false, None);
-        deletion.attempts[0].result.as_mut().unwrap_err().close_acknowledged =
-            Some(close_acknowledged);
-        [deletion, create_upsert(3, 0, 1, 11), create_call(9, 0, ReadRows, NotFound)]
-    };
-    assert_verdicts(create_history(30), create_history(29));
 }
 
 #[test]

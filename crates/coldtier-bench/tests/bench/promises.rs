@@ -22,12 +22,7 @@ fn create_exchange<T>(second: u64, result: Result<T, Failure>) -> Exchange<T> {
 }
 
 fn create_failure<T>(status: u16, is_refusal: bool) -> Result<T, Failure> {
-    Err(Failure {
-        status: Some(status),
-        is_refusal,
-        message: format!("status {status}"),
-        close_acknowledged: None,
-    })
+    Err(Failure { status: Some(status), is_refusal, message: format!("status {status}") })
 }
 
 fn create_query(ranking: Ranking, top_k: usize) -> QuerySource {
@@ -163,20 +158,6 @@ fn rejects_a_write_that_is_applied_twice_or_never_sent() {
 fn rejects_an_applied_refusal_and_a_replay() {
     assert_violation(Promise::Refusal, |record| record.order.insert(4, 5));
     assert_eq!(find_violations(|record| record.order.push(4)), [Promise::NoReplay]);
-}
-
-#[test]
-fn permits_a_replay_only_over_writes_that_precede_the_arrival_of_its_close() {
-    let check = |offset: u64| {
-        find_violations(|record| {
-            let close_acknowledged = Some(record.writes[6].get_start() - offset);
-            record.writes[4].attempts[0].result.as_mut().unwrap_err().close_acknowledged =
-                close_acknowledged;
-            record.order.push(4);
-        })
-    };
-    assert_eq!(check(0), []);
-    assert_eq!(check(1), [Promise::NoReplay]);
 }
 
 #[test]

@@ -65,12 +65,12 @@ pub(super) fn list_steps(call: &Call) -> Vec<Step<'_>> {
     let mut unknown: Vec<_> = (undenied.iter())
         .filter(|attempt| attempt.result.as_ref().is_err_and(|failure| !failure.is_refusal))
         .filter(|_| call.operation.is_write() && (call.has_key || !is_lost))
-        .map(|attempt| attempt.sent..attempt.get_end())
+        .map(|attempt| attempt.sent..attempt.finished)
         .collect();
     let mut answered =
         call.attempts.get(failed_count).map(|attempt| attempt.sent..attempt.finished);
     if call.has_key
-        && let Some((first, end)) = unknown.first().zip(unknown.iter().map(|other| other.end).max())
+        && let Some((first, last)) = unknown.first().zip(unknown.last())
     {
         let is_acknowledged = response.is_some_and(|response| response.snapshot_version.is_some());
         let remaining = match &mut answered {
@@ -79,8 +79,8 @@ pub(super) fn list_steps(call: &Call) -> Vec<Step<'_>> {
                 None
             }
             // The refusal found no receipt, so an earlier attempt can apply only after it.
-            Some(interval) => Some(interval.end + 1..end.max(interval.end + 1)),
-            None => Some(first.start..end),
+            Some(interval) => Some(interval.end + 1..interval.end + 1),
+            None => Some(first.start..last.end),
         };
         unknown = Vec::from_iter(remaining);
     }

@@ -87,7 +87,6 @@ fn check_namespace(index: usize, mut record: NamespaceRecord, faults: &[&FaultEn
 /// Every request is valid, names an existing namespace and asks only for committed versions.
 fn check_failure(operation: &str, namespace_index: usize, failure: &Failure, report: &mut Report) {
     report.add_failure(operation, failure);
-    report.add_count("closes that packet loss delayed", failure.close_acknowledged.iter().len());
     if matches!(failure.status, Some(..=407 | 409..=428 | 430..=499)) {
         let message = format!("namespace {namespace_index}: a {operation} got {}", failure.message);
         report.add_violation(Promise::ValidRequest, message);

@@ -8,7 +8,6 @@ use futures::future::join_all;
 use super::model::{ATTRIBUTE_COUNT, Operation, Reply};
 use super::wire::{ROW_COUNT, decode_response, encode_request};
 use super::{Call, Response, RoundEntry};
-use crate::client::PendingClose;
 use crate::promises::record::Entry;
 use crate::promises::recorder::{
     QUERY_TIMEOUT, RECOVERY_TIMEOUT, RETRY_INTERVAL, Recorder, WRITE_TIMEOUTS,
@@ -58,13 +57,7 @@ impl<'a> Group<'a> {
                 }
                 calls
             };
-            // An abandoned write may apply until its close arrives, which must be in this round.
-            let mut calls = Vec::new();
-            for (mut call, closes) in join_all(clients.map(run_client)).await.into_iter().flatten()
-            {
-                self.recorder.record_closes(&mut call.attempts, closes).await;
-                calls.push(call);
-            }
+            let calls = join_all(clients.map(run_client)).await.concat();
             self.finish_round(calls, &[target, source, bystander]).await?;
         }
         Ok(())
@@ -120,28 +113,26 @@ impl<'a> Group<'a> {
     }
 
     /// Retries as the SDKs do. Half of the calls have a key, and some of those repeat an
-    /// acknowledged request. Also returns the close of each attempt.
+    /// acknowledged request.
     async fn execute_sdk_call(
         &self,
         namespace_index: usize,
         operation: Operation,
         random: &mut Random,
-    ) -> (Call, Vec<Option<PendingClose>>) {
+    ) -> Call {
         let key = random.sample_bool(0.5).then(|| random.sample_u64());
         let timeout = *random.choose_item(&WRITE_TIMEOUTS);
         let mut call =
             Call { namespace_index, operation, has_key: key.is_some(), attempts: Vec::new() };
-        let mut closes = Vec::new();
         loop {
-            let (retry_delay, close) = self.send_attempt(&mut call, key, timeout).await;
-            closes.push(close);
+            let retry_delay = self.send_attempt(&mut call, key, timeout).await;
             let is_repeated =
                 call.has_key && call.get_version().is_some() && random.sample_bool(0.2);
             match retry_delay.or(is_repeated.then_some(Duration::ZERO)) {
                 Some(delay) if call.attempts.len() < ATTEMPT_COUNT_MAX => {
                     tokio::time::sleep(delay).await
                 }
-                _ => return (call, closes),
+                _ => return call,
             }
         }
     }
@@ -165,14 +156,13 @@ impl<'a> Group<'a> {
         }
     }
 
-    /// Sends `call` to a random node. Returns the delay of an SDK's retry, if it makes one, and
-    /// the close of an abandoned attempt.
+    /// Sends `call` to a random node. Returns the delay of an SDK's retry, if it makes one.
     async fn send_attempt(
         &self,
         call: &mut Call,
         key: Option<u64>,
         timeout: Duration,
-    ) -> (Option<Duration>, Option<PendingClose>) {
+    ) -> Option<Duration> {
         let retry_count = call.attempts.len() as u32;
         let client = self.recorder.driver.client.with_retry_count(Some(retry_count));
         let (name_prefix, index, operation) =
@@ -180,12 +170,10 @@ impl<'a> Group<'a> {
         let (method, route, body) =
             crate::run_blocking(move || encode_request(&name_prefix, index, &operation)).await;
         let (node_index, key) = (client.choose_node(), key.map(|key| key.to_string()));
-        let (mut retry_delay, mut close) = (None, None);
+        let mut retry_delay = None;
         let request = async {
-            let result;
-            (result, close) = client
-                .send_with_close_tracking(node_index, method, &route, body, key.as_deref(), timeout)
-                .await;
+            let result =
+                client.send_once(node_index, method, &route, body, key.as_deref(), timeout).await;
             decode_response(&call.operation, result).inspect_err(|error| {
                 retry_delay =
                     error.get_sdk_retry_delay(retry_count.min(ATTEMPT_COUNT_MAX as u32), 0.0);
@@ -193,7 +181,7 @@ impl<'a> Group<'a> {
         };
         let exchange = self.recorder.record_exchange(node_index, request).await;
         call.attempts.push(exchange);
-        (retry_delay, close)
+        retry_delay
     }
 }
 
