@@ -56,6 +56,7 @@ pub struct RequestCounters {
     storage_bytes: AtomicU64,
     disk_bytes: AtomicU64,
     is_exempt: AtomicBool,
+    is_admitted: AtomicBool,
     pub(crate) first_request_at: OnceLock<Instant>,
 }
 
@@ -92,6 +93,15 @@ impl RequestCounters {
 
     pub(crate) fn exempt_from_refusal(&self) {
         self.is_exempt.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether an earlier request of the caller found no backlog.
+    pub(crate) fn is_admitted(&self) -> bool {
+        self.is_admitted.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_admission(&self) {
+        self.is_admitted.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn record_request(&self) {

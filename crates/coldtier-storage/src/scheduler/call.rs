@@ -142,12 +142,14 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Refuses a caller behind a backlog, unless that would waste a response.
+    /// Refuses a caller behind a backlog, unless that would waste a response. Once admitted, a caller
+    /// is refused only while the store throttles, since the backlog may be its own round.
     async fn acquire_permits(&self, kept_permit: Option<Permit>) -> Result<Permits, BackendError> {
         let Self { key, context, limiter, runtime, .. } = *self;
         let is_refused = || {
             context.class == RequestClass::Foreground
                 && !context.counters.is_exempt_from_refusal()
+                && (!context.counters.is_admitted() || limiter.is_throttled(key))
                 && limiter.has_backlog(key, context.tenant)
         };
         let (caller, byte_count) =
@@ -157,6 +159,7 @@ impl<'a> Call<'a> {
         // A caller that is still queued at `refusal_deadline` is served, so every refusal is prompt.
         let refusal_deadline = self.created_at + REFUSAL_DURATION_MAX;
         while runtime.now() > refusal_deadline || !is_refused() {
+            context.counters.record_admission();
             let deadline = context.deadline.min(runtime.now() + REFUSAL_DURATION_MAX / 4);
             match runtime.run_until(deadline, &mut acquire).await {
                 Ok(permits) => return Ok(permits),

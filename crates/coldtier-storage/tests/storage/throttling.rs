@@ -145,3 +145,18 @@ async fn node_with_a_slow_link_reads_only_ranges_of_a_saturated_partition() {
     let max_duration = join_all((0..30).map(send_query)).await.into_iter().max().unwrap();
     assert!(max_duration < 2 * LATENCY, "{max_duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_query_is_not_refused_for_its_own_backlog() {
+    let store = ModelStore::new();
+    let client = Client::new(store.clone());
+    let context = client.create_context(RequestClass::Foreground);
+    let reads = (0..7000).map(|_| client.storage.contains_object(KEY, &context));
+    let later_query = async {
+        sleep(LATENCY / 2).await;
+        client.storage.contains_object(KEY, &client.create_context(RequestClass::Foreground)).await
+    };
+    let (first_result, later_result) = tokio::join!(try_join_all(reads), later_query);
+    first_result.unwrap();
+    assert!(matches!(later_result, Err(StorageError::Overloaded { .. })), "{later_result:?}");
+}
