@@ -4,6 +4,7 @@
 //! until every branch waits for uncached bytes, and returns those ranges as one round. Joined
 //! branches therefore share a storage round trip, and a fully cached plan completes in one call.
 //! A branch with time to spare defers its computation to [`Plan::run_deferred`], beside the round.
+//! A plan that turns out to need much time or memory pauses, so that its driver can provide them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,7 +12,7 @@ use std::future::{Future, poll_fn};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
 use bytes::Bytes;
@@ -125,6 +126,15 @@ pub type Round = BTreeMap<SegmentName, Vec<Range<u64>>>;
 /// A plan that was supplied more than this is a scan, which does not return to earlier bytes.
 pub const RETAINED_BYTES_MAX: usize = 64 << 20;
 
+/// The estimated nanoseconds of computation after which a plan pauses to leave an async thread.
+const UNPAUSED_WORK_MAX: usize = 5_000_000;
+
+/// The bytes that a plan is assumed to process in a nanosecond.
+const READ_BYTES_PER_NANOSECOND: usize = 4;
+
+/// The memory that a plan may allocate without a reservation.
+const UNRESERVED_BYTES_MAX: usize = 16 << 20;
+
 /// The ranges supplied to a plan, by start offset. No range contains another.
 #[derive(Default)]
 struct SuppliedRanges(BTreeMap<u64, Bytes>);
@@ -164,6 +174,10 @@ struct ReaderState {
     /// The branches that wait in [`SegmentReader::read_preliminary_ranges`].
     preliminary_read_count: usize,
     has_deferred_branch: bool,
+    is_paused: bool,
+    has_paused: bool,
+    /// The memory that the plan has asked for, besides the supplied bytes.
+    reserved_bytes: usize,
     waiting_branches: Vec<Waker>,
 }
 
@@ -182,6 +196,7 @@ pub struct Reader {
     cache: Arc<dyn SegmentCache>,
     state: Arc<Mutex<ReaderState>>,
     is_cancelled: Arc<AtomicBool>,
+    work: Arc<AtomicUsize>,
 }
 
 /// Cancels a plan when it is dropped, also while another thread advances the plan.
@@ -198,6 +213,34 @@ impl Reader {
     /// can run for long without one.
     pub fn check_cancellation(&self) -> Result<()> {
         if self.is_cancelled.load(Ordering::Relaxed) { Err(IndexError::Cancelled) } else { Ok(()) }
+    }
+
+    /// Precedes a computation of about `nanoseconds`. The first one above a total pauses the plan.
+    pub(crate) async fn charge_work(&self, nanoseconds: usize) {
+        if self.work.fetch_add(nanoseconds, Ordering::Relaxed) + nanoseconds > UNPAUSED_WORK_MAX {
+            self.pause_if(|state| !state.has_paused).await;
+        }
+    }
+
+    /// Pauses the plan unless its driver has provided `byte_count` bytes in total.
+    pub(crate) async fn reserve_memory(&self, byte_count: usize) {
+        if byte_count > UNRESERVED_BYTES_MAX {
+            let raise_reservation = |state: &mut ReaderState| {
+                let previous = state.reserved_bytes;
+                state.reserved_bytes =
+                    previous.max(byte_count.next_multiple_of(UNRESERVED_BYTES_MAX));
+                state.reserved_bytes > previous
+            };
+            self.pause_if(raise_reservation).await;
+        }
+    }
+
+    async fn pause_if(&self, needs_pause: impl FnOnce(&mut ReaderState) -> bool) {
+        {
+            let mut state = self.state.lock();
+            state.is_paused |= needs_pause(&mut state);
+        }
+        self.wait_until(|state| !state.is_paused).await;
     }
 
     /// Returns a reader for the data at `location`.
@@ -247,7 +290,7 @@ impl Reader {
 /// A plan's access to the data of one segment.
 #[derive(Clone, Copy)]
 pub struct SegmentReader<'a> {
-    reader: &'a Reader,
+    pub(crate) reader: &'a Reader,
     location: &'a DataLocation,
 }
 
@@ -335,6 +378,8 @@ impl SegmentReader<'_> {
             self.wait_for_round(name, missing.map(|(range, _)| range.clone()).collect()).await;
             self.fill_from_supplied(name, ranges, &mut results);
         }
+        let byte_count: usize = results.iter().flatten().map(Bytes::len).sum();
+        self.reader.charge_work(byte_count / READ_BYTES_PER_NANOSECOND).await;
         self.check_cancellation()?;
         Ok(results.into_iter().flatten().collect())
     }
@@ -366,6 +411,8 @@ pub enum Progress<T> {
     Complete(T),
     /// The plan continues once every range of the round is supplied.
     NeedsRound(Round),
+    /// The plan continues on a thread that may block, with [`Plan::get_reserved_bytes`] of memory.
+    Paused,
 }
 
 /// Records that a combinator asked to be polled again without waiting for a read.
@@ -383,6 +430,8 @@ pub struct Plan<'a, T> {
     reader: Reader,
     future: MaybeDone<BoxFuture<'a, T>>,
     wake_flag: Arc<WakeFlag>,
+    /// Whether [`Self::advance`] last returned [`Progress::Paused`].
+    is_resuming: bool,
 }
 
 impl<'a, T> Plan<'a, T> {
@@ -391,9 +440,14 @@ impl<'a, T> Plan<'a, T> {
         cache: Arc<dyn SegmentCache>,
         create_future: impl FnOnce(Reader) -> F,
     ) -> Self {
-        let reader = Reader { cache, state: Arc::default(), is_cancelled: Arc::default() };
+        let reader = Reader {
+            cache,
+            state: Arc::default(),
+            is_cancelled: Arc::default(),
+            work: Arc::default(),
+        };
         let future = maybe_done(create_future(reader.clone()).boxed());
-        Self { reader, future, wake_flag: Arc::default() }
+        Self { reader, future, wake_flag: Arc::default(), is_resuming: false }
     }
 
     /// Returns the guard that the task which waits for this plan holds.
@@ -401,17 +455,30 @@ impl<'a, T> Plan<'a, T> {
         CancellationGuard(self.reader.is_cancelled.clone())
     }
 
-    /// Computes until the plan completes or every branch waits for a round.
+    /// Returns the memory that the plan needs besides the supplied bytes.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reader.state.lock().reserved_bytes as u64
+    }
+
+    /// Computes until the plan completes or pauses, or every branch waits for a round.
     pub fn advance(&mut self) -> Progress<T> {
         let mut state = self.reader.state.lock();
-        (state.supplied_round_count, state.has_deferred_branch) =
-            (state.started_round_count, false);
+        if std::mem::take(&mut self.is_resuming) {
+            (state.is_paused, state.has_paused) = (false, true);
+        } else {
+            (state.supplied_round_count, state.has_deferred_branch) =
+                (state.started_round_count, false);
+        }
         drop(state);
         self.poll_branches();
         if let Some(output) = Pin::new(&mut self.future).take_output() {
             return Progress::Complete(output);
         }
         let mut state = self.reader.state.lock();
+        if state.is_paused {
+            self.is_resuming = true;
+            return Progress::Paused;
+        }
         state.started_round_count += 1;
         if state.next_round.is_empty() {
             assert!(state.has_deferred_branch, "a plan may await only segment reads");
@@ -421,6 +488,11 @@ impl<'a, T> Plan<'a, T> {
         // Every branch holds the bytes that it has read, so this cannot stall one.
         if state.supplied_bytes > RETAINED_BYTES_MAX {
             state.release_supplied_ranges();
+        }
+        // The driver assembles each range, and many operands may read the same column.
+        for ranges in state.next_round.values_mut() {
+            ranges.sort_unstable_by_key(|range| (range.start, range.end));
+            ranges.dedup();
         }
         Progress::NeedsRound(std::mem::take(&mut state.next_round))
     }
@@ -463,6 +535,7 @@ impl<'a, T> Plan<'a, T> {
             let round = match self.advance() {
                 Progress::Complete(output) => return (output, rounds),
                 Progress::NeedsRound(round) => round,
+                Progress::Paused => continue,
             };
             self.run_deferred();
             for (&name, ranges) in &round {
@@ -554,6 +627,31 @@ mod tests {
         });
         drop(plan.create_cancellation_guard());
         assert_eq!(plan.run(read_offsets).0, Err(IndexError::Cancelled));
+    }
+
+    #[test]
+    fn a_round_has_each_range_once() {
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let location = LOCATION;
+            let segment = reader.open(&location);
+            try_join_all((0..100).map(|index| segment.read_range(index % 2..9))).await
+        });
+        assert_eq!(Vec::from_iter(plan.run(read_offsets).1[0].values()), [&[0..9, 1..9]]);
+    }
+
+    #[test]
+    fn a_plan_pauses_once_for_its_work_and_whenever_its_memory_grows() {
+        let mut plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            for size in [1, 2, UNRESERVED_BYTES_MAX + 1, UNRESERVED_BYTES_MAX + 2, 100 << 20] {
+                reader.charge_work(UNPAUSED_WORK_MAX).await;
+                reader.reserve_memory(size).await;
+            }
+        });
+        let mut reservations = Vec::new();
+        while let Progress::Paused = plan.advance() {
+            reservations.push(plan.get_reserved_bytes() >> 20);
+        }
+        assert_eq!(reservations, [0, 32, 112]);
     }
 
     #[test]

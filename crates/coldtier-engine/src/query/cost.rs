@@ -3,8 +3,8 @@
 //! The constants are nanoseconds, from the measurements in `journal/past-figures.md`.
 
 use coldtier_index::model::{
-    Aggregate, ComputedAttribute, Filter, Predicate, Query, QueryRequest, Ranking, RowQuery, Score,
-    TextInput, TextQuery,
+    Aggregate, Comparison, ComputedAttribute, Filter, Predicate, Projection, Query, QueryRequest,
+    Ranking, RowQuery, Score, TextInput, TextQuery,
 };
 
 /// A longer query would delay the other tasks of an async thread noticeably. A handoff to the pool
@@ -15,7 +15,6 @@ const RESULT_ROW_COST: f64 = 3000.0;
 const OPERATOR_COST: f64 = 2000.0;
 const LIST_VALUE_COST: f64 = 1000.0;
 const TEXT_BYTE_COST: f64 = 100.0;
-const PATTERN_COMPILATION_COST: f64 = 300_000.0;
 
 /// Reports whether `request` should run on the pool, in a namespace of `row_count` rows.
 pub(crate) fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
@@ -70,6 +69,8 @@ impl Estimate {
 
     fn add_row_query(&mut self, query: &RowQuery) {
         self.fixed += RESULT_ROW_COST * (query.limit as f64 + query.offset as f64);
+        let (Projection::Include(names) | Projection::Exclude(names)) = &query.projection;
+        self.fixed += LIST_VALUE_COST * names.len() as f64;
         match &query.ranking {
             Ranking::ApproximateNearest(nearest) => {
                 // A filter makes the search scan up to all codes instead of about a fifth.
@@ -106,6 +107,7 @@ impl Estimate {
             }
             Score::Attribute(_) => self.add_operator(15.0),
             Score::Sum(scores) | Score::Max(scores) => {
+                self.add_operator(0.5);
                 scores.iter().for_each(|score| self.add_score(score));
             }
             Score::Product(_, score) => self.add_score(score),
@@ -128,6 +130,7 @@ impl Estimate {
     fn add_filter(&mut self, filter: &Filter) {
         match filter {
             Filter::And(filters) | Filter::Or(filters) => {
+                self.add_operator(0.01);
                 filters.iter().for_each(|filter| self.add_filter(filter));
             }
             Filter::Not(filter) => self.add_filter(filter),
@@ -138,22 +141,28 @@ impl Estimate {
     fn add_predicate(&mut self, predicate: &Predicate) {
         match predicate {
             Predicate::Compare(..) | Predicate::CompareWithNew(..) => self.add_operator(1.0),
+            Predicate::AnyCompare(Comparison::Eq, _) => self.add_operator(2.0),
             Predicate::AnyCompare(..) => self.add_operator(5.0),
             Predicate::In(values) => {
                 self.fixed += LIST_VALUE_COST * values.len() as f64;
                 self.add_operator(2.0);
             }
             Predicate::Glob { pattern, case_insensitive: false } if is_simple_glob(pattern) => {
+                self.fixed += TEXT_BYTE_COST * pattern.len() as f64;
                 self.add_operator(5.0);
             }
+            // Their time depends on the automaton and the text, whose sizes are not known yet.
             Predicate::Glob { .. } | Predicate::Regex(_) => {
-                self.fixed += PATTERN_COMPILATION_COST;
+                self.fixed += INLINE_COST_MAX;
                 self.add_operator(200.0);
             }
             Predicate::ContainsAllTokens(text) | Predicate::ContainsAnyToken(text) => {
                 self.add_text(text);
             }
-            Predicate::ContainsTokenSequence(_) => self.add_operator(5000.0),
+            Predicate::ContainsTokenSequence(text) => {
+                self.add_text(text);
+                self.add_operator(5000.0);
+            }
         }
     }
 }
@@ -162,7 +171,9 @@ impl Estimate {
 fn is_simple_glob(pattern: &str) -> bool {
     let literal = pattern.replacen("**/*", "", 1);
     let (prefix, suffix) = literal.split_once('*').unwrap_or((&literal, ""));
-    ![prefix, suffix.trim_start_matches('*')].iter().any(|part| part.contains(['*', '?', '[', '{']))
+    ![prefix, suffix.trim_start_matches('*')]
+        .iter()
+        .any(|part| part.contains(['*', '?', '[', '{', '\\']))
 }
 
 #[cfg(test)]
@@ -197,6 +208,7 @@ mod tests {
             (vec![nearest; 16], 50_000, true),
             (vec![create_query(Ranking::ExactNearest(vector), "src/**")], 50_000, true),
             (vec![create_query(Ranking::Score(bm25.clone()), "**/a*/*.rs")], 50_000, true),
+            (vec![create_query(Ranking::Score(bm25.clone()), "*a????*b")], 1, true),
             (vec![create_query(Ranking::Score(Score::Sum(vec![bm25; 1000])), "*")], 100, true),
         ] {
             let request = QueryRequest { queries, fusion: None };

@@ -202,11 +202,20 @@ impl Executor {
             let round = match progress {
                 Progress::Complete(output) => return Ok(output?),
                 Progress::NeedsRound(round) => round,
+                Progress::Paused => {
+                    self.pool.get_or_insert(BlockingClass::Foreground);
+                    if plan.get_reserved_bytes() > 0 {
+                        self.reserve_memory(supplied_bytes + plan.get_reserved_bytes()).await?;
+                    }
+                    (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
+                    continue;
+                }
             };
             observe_round(&round);
             let round_bytes = count_round_bytes(&round);
             supplied_bytes = (supplied_bytes + round_bytes).min(RETAINED_BYTES_MAX as u64);
-            self.reserve_memory(supplied_bytes.max(round_bytes)).await?;
+            self.reserve_memory(supplied_bytes.max(round_bytes) + plan.get_reserved_bytes())
+                .await?;
             plan = self.fetch_round(&round, plan).await?;
             (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
         }

@@ -134,7 +134,7 @@ pub(super) async fn resolve_write(
 
     let resolution = Resolution { deleted_rows, outcome, ..Resolution::default() };
     let mut resolver =
-        Resolver { snapshot, operations, documents, patched: BTreeSet::new(), resolution };
+        Resolver { snapshot, reader, operations, documents, patched: BTreeSet::new(), resolution };
     if let Some((_, patch)) = &bound.patch_by_filter {
         list_addresses(&patched_rows).for_each(|address| resolver.patch_row(address, patch));
     }
@@ -157,6 +157,7 @@ fn compute_patch_row_limit(write: &BoundWrite) -> u64 {
 /// Applies operations to the documents that were read for them.
 struct Resolver<'a> {
     snapshot: &'a Snapshot,
+    reader: &'a Reader,
     operations: &'a RowOperations,
     documents: BTreeMap<RowAddress, Document>,
     /// The entries of `documents` that have changed.
@@ -176,7 +177,7 @@ impl Resolver<'_> {
         let mut addresses = addresses.into_iter();
         for ((index, document), address) in upserts.iter().enumerate().zip(&mut addresses) {
             if let Some(address) = address {
-                if !self.check_condition(&upsert_condition, address, Some(document)) {
+                if !self.check_condition(&upsert_condition, address, Some(document))? {
                     self.resolution.skipped_upserts.push(index);
                     continue;
                 }
@@ -189,14 +190,14 @@ impl Resolver<'_> {
             let mut incoming = Document { id: id.clone(), attributes: Vec::new() };
             apply_patch(&mut incoming, patch);
             if let Some(address) = address
-                && self.check_condition(&patch_condition, address, Some(&incoming))
+                && self.check_condition(&patch_condition, address, Some(&incoming))?
             {
                 self.patch_row(address, patch);
             }
         }
         for (id, address) in bound.deletes.iter().zip(addresses) {
             if let Some(address) = address
-                && self.check_condition(&delete_condition, address, None)
+                && self.check_condition(&delete_condition, address, None)?
             {
                 self.delete_row(address);
                 self.resolution.outcome.row_counts.deleted += 1;
@@ -211,10 +212,9 @@ impl Resolver<'_> {
         condition: &Option<Condition>,
         address: RowAddress,
         incoming: Option<&Document>,
-    ) -> bool {
-        condition
-            .iter()
-            .all(|condition| condition.matches_document(&self.documents[&address], incoming))
+    ) -> Result<bool> {
+        let Some(condition) = condition else { return Ok(true) };
+        condition.matches_document(self.reader, &self.documents[&address], incoming)
     }
 
     fn delete_row(&mut self, address: RowAddress) {

@@ -13,6 +13,19 @@ pub enum Filter {
     Attribute(String, Predicate),
 }
 
+impl Filter {
+    /// Counts this operator and the nested ones.
+    pub(crate) fn count_operators(&self) -> usize {
+        1 + match self {
+            Self::And(filters) | Self::Or(filters) => {
+                filters.iter().map(Self::count_operators).sum()
+            }
+            Self::Not(filter) => filter.count_operators(),
+            Self::Attribute(..) => 0,
+        }
+    }
+}
+
 /// A condition on one attribute. After binding, operands have the attribute's element type.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Predicate {

@@ -2,14 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::TextQuery;
+use super::{Ranking, Score, TextQuery};
+
+/// Stands for the highlighted attribute in `rank_fragments_by`.
+const FRAGMENT_ATTRIBUTE: &str = "$fragment";
 
 /// Selects the fragments of a full-text attribute that contain tokens of `queries`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Highlight {
     /// The attribute's name.
     pub attribute: String,
-    /// The text to find.
+    /// The text to find. If it is empty, the query's ranking supplies it.
     pub queries: Vec<TextQuery>,
     /// Where a fragment ends.
     pub boundary: FragmentBoundary,
@@ -17,6 +20,26 @@ pub struct Highlight {
     pub fragment_limit: usize,
     /// The unit of the returned ranges; `None` omits them.
     pub offset_unit: Option<OffsetUnit>,
+}
+
+impl Highlight {
+    /// Returns the text to find in a query with `ranking`.
+    pub(crate) fn list_queries<'a>(&'a self, ranking: &'a Ranking) -> Vec<&'a TextQuery> {
+        match ranking {
+            Ranking::Score(score) if self.queries.is_empty() => {
+                list_text_queries(score, &self.attribute)
+            }
+            _ => self.queries.iter().collect(),
+        }
+    }
+}
+
+/// Returns the BM25 operands of `score` that apply to a highlight of `attribute`.
+pub fn list_text_queries<'a>(score: &'a Score, attribute: &str) -> Vec<&'a TextQuery> {
+    match score {
+        Score::Bm25(name, query) if name == attribute || name == FRAGMENT_ATTRIBUTE => vec![query],
+        _ => score.get_operands().iter().flat_map(|s| list_text_queries(s, attribute)).collect(),
+    }
 }
 
 /// A way of splitting text into fragments.

@@ -25,6 +25,10 @@ pub const SUBQUERY_COUNT_MAX: usize = 16;
 pub const RESULT_ROW_COUNT_MAX: usize = 10_000;
 /// Logical bytes of the stored attributes in a response. The largest document fits.
 pub const RESULT_BYTES_MAX: usize = DOCUMENT_BYTES_MAX;
+/// Bytes of the names and the structure of those attributes. The longest array of a write fits.
+pub const RESULT_OVERHEAD_BYTES_MAX: usize = 260 << 20;
+/// Bytes that a subquery holds for its operands, in a small namespace.
+pub const WORKING_BYTES_MAX: usize = 128 << 20;
 /// Aggregates in a subquery.
 pub const AGGREGATE_COUNT_MAX: usize = 8;
 /// Attributes in a sort key, a group key or the key of `limit.per`.

@@ -133,6 +133,28 @@ pub enum Score {
     Decay(Box<Score>, Curve),
 }
 
+impl Score {
+    /// Returns the scores that are direct operands.
+    pub(crate) fn get_operands(&self) -> &[Self] {
+        match self {
+            Self::Sum(scores) | Self::Max(scores) => scores,
+            Self::Product(_, score)
+            | Self::Distance(score, _)
+            | Self::Saturate(score, _)
+            | Self::Decay(score, _) => std::slice::from_ref(score),
+            Self::Bm25(..) | Self::Filter(_) | Self::Attribute(_) => &[],
+        }
+    }
+
+    /// Counts this operator and the nested ones.
+    pub(crate) fn count_operators(&self) -> usize {
+        match self {
+            Self::Filter(filter) => filter.count_operators(),
+            _ => 1 + self.get_operands().iter().map(Self::count_operators).sum::<usize>(),
+        }
+    }
+}
+
 /// The parameters of [`Score::Saturate`] and [`Score::Decay`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Curve {

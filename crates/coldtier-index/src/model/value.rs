@@ -88,6 +88,18 @@ impl Value {
         }
     }
 
+    /// Returns the bytes that the value takes in a result beyond its logical size. Its `name` is copied
+    /// once for the row and once for the JSON.
+    pub fn get_overhead_size(&self, name: &str) -> usize {
+        size_of::<String>()
+            + 2 * name.len()
+            + size_of::<Self>()
+            + match self {
+                Self::Array(elements) => size_of_val(elements.as_slice()),
+                _ => 0,
+            }
+    }
+
     /// Returns the size in bytes without encoding overhead.
     pub fn get_logical_size(&self) -> usize {
         match self {

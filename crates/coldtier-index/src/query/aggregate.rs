@@ -7,11 +7,10 @@ use super::filter::read_matches;
 use super::grouping::{KeyColumn, for_each_group};
 use super::row_set::RowSet;
 use super::value_column::ValueColumn;
-use super::values::KeyTuple;
 use crate::model::{
     Aggregate, AggregateQuery, NamedValues, QueryResult, Result, ScalarType, Value,
 };
-use crate::plan::try_join_all;
+use crate::plan::{Reader, try_join_all};
 use crate::segment::{LiveSegment, decode_key};
 
 /// The number of rows whose values are added at once.
@@ -19,6 +18,12 @@ const BATCH_ROW_COUNT: usize = 4096;
 
 /// Floats above `f64::MAX` divided by this are summed in this unit, so no partial sum overflows.
 const LARGE_FLOAT_UNIT: f64 = (1_u128 << 64) as f64;
+
+/// The order-preserving keys of a group. `None` is null.
+type GroupKeys = Vec<Option<Vec<u8>>>;
+
+/// The key's elements and the totals of a group in one segment.
+type SegmentGroup = (Vec<u32>, Vec<Total>);
 
 pub(super) async fn execute_aggregate(
     context: Context<'_>,
@@ -28,30 +33,42 @@ pub(super) async fn execute_aggregate(
         read_matches(context, query.filter.as_ref()),
         context.join_segments(|live| SegmentColumns::read(context, query, live)),
     )?;
-    let mut groups: BTreeMap<KeyTuple, Vec<Total>> = BTreeMap::new();
-    if query.group_by.is_empty() {
-        groups.insert(KeyTuple::new(), vec![Total::default(); query.aggregates.len()]);
-    }
+    let mut cursors = Vec::new();
     for (segment, matches) in segments.iter().zip(&matches) {
-        for (keys, totals) in segment.aggregate_rows(matches, query.limit.max(1))? {
-            let merged = groups.entry(keys).or_default();
-            merged.resize(totals.len(), Total::default());
-            merged.iter_mut().zip(totals).for_each(|(merged, total)| merged.merge_total(total));
-        }
+        let groups = segment.aggregate_rows(context.reader, matches, query.limit.max(1))?;
+        cursors.push(groups.into_iter());
     }
+    // Many groups may share a large key, so the merge holds only the next key of each segment.
+    let mut heads: BTreeMap<GroupKeys, (Vec<Total>, Vec<usize>)> = BTreeMap::new();
+    let zeros = vec![Total::default(); query.aggregates.len()];
     if query.group_by.is_empty() {
-        let totals = groups.into_values().next().unwrap_or_default();
-        return Ok(QueryResult::Aggregates(format_group(context, query, Vec::new(), &totals)?));
+        heads.insert(GroupKeys::new(), (zeros.clone(), Vec::new()));
     }
-    let groups = groups.into_iter().take(query.limit);
-    let groups = groups.map(|(keys, totals)| format_group(context, query, keys, &totals));
-    Ok(QueryResult::Groups(groups.collect::<Result<_>>()?))
+    let (mut groups, mut segment_indexes) = (Vec::new(), Vec::from_iter(0..segments.len()));
+    while groups.len() < query.limit.max(1) {
+        for index in segment_indexes {
+            let Some((elements, totals)) = cursors[index].next() else { continue };
+            let head = heads.entry(segments[index].get_keys(&elements)?);
+            let (merged, sources) = head.or_insert_with(|| (zeros.clone(), Vec::new()));
+            merged.iter_mut().zip(totals).for_each(|(merged, total)| merged.merge_total(total));
+            sources.push(index);
+        }
+        let Some((keys, (totals, sources))) = heads.pop_first() else { break };
+        groups.push(format_group(context, query, keys, &totals)?);
+        segment_indexes = sources;
+    }
+    drop((cursors, heads, segments));
+    context.reserve_memory(0).await?;
+    Ok(match query.group_by.is_empty() {
+        true => QueryResult::Aggregates(groups.remove(0)),
+        false => QueryResult::Groups(groups),
+    })
 }
 
 fn format_group(
     context: Context<'_>,
     query: &AggregateQuery,
-    keys: KeyTuple,
+    keys: GroupKeys,
     totals: &[Total],
 ) -> Result<NamedValues> {
     let mut values = NamedValues::new();
@@ -67,6 +84,7 @@ fn format_group(
         };
         values.push((label.clone(), total.to_value(scalar_type)));
     }
+    values.iter().try_for_each(|(label, value)| context.count_result_value(label, value))?;
     Ok(values)
 }
 
@@ -194,24 +212,31 @@ impl SegmentColumns {
         Ok(Self { keys, summands })
     }
 
+    fn get_keys(&self, elements: &[u32]) -> Result<GroupKeys> {
+        let ranks = self.keys.iter().zip(elements.iter().map(|element| element.checked_sub(1)));
+        ranks.map(|(column, rank)| rank.map(|rank| column.get_key(rank)).transpose()).collect()
+    }
+
     /// Returns the first `limit` groups. No other group of this segment can be in the result.
     fn aggregate_rows(
         &self,
+        reader: &Reader,
         matches: &RowSet,
         limit: usize,
-    ) -> Result<Vec<(KeyTuple, Vec<Total>)>> {
+    ) -> Result<Vec<SegmentGroup>> {
         if self.keys.is_empty() && self.summands.iter().all(|s| matches!(s, Summand::One)) {
             let count = Total { integer: matches.count_rows() as i128, ..Total::default() };
-            return Ok(vec![(KeyTuple::new(), vec![count; self.summands.len()])]);
+            return Ok(vec![(Vec::new(), vec![count; self.summands.len()])]);
         }
         let mut groups = Vec::new();
-        let mut add_group = |keys: &KeyTuple, rows: &[u32]| {
+        let mut add_group = |elements: &[u32], rows: &[u32]| {
+            reader.check_cancellation()?;
             let totals = self.summands.iter().map(|summand| summand.compute_total(rows));
-            groups.push((keys.clone(), totals.collect::<Result<_>>()?));
+            groups.push((elements.to_vec(), totals.collect::<Result<_>>()?));
             Ok(())
         };
         let rows = matches.list_rows();
-        for_each_group(&self.keys, &mut KeyTuple::new(), &rows, limit, &mut add_group)?;
+        for_each_group(&self.keys, &mut Vec::new(), &rows, limit, &mut add_group)?;
         Ok(groups)
     }
 }

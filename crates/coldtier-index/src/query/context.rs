@@ -1,8 +1,6 @@
 //! What every step of a query needs: the snapshot, the reader and resolved attributes.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use crate::model::limits::RESULT_BYTES_MAX;
+use super::memory::RequestMemory;
 use crate::model::{
     Attribute, AttributeId, Document, FullTextOptions, ID_ATTRIBUTE, IndexError, Result,
     ScalarType, Schema, Value, ValueType, VectorType,
@@ -15,8 +13,7 @@ use crate::segment::{Field, KeyConversion, LiveSegment, Segment, Snapshot};
 pub(super) struct Context<'a> {
     pub(super) snapshot: &'a Snapshot,
     pub(super) reader: &'a Reader,
-    /// The size of the attributes that all subqueries have returned so far.
-    result_bytes: &'a AtomicUsize,
+    pub(super) memory: &'a RequestMemory,
 }
 
 impl<'a> Context<'a> {
@@ -24,28 +21,13 @@ impl<'a> Context<'a> {
     pub(super) fn new(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
-        result_bytes: &'a AtomicUsize,
+        memory: &'a RequestMemory,
     ) -> Self {
-        let context = Self { snapshot, reader, result_bytes };
+        let context = Self { snapshot, reader, memory };
         if snapshot.is_read_whole() {
             context.iter_segments().for_each(|segment| segment.request_all_data(reader));
         }
         context
-    }
-
-    /// Counts `value` as part of the response, and fails if that exceeds its limit.
-    pub(super) fn count_result_value(self, value: &Value) -> Result<()> {
-        self.count_result_bytes(value.get_logical_size())
-    }
-
-    pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
-        if self.result_bytes.fetch_add(size, Ordering::Relaxed) + size > RESULT_BYTES_MAX {
-            return Err(IndexError::InvalidRequest(format!(
-                "the returned attributes exceed {RESULT_BYTES_MAX} bytes; lower top_k or limit, \
-                 or return fewer attributes"
-            )));
-        }
-        Ok(())
     }
 
     pub(super) fn get_segment(self, segment_index: usize) -> &'a Segment {

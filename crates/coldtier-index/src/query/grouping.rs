@@ -4,7 +4,6 @@ use std::sync::OnceLock;
 
 use super::context::AttributeRef;
 use super::row_set::RowSet;
-use super::values::KeyTuple;
 use crate::model::{Result, ValueType};
 use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, Segment};
 
@@ -37,15 +36,15 @@ struct RowElements {
 /// The rows that have one element, in ascending order.
 type Partition = (u32, Vec<u32>);
 
-/// Calls `visit` with the key and the ascending rows of each of the first `limit` groups of `rows`,
+/// Calls `visit` with the key's elements and the ascending rows of each of the first `limit` groups of `rows`,
 /// and returns their number. `prefix` has the key's earlier parts. Every partition holds a group,
 /// so `limit` also bounds the work for a product of long arrays.
 pub(super) fn for_each_group(
     keys: &[KeyColumn],
-    prefix: &mut KeyTuple,
+    prefix: &mut Vec<u32>,
     rows: &[u32],
     limit: usize,
-    visit: &mut impl FnMut(&KeyTuple, &[u32]) -> Result<()>,
+    visit: &mut impl FnMut(&[u32], &[u32]) -> Result<()>,
 ) -> Result<usize> {
     let Some((key, later_keys)) = keys.split_first() else {
         return visit(prefix, rows).map(|()| 1);
@@ -58,8 +57,7 @@ pub(super) fn for_each_group(
         _ => key.partition_rows(rows, limit)?,
     };
     for (element, rows) in partitions {
-        let rank = element.checked_sub(1);
-        prefix.push(rank.map(|rank| key.get_key(rank)).transpose()?);
+        prefix.push(element);
         group_count += for_each_group(later_keys, prefix, &rows, limit - group_count, visit)?;
         prefix.pop();
         if group_count == limit {
@@ -88,7 +86,7 @@ impl KeyColumn {
         Ok(Self { dictionary, elements: KeyElements::Scalar(column), conversion })
     }
 
-    fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+    pub(super) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         let key = self.dictionary.get_key(rank)?;
         self.conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
     }

@@ -8,9 +8,16 @@ use unicode_segmentation::UnicodeSegmentation;
 
 use super::query_tokens::QueryTokens;
 use crate::model::{
-    Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, TextQuery, Value,
+    Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, Result, TextQuery, Value,
 };
+use crate::plan::Reader;
 use crate::text::{Tokenizer, locate_slice};
+
+/// The characters after which the sentence splitter looks ahead.
+const FULL_STOPS: [char; 4] = ['.', '\u{2024}', '\u{FE52}', '\u{FF0E}'];
+
+/// A sentence ends if this many bytes without a word follow a full stop.
+const SENTENCE_GAP_BYTES_MAX: usize = 64;
 
 /// A [`Highlight`] with tokenized queries.
 pub(super) struct Highlighter<'a> {
@@ -30,20 +37,29 @@ struct Candidate<'a> {
 }
 
 impl<'a> Highlighter<'a> {
-    pub(super) fn new(highlight: &'a Highlight, options: &FullTextOptions) -> Self {
+    pub(super) fn new(
+        highlight: &'a Highlight,
+        queries: &[&TextQuery],
+        options: &FullTextOptions,
+    ) -> Self {
         let tokenizer = Tokenizer::new(options);
         let (mut tokens, mut prefixes) = (BTreeSet::new(), Vec::new());
-        let tokenize = |query: &TextQuery| QueryTokens::new(&tokenizer, query);
-        for QueryTokens { exact, prefix } in highlight.queries.iter().map(tokenize) {
+        let tokenize = |query: &&TextQuery| QueryTokens::new(&tokenizer, query);
+        for QueryTokens { exact, prefix } in queries.iter().map(tokenize) {
             tokens.extend(exact);
             prefixes.extend(prefix);
         }
         Self { highlight, tokenizer, tokens, prefixes }
     }
 
+    /// Returns the approximate bytes of the tokens and their tree.
+    pub(super) fn estimate_memory(&self) -> usize {
+        self.tokens.iter().map(|token| 2 * size_of::<String>() + token.len()).sum()
+    }
+
     /// Returns the best fragments of a string or an array of strings: those with the most distinct
     /// matching tokens, then the most matches, then the earliest.
-    pub(super) fn find_fragments(&self, value: &Value) -> Vec<Fragment> {
+    pub(super) fn find_fragments(&self, reader: &Reader, value: &Value) -> Result<Vec<Fragment>> {
         let (elements, is_array) = match value {
             Value::Array(elements) => (elements.as_slice(), true),
             scalar => (std::slice::from_ref(scalar), false),
@@ -53,6 +69,7 @@ impl<'a> Highlighter<'a> {
         for (index, element) in elements.iter().enumerate() {
             let Value::String(text) = element else { continue };
             for fragment in split_fragments(text, self.highlight.boundary) {
+                reader.check_cancellation()?;
                 let candidate = self.match_fragment(text, is_array.then_some(index), fragment);
                 if !candidate.match_ranges.is_empty() {
                     let position = best.partition_point(|c| get_rank(c) <= get_rank(&candidate));
@@ -61,7 +78,10 @@ impl<'a> Highlighter<'a> {
                 }
             }
         }
-        best.into_iter().map(|c| c.into_fragment(self.highlight.offset_unit)).collect()
+        let unit = self.highlight.offset_unit;
+        best.into_iter()
+            .map(|c| reader.check_cancellation().map(|()| c.into_fragment(unit)))
+            .collect()
     }
 
     /// `fragment` is a slice of `text`.
@@ -119,9 +139,24 @@ fn split_fragments(text: &str, boundary: FragmentBoundary) -> Box<dyn Iterator<I
     match boundary {
         FragmentBoundary::None => Box::new(std::iter::once(text)),
         FragmentBoundary::Word => Box::new(text.split_word_bounds()),
-        FragmentBoundary::Sentence => Box::new(text.split_sentence_bounds().map(str::trim)),
+        FragmentBoundary::Sentence => {
+            Box::new(split_at_long_gaps(text).flat_map(str::split_sentence_bounds).map(str::trim))
+        }
         FragmentBoundary::Paragraph => {
             Box::new(text.split("\n\n").flat_map(|part| part.split("\r\n\r\n")).map(str::trim))
         }
     }
+}
+
+/// Splits `text` inside each long gap after a full stop, on which the sentence splitter is quadratic.
+fn split_at_long_gaps(text: &str) -> impl Iterator<Item = &str> {
+    let ends_gap = |c: char| c.is_alphanumeric() || c == '\n' || FULL_STOPS.contains(&c);
+    let ends = text.match_indices(FULL_STOPS).filter_map(move |(start, _)| {
+        let end = text.floor_char_boundary(start + SENTENCE_GAP_BYTES_MAX);
+        // Word boundaries attach combining marks, some of which are alphabetic, to their base.
+        let mut segments = text[start..end].split_word_bounds().skip(1);
+        (!segments.any(|segment| segment.starts_with(ends_gap))).then_some(end)
+    });
+    let mut start = 0;
+    ends.chain([text.len()]).map(move |end| &text[std::mem::replace(&mut start, end)..end])
 }

@@ -9,7 +9,8 @@
 //!
 //! A token sequence, or a pattern on long strings, verifies candidate rows in round 2, and adds
 //! rounds if the first of them have too few matches. A vector ranking with `limit.per` adds up to
-//! two each time that it needs more candidates.
+//! two each time that it needs more candidates. A request that would exceed its [`memory`] otherwise
+//! evaluates its operands or its subqueries in batches.
 
 mod aggregate;
 mod context;
@@ -18,6 +19,7 @@ mod fusion;
 mod grouping;
 mod highlight;
 mod hits;
+mod memory;
 mod neighbors;
 mod projection;
 mod query_tokens;
@@ -29,12 +31,11 @@ mod stored_values;
 mod value_column;
 mod values;
 
-use std::sync::atomic::AtomicUsize;
-
 use roaring::RoaringBitmap;
 
 use self::context::Context;
 use self::filter::CompiledFilter;
+use self::memory::RequestMemory;
 use self::projection::Projector;
 use self::row_set::RowSet;
 use crate::model::bind::bind_query;
@@ -42,7 +43,7 @@ use crate::model::{
     Document, Filter, Query, QueryRequest, QueryResponse, QueryResult, Ranking, Result, ResultRow,
     RowQuery, Schema,
 };
-use crate::plan::{Reader, try_join_all};
+use crate::plan::Reader;
 use crate::segment::Snapshot;
 
 /// Binds `request` to the snapshot's schema and evaluates its subqueries in shared rounds.
@@ -51,25 +52,30 @@ pub async fn execute_query(
     reader: &Reader,
     request: &QueryRequest,
 ) -> Result<QueryResponse> {
-    let request = bind_query(&snapshot.schema, request)?;
-    let result_bytes = AtomicUsize::new(0);
-    let context = Context::new(snapshot, reader, &result_bytes);
+    let mut sizes = Vec::new();
+    let request = bind_query(&snapshot.schema, request, |size| {
+        sizes.push(size);
+        reader.check_cancellation()
+    })?;
+    let memory = RequestMemory::default();
+    let context = Context::new(snapshot, reader, &memory);
     if let Some(fusion) = &request.fusion {
         let queries = request.queries.iter().filter_map(|query| match query {
             Query::Rows(query) => Some(query),
             Query::Aggregate(_) => None,
         });
         let queries: Vec<_> = queries.collect();
-        let rows = fusion::execute_fusion(context, &queries, fusion).await?;
+        let rows = fusion::execute_fusion(context, &queries, &sizes, fusion).await?;
         return Ok(QueryResponse { results: vec![QueryResult::Rows(rows)] });
     }
-    let results = request.queries.iter().map(|query| async move {
-        match query {
+    let queries = &request.queries;
+    let results = context.join_subqueries(&sizes, |index| async move {
+        match &queries[index] {
             Query::Rows(query) => execute_row_query(context, query).await.map(QueryResult::Rows),
             Query::Aggregate(query) => aggregate::execute_aggregate(context, query).await,
         }
     });
-    Ok(QueryResponse { results: try_join_all(results).await? })
+    Ok(QueryResponse { results: results.await? })
 }
 
 /// Returns, for each segment, the live ordinals that match the bound `filter`.
@@ -78,8 +84,8 @@ pub async fn find_matches(
     reader: &Reader,
     filter: &Filter,
 ) -> Result<Vec<RoaringBitmap>> {
-    let result_bytes = AtomicUsize::new(0);
-    let context = Context::new(snapshot, reader, &result_bytes);
+    let memory = RequestMemory::default();
+    let context = Context::new(snapshot, reader, &memory);
     let matches = filter::read_matches(context, Some(filter)).await?;
     Ok(matches.iter().map(RowSet::to_bitmap).collect())
 }
@@ -95,8 +101,13 @@ impl<'a> Condition<'a> {
 
     /// Reports whether `current` satisfies the condition. `new` supplies the values of `$ref_new`,
     /// which are null without it.
-    pub fn matches_document(&self, current: &Document, new: Option<&Document>) -> bool {
-        self.0.matches_document(current, new)
+    pub fn matches_document(
+        &self,
+        reader: &Reader,
+        current: &Document,
+        new: Option<&Document>,
+    ) -> Result<bool> {
+        self.0.matches_document(reader, current, new)
     }
 }
 

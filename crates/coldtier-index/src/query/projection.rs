@@ -7,8 +7,8 @@ use super::ranking::is_vector_ranking;
 use super::score::Scorer;
 use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
-    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Result, ResultRow, RowQuery,
-    Schema, Value, VectorType,
+    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Ranking, Result, ResultRow,
+    RowQuery, Schema, Value, VectorType,
 };
 use crate::plan::try_join_all;
 use crate::segment::Row;
@@ -46,7 +46,7 @@ pub(super) struct Projector<'a> {
 
 enum Computation<'a> {
     Distance(AttributeId, VectorType, &'a [f32]),
-    Score(Scorer),
+    Score(Scorer<'a>),
     Highlight(AttributeId, Highlighter<'a>),
 }
 
@@ -55,7 +55,7 @@ impl<'a> Projector<'a> {
     /// first round of the ranking.
     pub(super) async fn read(context: Context<'a>, query: &'a RowQuery) -> Result<Self> {
         let computations = query.computed_attributes.iter().map(|(label, computed)| async move {
-            Ok((label, Computation::read(context, computed).await?))
+            Ok((label, Computation::read(context, computed, &query.ranking).await?))
         });
         let computed: Result<_> = try_join_all(computations).await;
         let stored = select_attributes(&context.snapshot.schema, &query.projection);
@@ -64,7 +64,7 @@ impl<'a> Projector<'a> {
 
     /// Adds the attributes that `results` do not have yet. With [`IdSource::Index`], `rows` is empty,
     /// and `columns` has the values of each stored attribute instead.
-    fn add_attributes(
+    async fn add_attributes(
         &self,
         context: Context<'_>,
         results: &mut [ResultRow],
@@ -72,9 +72,13 @@ impl<'a> Projector<'a> {
         rows: &[Row<'_>],
         columns: &[Vec<StoredValue<'_>>],
     ) -> Result<()> {
-        let computed = self.computed.iter().map(|(_, c)| c.compute_values(hits, rows));
-        let computed = computed.collect::<Result<Vec<_>>>()?;
+        let computed: Vec<_> = self
+            .computed
+            .iter()
+            .map(|(_, c)| c.compute_values(hits, rows))
+            .collect::<Result<_>>()?;
         for (index, ResultRow { attributes, highlights, .. }) in results.iter_mut().enumerate() {
+            context.reserve_memory(0).await?;
             let existing_count = attributes.len();
             let is_new = |attributes: &NamedValues, name: &str| {
                 attributes[..existing_count].iter().all(|(existing, _)| existing != name)
@@ -85,9 +89,12 @@ impl<'a> Projector<'a> {
                     None => rows[index].get_value(attribute.get_definition()?.id),
                 };
                 if is_new(attributes, attribute.name)
-                    && let Some(value) = decode_value()?
+                    && let Some(mut value) = decode_value()?
                 {
-                    context.count_result_value(&value)?;
+                    if let Value::Array(elements) = &mut value {
+                        elements.shrink_to_fit();
+                    }
+                    context.count_result_value(attribute.name, &value)?;
                     attributes.push((attribute.name.into(), attribute.widen_value(value)));
                 }
             }
@@ -97,12 +104,14 @@ impl<'a> Projector<'a> {
                 }
                 if let Computation::Highlight(attribute_id, highlighter) = computation {
                     let text = rows[index].get_value(*attribute_id)?.unwrap_or(Value::Null);
-                    let fragments = highlighter.find_fragments(&text);
+                    let fragments = highlighter.find_fragments(context.reader, &text)?;
+                    context.count_result_overhead(label, &Value::Null)?;
                     context.count_result_bytes(
                         fragments.iter().map(Fragment::get_logical_size).sum(),
                     )?;
                     highlights.push((label.clone(), fragments));
                 } else if let Some(value) = values[index] {
+                    context.count_result_overhead(label, &Value::Float(value))?;
                     attributes.push((label.clone(), Value::Float(value)));
                 }
             }
@@ -112,12 +121,21 @@ impl<'a> Projector<'a> {
 }
 
 impl<'a> Computation<'a> {
-    async fn read(context: Context<'_>, computed: &'a ComputedAttribute) -> Result<Self> {
+    async fn read(
+        context: Context<'a>,
+        computed: &'a ComputedAttribute,
+        ranking: &Ranking,
+    ) -> Result<Self> {
         match computed {
             ComputedAttribute::Score(score) => Ok(Self::Score(Scorer::read(context, score).await?)),
             ComputedAttribute::Highlight(highlight) => {
                 let attribute = context.find_attribute(&highlight.attribute)?;
-                let highlighter = Highlighter::new(highlight, attribute.get_text_options()?);
+                let highlighter = Highlighter::new(
+                    highlight,
+                    &highlight.list_queries(ranking),
+                    attribute.get_text_options()?,
+                );
+                context.reserve_memory(highlighter.estimate_memory()).await?;
                 Ok(Self::Highlight(attribute.get_definition()?.id, highlighter))
             }
             ComputedAttribute::VectorDistance(query) => {
@@ -177,7 +195,7 @@ pub(super) async fn read_result_rows(
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
     for (index, projector) in projectors.iter().enumerate() {
         let columns = columns.get(index).map_or(&[][..], Vec::as_slice);
-        projector.add_attributes(context, &mut results, hits, &rows, columns)?;
+        projector.add_attributes(context, &mut results, hits, &rows, columns).await?;
     }
     Ok(results)
 }

@@ -63,6 +63,15 @@ impl<T: Number> ValueColumn<T> {
         Ok(Self { ranks, dictionary, scalar_type, lookup_count, values_by_element })
     }
 
+    /// Returns the bytes that the decoded dictionary takes.
+    pub(super) fn get_decoded_size(&self) -> usize {
+        self.dictionary.get_term_count() as usize * size_of::<T>()
+    }
+
+    pub(super) fn has_value(&self, ordinal: u32) -> bool {
+        self.ranks.get(ordinal).is_some()
+    }
+
     /// Returns the value of each of `ordinals`.
     pub(super) fn get_values(&self, ordinals: &[u32]) -> Result<Vec<T>> {
         let mut elements = vec![0; ordinals.len()];

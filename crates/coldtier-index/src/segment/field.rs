@@ -10,7 +10,7 @@ use super::key::KeyRange;
 use super::prefetch::{is_probably_cached, request_uncached_range};
 use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
 use crate::model::Result;
-use crate::plan::SegmentReader;
+use crate::plan::{Reader, SegmentReader};
 
 /// The totals from which BM25 derives the document count and the mean length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,11 @@ impl<'a> Field<'a> {
         Column { data: self.data, array: self.layout.column }
     }
 
+    /// Returns the reader of the plan.
+    pub(crate) fn get_reader(&self) -> &'a Reader {
+        self.data.reader
+    }
+
     /// Returns the totals over all rows.
     pub(crate) fn get_totals(&self) -> FieldTotals {
         self.layout.totals
@@ -127,13 +132,9 @@ impl<'a> Field<'a> {
     pub(crate) async fn scan_keys(
         &self,
         range: &KeyRange,
-        mut visit: impl FnMut(&[u8], u32) + Send,
+        mut visit: impl FnMut(&[u8], u32) -> Result<()> + Send,
     ) -> Result<()> {
-        let visit_entry = |key: &[u8], cursor: &TermCursor<'_>| {
-            visit(key, cursor.rank);
-            Ok(())
-        };
-        self.scan_entries(range, visit_entry).await
+        self.scan_entries(range, |key, cursor| visit(key, cursor.rank)).await
     }
 
     async fn scan_entries(

@@ -70,6 +70,11 @@ impl Row<'_> {
         prefetch_bytes(&self.bytes[self.bytes.len().saturating_sub(PREFETCHED_BYTES_MAX)..]);
     }
 
+    /// Returns the stored size in bytes.
+    pub(crate) fn get_stored_size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Decodes the id.
     pub(crate) fn get_id(&self) -> Result<Id> {
         convert_to_id(self.decode_element(Decoder::new(&self.bytes).read_slice()?)?)

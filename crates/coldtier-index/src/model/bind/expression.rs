@@ -11,8 +11,8 @@ use crate::model::limits::{
 };
 use crate::model::{
     Attribute, Comparison, Curve, Filter, FullTextOptions, Highlight, ID_ATTRIBUTE, Predicate,
-    Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value, ValueType,
-    quote_text,
+    Ranking, Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value,
+    ValueType, quote_text,
 };
 
 pub(super) fn find_attribute<'a>(schema: &'a Schema, name: &str) -> Result<&'a Attribute> {
@@ -52,6 +52,15 @@ pub(super) fn find_scalar_type(schema: &Schema, name: &str) -> Result<ScalarType
     Ok(scalar_type)
 }
 
+/// The size of the expressions of one subquery.
+#[derive(Clone, Copy)]
+pub struct ExpressionSize {
+    /// The filter and score operators.
+    pub operator_count: usize,
+    /// The compiled glob patterns and regular expressions.
+    pub pattern_bytes: usize,
+}
+
 /// The part of a request that holds a filter.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum FilterUsage {
@@ -84,6 +93,13 @@ impl<'a> ExpressionBinder<'a> {
             depth: 0,
             operator_count: 0,
             patterns: PatternBudget::default(),
+        }
+    }
+
+    pub(super) fn get_size(&self) -> ExpressionSize {
+        ExpressionSize {
+            operator_count: self.operator_count,
+            pattern_bytes: self.patterns.get_used_bytes(),
         }
     }
 
@@ -139,8 +155,12 @@ impl<'a> ExpressionBinder<'a> {
         })
     }
 
-    pub(super) fn check_highlight(&self, highlight: &Highlight) -> Result<()> {
-        let Highlight { attribute, queries, fragment_limit, .. } = highlight;
+    pub(super) fn check_highlight(&self, highlight: &Highlight, ranking: &Ranking) -> Result<()> {
+        let Highlight { attribute, fragment_limit, .. } = highlight;
+        let queries = highlight.list_queries(ranking);
+        if queries.is_empty() {
+            reject!("Highlight requires BM25 of its attribute in rank_by, or rank_fragments_by");
+        }
         check_limit("fragment_limit", *fragment_limit, FRAGMENT_COUNT_MAX)?;
         check_limit("the BM25 count of Highlight", queries.len(), HIGHLIGHT_QUERY_COUNT_MAX)?;
         queries

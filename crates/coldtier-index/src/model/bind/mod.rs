@@ -26,18 +26,14 @@ mod write;
 
 use std::fmt::Display;
 
+pub use expression::ExpressionSize;
 pub use number::find_inexact_integer;
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, check_patched_document};
 
 use super::limits::NAME_BYTES_MAX;
-use super::{Filter, IndexError, Result, Schema, quote_text};
-
-/// Coerces the operands of `filter` to the types of their attributes.
-pub fn bind_filter(schema: &Schema, filter: &Filter) -> Result<Filter> {
-    expression::ExpressionBinder::new(schema).bind_filter(filter)
-}
+use super::{IndexError, Result, quote_text};
 
 /// Prefixes the message of `error` with the part of the request that caused it.
 fn add_context(error: IndexError, context: impl Display) -> IndexError {

@@ -51,6 +51,10 @@ impl PatternBudget {
         })
     }
 
+    pub(super) fn get_used_bytes(&self) -> usize {
+        self.used_bytes.get()
+    }
+
     fn charge_parsing(&self, pattern: &str) -> Result<()> {
         let tree = Parser::new().parse(pattern).map_err(|e| create_pattern_error(pattern, e))?;
         self.parsing_cost.set(self.parsing_cost.get() + estimate_parsing_cost(&tree));

@@ -1,6 +1,10 @@
 //! Binds queries.
 
-use super::expression::{ExpressionBinder, find_attribute, find_column_type, find_scalar_type};
+use rustc_hash::FxHashSet;
+
+use super::expression::{
+    ExpressionBinder, ExpressionSize, find_attribute, find_column_type, find_scalar_type,
+};
 use super::vector::check_elements;
 use super::{add_context, check_limit, check_name, check_positive, check_range};
 use crate::model::limits::{
@@ -14,18 +18,26 @@ use crate::model::{
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
-/// only attributes of the schema, each once.
-pub fn bind_query(schema: &Schema, request: &QueryRequest) -> Result<QueryRequest> {
+/// only attributes of the schema, each once. `record_size` follows each subquery, and may stop the rest.
+pub fn bind_query(
+    schema: &Schema,
+    request: &QueryRequest,
+    mut record_size: impl FnMut(ExpressionSize) -> Result<()>,
+) -> Result<QueryRequest> {
     let query_count = request.queries.len();
     check_count("the subquery count", query_count, SUBQUERY_COUNT_MAX)?;
     if let Some(fusion) = &request.fusion {
         check_fusion(fusion, &request.queries).map_err(|error| add_context(error, "rerank_by"))?;
     }
     let queries = request.queries.iter().enumerate().map(|(index, query)| {
+        let binder = &mut ExpressionBinder::new(schema);
         let bound = match query {
-            Query::Rows(query) => bind_row_query(schema, query).map(Query::Rows),
-            Query::Aggregate(query) => bind_aggregate_query(schema, query).map(Query::Aggregate),
+            Query::Rows(query) => bind_row_query(schema, binder, query).map(Query::Rows),
+            Query::Aggregate(query) => {
+                bind_aggregate_query(schema, binder, query).map(Query::Aggregate)
+            }
         };
+        record_size(binder.get_size())?;
         bound.map_err(|error| match query_count {
             1 => error,
             _ => add_context(error, format_args!("queries[{index}]")),
@@ -60,22 +72,25 @@ fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
     check_page(fusion.limit.unwrap_or(1), fusion.offset)
 }
 
-fn bind_row_query(schema: &Schema, query: &RowQuery) -> Result<RowQuery> {
+fn bind_row_query(
+    schema: &Schema,
+    binder: &mut ExpressionBinder<'_>,
+    query: &RowQuery,
+) -> Result<RowQuery> {
     check_page(query.limit, query.offset)?;
     if let Some(limit_per_key) = &query.limit_per_key {
         check_limit_per_key(schema, limit_per_key)
             .map_err(|error| add_context(error, "limit.per"))?;
     }
-    let mut binder = ExpressionBinder::new(schema);
     let projection = bind_projection(schema, &query.projection)?;
     Ok(RowQuery {
-        ranking: bind_ranking(schema, &mut binder, &query.ranking)
+        ranking: bind_ranking(schema, binder, &query.ranking)
             .map_err(|error| add_context(error, "rank_by"))?,
         filter: query.filter.as_ref().map(|filter| binder.bind_filter(filter)).transpose()?,
         limit: query.limit,
         offset: query.offset,
         limit_per_key: query.limit_per_key.clone(),
-        computed_attributes: bind_computed_attributes(schema, &mut binder, query, &projection)
+        computed_attributes: bind_computed_attributes(schema, binder, query, &projection)
             .map_err(|error| add_context(error, "compute_attributes"))?,
         projection,
     })
@@ -130,10 +145,10 @@ fn check_vector_query(schema: &Schema, query: &VectorQuery) -> Result<()> {
 fn bind_projection(schema: &Schema, projection: &Projection) -> Result<Projection> {
     let (Projection::Include(names) | Projection::Exclude(names)) = projection;
     let is_inclusion = matches!(projection, Projection::Include(_));
-    let mut bound = Vec::new();
+    let (mut bound, mut unique_names) = (Vec::new(), FxHashSet::default());
     for name in names.iter().filter(|name| *name != ID_ATTRIBUTE) {
         match find_attribute(schema, name) {
-            Ok(_) if !bound.contains(name) => bound.push(name.clone()),
+            Ok(_) if unique_names.insert(name) => bound.push(name.clone()),
             Err(_) if schema.inference.untyped_names.contains(name) => {}
             Err(error) if is_inclusion => return Err(add_context(error, "include_attributes")),
             _ => {}
@@ -167,7 +182,7 @@ fn bind_computed_attributes(
                 computed.clone()
             }
             ComputedAttribute::Highlight(highlight) => {
-                binder.check_highlight(highlight)?;
+                binder.check_highlight(highlight, &query.ranking)?;
                 computed.clone()
             }
             ComputedAttribute::Score(score) => ComputedAttribute::Score(binder.bind_score(score)?),
@@ -189,7 +204,11 @@ fn check_labels<'a>(labels: impl Iterator<Item = &'a String>) -> Result<()> {
     Ok(())
 }
 
-fn bind_aggregate_query(schema: &Schema, query: &AggregateQuery) -> Result<AggregateQuery> {
+fn bind_aggregate_query(
+    schema: &Schema,
+    binder: &mut ExpressionBinder<'_>,
+    query: &AggregateQuery,
+) -> Result<AggregateQuery> {
     check_count("the aggregate count", query.aggregates.len(), AGGREGATE_COUNT_MAX)?;
     check_limit("the group_by key count", query.group_by.len(), KEY_ATTRIBUTE_COUNT_MAX)?;
     if !query.group_by.is_empty() {
@@ -203,7 +222,7 @@ fn bind_aggregate_query(schema: &Schema, query: &AggregateQuery) -> Result<Aggre
     for key in &query.group_by {
         check_group_key(schema, key).map_err(|error| add_context(error, "group_by"))?;
     }
-    let filter = query.filter.as_ref().map(|filter| super::bind_filter(schema, filter));
+    let filter = query.filter.as_ref().map(|filter| binder.bind_filter(filter));
     Ok(AggregateQuery {
         aggregates: query.aggregates.clone(),
         filter: filter.transpose()?,

@@ -80,6 +80,7 @@ impl IndexResult {
 
 impl Bounds {
     fn find_matches(&self, batch: RowBatch<'_>, candidates: RowSet) -> Result<RowSet> {
+        batch.reader.check_cancellation()?;
         let proven = candidates.clone().into_intersection(&self.subset);
         let undecided = candidates.into_intersection(&self.superset).into_difference(&proven);
         Ok(self.check.find_matches(batch, undecided)?.into_union(&proven))
@@ -118,9 +119,8 @@ impl Check {
                 for &(ordinal, row) in &rows {
                     upcoming_rows.next().into_iter().for_each(|(_, row)| row.prefetch_attributes());
                     batch.reader.check_cancellation()?;
-                    if row
-                        .get_value(*attribute_id)?
-                        .is_some_and(|v| condition.matches_candidate(&v))
+                    if let Some(value) = row.get_value(*attribute_id)?
+                        && condition.matches_candidate(batch.reader, &value)?
                     {
                         matches.insert_rows(&[ordinal]);
                     }
@@ -128,6 +128,18 @@ impl Check {
             }
         }
         Ok(matches)
+    }
+
+    /// Returns how many times the check may pass over the text of a row.
+    pub(super) fn count_passes(&self) -> usize {
+        match self {
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().map(|operand| operand.check.count_passes()).sum()
+            }
+            Self::Not(check) => check.count_passes(),
+            Self::Pattern(..) => 1,
+            Self::Sequence(_, condition) => condition.count_sequences(),
+        }
     }
 
     /// Returns the attribute that the check reads, unless there are several.

@@ -9,10 +9,13 @@ use crate::plan::{Reader, try_join_all};
 use crate::query::context::Context;
 use crate::query::hits::Hit;
 use crate::query::row_set::RowSet;
-use crate::segment::{LiveSegment, RowSection, Segment};
+use crate::segment::{LiveSegment, Row, RowSection, Segment};
 
 /// The cost of reading one row by itself, in bytes of a scan.
 const ROW_READ_COST: u64 = 100_000;
+
+/// The nanoseconds to decompress and search one stored byte.
+const VERIFIED_BYTE_COST: usize = 8;
 
 /// Candidates that take up to this many requests are always read whole.
 const WHOLE_ROW_REQUEST_COUNT_MIN: u64 = 48;
@@ -64,7 +67,7 @@ impl<'a> Candidates<'a> {
         filter: CompiledFilter<'_>,
     ) -> Result<Self> {
         let reader = context.reader;
-        let segments = context.join_segments(|live| read_segment(&filter, reader, live));
+        let segments = context.join_segments(|live| read_segment(&filter, context, live));
         let (rows, undecided) = segments.await?.into_iter().unzip();
         Ok(Self { reader, rows, undecided })
     }
@@ -159,11 +162,11 @@ impl<'a> Candidates<'a> {
 
 async fn read_segment<'a>(
     filter: &CompiledFilter<'_>,
-    reader: &Reader,
+    context: Context<'_>,
     live: &'a LiveSegment,
 ) -> Result<(RowSet, Option<UndecidedRows<'a>>)> {
-    let segment = &*live.segment;
-    Ok(match filter.read_index(reader, segment).await? {
+    let (segment, reader) = (&*live.segment, context.reader);
+    Ok(match filter.read_index(context, segment).await? {
         IndexResult::Exact(rows) => (rows.without_deleted_rows(live), None),
         IndexResult::Bounded(Bounds { subset, superset, check }) => {
             let candidates = superset.without_deleted_rows(live);
@@ -219,6 +222,8 @@ impl<'a> UndecidedRows<'a> {
         };
         for ordinals in section.split_scan(&ordinals) {
             let rows = &section.read_rows(reader, ordinals).await?;
+            let byte_count: usize = rows.iter().map(Row::get_stored_size).sum();
+            reader.charge_work(byte_count * self.check.count_passes() * VERIFIED_BYTE_COST).await;
             let mut batch_rows = RowSet::create_empty(candidates.get_capacity());
             batch_rows.insert_rows(ordinals);
             let matches =

@@ -20,6 +20,7 @@ pub(super) use self::tokens::read_prefix_rows;
 use self::tokens::{TokenCondition, TokenMode};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
+use super::memory::split_operands;
 use super::row_set::RowSet;
 use crate::model::{Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value};
 use crate::plan::Reader;
@@ -32,6 +33,14 @@ pub(super) async fn read_matches(
     filter: Option<&Filter>,
 ) -> Result<Vec<RowSet>> {
     Candidates::read(context, filter).await?.without_whole_rows().into_matches().await
+}
+
+/// Like [`Iterator::any`], for a `predicate` that can fail.
+fn try_any<T>(
+    items: impl IntoIterator<Item = T>,
+    predicate: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    items.into_iter().map(predicate).find(|result| *result != Ok(false)).unwrap_or(Ok(false))
 }
 
 /// A [`Filter`] with resolved attributes, compiled patterns and tokenized operands.
@@ -103,50 +112,72 @@ impl<'a> CompiledFilter<'a> {
     }
 
     /// `new` supplies the values of `$ref_new`, which are null without it.
-    pub(super) fn matches_document(&self, document: &Document, new: Option<&Document>) -> bool {
+    pub(super) fn matches_document(
+        &self,
+        reader: &Reader,
+        document: &Document,
+        new: Option<&Document>,
+    ) -> Result<bool> {
+        reader.check_cancellation()?;
+        let is_match = |filter: &Self| filter.matches_document(reader, document, new);
         match self {
-            Self::And(filters) => {
-                filters.iter().all(|filter| filter.matches_document(document, new))
-            }
-            Self::Or(filters) => {
-                filters.iter().any(|filter| filter.matches_document(document, new))
-            }
-            Self::Not(filter) => !filter.matches_document(document, new),
+            Self::And(filters) => Ok(!try_any(filters, |filter| Ok(!is_match(filter)?))?),
+            Self::Or(filters) => try_any(filters, is_match),
+            Self::Not(filter) => Ok(!is_match(filter)?),
             Self::CompareWithNew(attribute, comparison, source) => {
                 let compare =
                     |operand: &Value| ValueCondition::from_comparison(*comparison, operand);
                 let condition = new
                     .map_or_else(|| compare(&Value::Null), |new| source.visit_value(new, compare));
-                let is_match = |value: &Value| condition.matches_value(value);
+                let is_match = |value: &Value| condition.matches_value(reader, value);
                 attribute
                     .map_or_else(|| is_match(&Value::Null), |a| a.visit_value(document, is_match))
             }
             Self::Value(attribute, condition)
             | Self::Pattern(attribute, Pattern { condition, .. }) => {
-                attribute.visit_value(document, |value| condition.matches_value(value))
+                attribute.visit_value(document, |value| condition.matches_value(reader, value))
             }
             Self::Tokens(attribute, condition) => {
-                attribute.visit_value(document, |value| condition.matches_value(value))
+                attribute.visit_value(document, |value| condition.matches_value(reader, value))
             }
         }
     }
 
-    /// Evaluates the filter in one round. The result includes deleted rows.
+    fn count_operators(&self) -> usize {
+        1 + match self {
+            Self::And(filters) | Self::Or(filters) => {
+                filters.iter().map(Self::count_operators).sum()
+            }
+            Self::Not(filter) => filter.count_operators(),
+            _ => 0,
+        }
+    }
+
+    /// Evaluates each batch of operands in one round. The result includes deleted rows.
     fn read_index<'b>(
         &'b self,
-        reader: &'b Reader,
+        context: Context<'b>,
         segment: &'b Segment,
     ) -> BoxFuture<'b, Result<IndexResult>> {
-        let row_count = segment.get_row_count();
+        let (row_count, reader) = (segment.get_row_count(), context.reader);
         // Folding exact operands as they complete keeps one set in memory instead of one for each.
         let fold = move |filters: &'b [Self], mut exact, combine: fn(_, &_) -> _, create_check| async move {
-            let mut operands =
-                FuturesUnordered::from_iter(filters.iter().map(|f| f.read_index(reader, segment)));
+            reader.check_cancellation()?;
             let mut bounded = Vec::new();
-            while let Some(operand) = operands.try_next().await? {
-                match operand {
-                    IndexResult::Exact(rows) => exact = combine(exact, &rows),
-                    IndexResult::Bounded(bounds) => bounded.push(bounds),
+            for batch in split_operands(filters, Self::count_operators) {
+                let mut operands = FuturesUnordered::from_iter(
+                    batch.iter().map(|f| f.read_index(context, segment)),
+                );
+                while let Some(operand) = operands.try_next().await? {
+                    match operand {
+                        IndexResult::Exact(rows) => exact = combine(exact, &rows),
+                        IndexResult::Bounded(bounds) => {
+                            context
+                                .reserve_memory(2 * size_of_val(bounds.subset.get_words()))
+                                .await?;
+                            bounded.push(bounds);
+                        }
+                    }
                 }
             }
             Ok(IndexResult::from_operands(exact, bounded, combine, create_check))
@@ -162,7 +193,7 @@ impl<'a> CompiledFilter<'a> {
                     fold(filters, initial, RowSet::into_union, Check::Or).await
                 }
                 Self::Not(filter) => {
-                    Ok(filter.read_index(reader, segment).await?.into_complement())
+                    Ok(filter.read_index(context, segment).await?.into_complement())
                 }
                 Self::Value(attribute, condition) => {
                     let field = attribute.open_value_field(segment, reader)?;

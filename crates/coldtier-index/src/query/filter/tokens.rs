@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 
 use super::bounds::{Bounds, Check, IndexResult};
+use super::try_any;
 use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::plan::{Reader, try_join_all};
@@ -69,35 +70,43 @@ impl TokenCondition {
         Self { query: tokens, sequences, tokenizer, mode, is_pre_tokenized }
     }
 
-    pub(super) fn matches_value(&self, value: &Value) -> bool {
+    pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
         let tokens = LazyCell::new(|| {
-            let mut tokens = Vec::new();
-            self.tokenizer.for_each_value_token(value, |token| tokens.push(token.to_owned()));
+            let mut tokens = FxHashSet::default();
+            self.tokenizer.for_each_value_token(value, |token| _ = tokens.insert(token.to_owned()));
             tokens
         });
         let has_tokens = |expected: &[String]| expected.iter().all(|token| tokens.contains(token));
-        let has_sequence = |Sequence { words, sufficient_tokens }: &Sequence| {
-            self.matches_sequence(value, words)
-                || sufficient_tokens.as_deref().is_some_and(has_tokens)
+        let lacks_sequence = |Sequence { words, sufficient_tokens }: &Sequence| {
+            reader.check_cancellation()?;
+            Ok(!self.matches_sequence(value, words)
+                && !sufficient_tokens.as_deref().is_some_and(has_tokens))
         };
         let mut positions = 0..self.query.count_tokens();
-        let is_present = |position| tokens.iter().any(|t| self.query.matches_token(position, t));
-        match self.mode {
+        let is_present = |position: usize| match self.query.exact.get(position) {
+            Some(token) => tokens.contains(token),
+            None => tokens.iter().any(|token| self.query.matches_token(position, token)),
+        };
+        Ok(match self.mode {
             TokenMode::Any => positions.any(is_present),
             TokenMode::All | TokenMode::Sequence => {
                 *value != Value::Null
-                    && self.sequences.iter().all(has_sequence)
+                    && !try_any(&self.sequences, lacks_sequence)?
                     && positions.all(is_present)
             }
-        }
+        })
     }
 
     /// Like [`Self::matches_value`], for a row between the bounds of [`Self::read_index`].
-    pub(super) fn matches_candidate(&self, value: &Value) -> bool {
+    pub(super) fn matches_candidate(&self, reader: &Reader, value: &Value) -> Result<bool> {
         match &self.sequences[..] {
-            [sequence] => self.matches_sequence(value, &sequence.words),
-            _ => self.matches_value(value),
+            [sequence] => Ok(self.matches_sequence(value, &sequence.words)),
+            _ => self.matches_value(reader, value),
         }
+    }
+
+    pub(super) fn count_sequences(&self) -> usize {
+        self.sequences.len()
     }
 
     fn matches_sequence(&self, value: &Value, sequence: &[String]) -> bool {
@@ -122,7 +131,7 @@ impl TokenCondition {
         let (bytes, first_token) = (text.as_bytes(), matcher.sequence[0].as_bytes());
         let mut start = 0;
         while start < bytes.len() && !matcher.is_match {
-            if matcher.matched_lengths.is_empty() {
+            if matcher.matched_length == 0 {
                 let Some(offset) = self.tokenizer.find_token_candidate(bytes, first_token, start)
                 else {
                     return;
@@ -239,28 +248,40 @@ fn extract_sequences(
     sequences
 }
 
-/// Finds a sequence in a stream of tokens.
+/// Finds a sequence in a stream of tokens, in linear time (Knuth, Morris and Pratt).
 struct SequenceMatcher<'a> {
     sequence: &'a [String],
-    /// The lengths of the sequence's prefixes that end at the last token, longest first.
-    matched_lengths: Vec<usize>,
+    /// The length of the sequence's longest prefix that ends at the last token.
+    matched_length: usize,
+    /// For each prefix that has matched, the length of its longest proper suffix that is a prefix.
+    border_lengths: Vec<usize>,
     is_match: bool,
 }
 
 impl<'a> SequenceMatcher<'a> {
     fn new(sequence: &'a [String]) -> Self {
-        Self { sequence, matched_lengths: Vec::new(), is_match: false }
+        Self { sequence, matched_length: 0, border_lengths: Vec::new(), is_match: false }
     }
 
     fn add_token(&mut self, token: &str) {
         if !self.is_match {
-            self.matched_lengths.push(0);
-            self.matched_lengths.retain_mut(|length| {
-                *length += 1;
-                self.sequence[*length - 1] == token
-            });
-            self.is_match = self.matched_lengths.first() == Some(&self.sequence.len());
+            self.matched_length = self.extend_prefix(self.matched_length, token);
+            if self.matched_length > self.border_lengths.len() {
+                let previous = self.border_lengths.last();
+                let length = previous.map_or(0, |&length| self.extend_prefix(length, token));
+                self.border_lengths.push(length);
+            }
+            self.is_match = self.matched_length == self.sequence.len();
         }
+    }
+
+    /// Returns the matched length if `token` follows the prefix of `length`.
+    fn extend_prefix(&self, mut length: usize, token: &str) -> usize {
+        while self.sequence[length] != token {
+            let Some(index) = length.checked_sub(1) else { return 0 };
+            length = self.border_lengths[index];
+        }
+        length + 1
     }
 }
 
@@ -300,6 +321,14 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(4096))]
+        #[test]
+        fn sequence_matcher_equals_a_scan(text in "[ab]{0,30}", phrase in "[ab]{2,8}") {
+            let sequence = Vec::from_iter(phrase.chars().map(String::from));
+            let mut matcher = SequenceMatcher::new(&sequence);
+            text.chars().for_each(|token| matcher.add_token(&token.to_string()));
+            prop_assert_eq!(matcher.is_match, text.contains(&phrase));
+        }
+
         #[test]
         fn searching_equals_tokenizing_the_whole_text(
             text in "([aAtT1]{1,3}(y|ying|ies|bility|ization|ed|ively)?[ _.'\n\x0b]{0,2}){0,60}",

@@ -2,8 +2,10 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use super::pattern::Matcher;
+use super::pattern::{KeyMatcher, Matcher};
+use super::try_any;
 use crate::model::{Comparison, Result, Value, ValueType};
+use crate::plan::Reader;
 use crate::query::row_set::RowSet;
 use crate::segment::{Field, KeyConversion, KeyRange, encode_key};
 use crate::vector::KeyCondition;
@@ -86,16 +88,17 @@ impl ValueCondition {
         (!self.matches_missing).then_some(keys.len() as f32 * frequency)
     }
 
-    pub(super) fn matches_value(&self, value: &Value) -> bool {
-        match value {
-            Value::Null => self.matches_missing,
-            Value::Array(elements) => elements.iter().any(|element| self.matches_value(element)),
-            scalar => encode_key(scalar).is_some_and(|key| match &self.keys {
-                KeySet::List(keys) => keys.binary_search(&key).is_ok(),
-                KeySet::Range(range, matcher) => {
-                    range.contains(&key) && matcher.as_ref().is_none_or(|m| m.matches_key(&key))
-                }
-            }),
+    pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
+        if *value == Value::Null {
+            return Ok(self.matches_missing);
+        }
+        let mut keys = value.get_elements().iter().filter_map(encode_key);
+        match &self.keys {
+            KeySet::List(list) => Ok(keys.any(|key| list.binary_search(&key).is_ok())),
+            KeySet::Range(range, matcher) => {
+                let mut matcher = KeyMatcher::new(matcher.as_ref(), reader);
+                try_any(keys, |key| Ok(range.contains(&key) && matcher.matches_key(&key)?))
+            }
         }
     }
 
@@ -149,9 +152,14 @@ async fn match_elements(
     range: &KeyRange,
     matcher: &Matcher,
 ) -> Result<Vec<bool>> {
-    let mut matches = vec![false; field.get_term_count() as usize + 1];
-    let scan =
-        field.scan_keys(range, |key, rank| matches[rank as usize + 1] = matcher.matches_key(key));
+    let mut matches = Vec::new();
+    let mut matcher = KeyMatcher::new(Some(matcher), field.get_reader());
+    let scan = field.scan_keys(range, |key, rank| {
+        // A scan that waits for its round holds no memory.
+        matches.resize(field.get_term_count() as usize + 1, false);
+        matches[rank as usize + 1] = matcher.matches_key(key)?;
+        Ok(())
+    });
     scan.await?;
     Ok(matches)
 }
@@ -185,8 +193,9 @@ pub(super) async fn scan_key_rows(
     row_count: u32,
 ) -> Result<RowSet> {
     let mut rows = RowSet::create_empty(row_count);
+    let mut matcher = KeyMatcher::new(matcher, field.get_reader());
     let scan = field.scan_terms(range, |key, term| {
-        if matcher.is_none_or(|matcher| matcher.matches_key(key)) {
+        if matcher.matches_key(key)? {
             rows.insert_postings(&term.postings)?;
         }
         Ok(())

@@ -3,16 +3,20 @@
 mod prefetch;
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::OnceLock;
 
 use futures::FutureExt;
+use futures::future::try_join;
 use rustc_hash::FxHashMap;
 
 use self::prefetch::RowPrefetch;
 use super::context::Context;
 use super::hits::{Hit, IdSource, retain_best_hits};
+use super::memory::RequestMemory;
 use super::projection::{Projector, read_result_rows, select_id_source};
 use super::ranking::{order_ties_with_prefetch, rank_rows};
+use crate::model::bind::ExpressionSize;
 use crate::model::{RankFusion, Result, ResultRow, RowQuery};
 use crate::plan::try_join_all;
 
@@ -20,6 +24,7 @@ use crate::plan::try_join_all;
 pub(super) async fn execute_fusion(
     context: Context<'_>,
     queries: &[&RowQuery],
+    sizes: &[ExpressionSize],
     fusion: &RankFusion,
 ) -> Result<Vec<ResultRow>> {
     let limit = fusion.limit.or_else(|| queries.iter().map(|query| query.limit).max());
@@ -28,16 +33,20 @@ pub(super) async fn execute_fusion(
     let id_source = if needs_rows { IdSource::Rows } else { IdSource::Index };
 
     let prefetch = &RowPrefetch { context, queries, fusion, count };
-    let pages = vec![OnceLock::new(); queries.len()];
-    let rankings = queries.iter().zip(&pages).map(|(&query, page)| async move {
-        let (hits, projector) = futures::try_join!(
-            rank_rows(context, query, id_source, prefetch.count_eligible_hits(query)),
-            Projector::read(context, query),
-        )?;
-        page.get_or_init(|| hits);
-        Result::<_>::Ok(projector)
+    let pages = &vec![OnceLock::new(); queries.len()];
+    let rankings = context.join_subqueries(sizes, |index| async move {
+        let query = queries[index];
+        let hits =
+            rank_rows(context, query, id_source, prefetch.count_eligible_hits(query)).await?;
+        pages[index].get_or_init(|| hits);
+        Ok(())
     });
-    let mut rankings = try_join_all(rankings);
+    // The projectors outlive the rankings, so their memory is counted separately.
+    let projection_memory = RequestMemory::default();
+    let projection_context = Context { memory: &projection_memory, ..context };
+    let projectors =
+        (0..queries.len()).map(|index| Projector::read(projection_context, queries[index]));
+    let mut rankings = pin!(try_join(rankings, try_join_all(projectors)));
     let poll_rankings = poll_fn(|task_context| {
         let progress = rankings.poll_unpin(task_context);
         if progress.is_pending() && needs_rows {
@@ -47,7 +56,7 @@ pub(super) async fn execute_fusion(
         }
         progress
     });
-    let projectors = poll_rankings.await?;
+    let (_, projectors) = poll_rankings.await?;
 
     let mut hits = fuse_pages(pages.iter().filter_map(OnceLock::get), fusion);
     retain_best_hits(&mut hits, count);
@@ -57,7 +66,7 @@ pub(super) async fn execute_fusion(
         order_ties_with_prefetch(context, hits, id_source, is_tied, prefetch_range).await?;
     hits.truncate(count);
     let page = hits.get(fusion.offset..).unwrap_or_default();
-    read_result_rows(context, page, id_source, true, &projectors).await
+    read_result_rows(projection_context, page, id_source, true, &projectors).await
 }
 
 /// Returns what hit `hit_index` of a page with `weight` adds to the score of its row.

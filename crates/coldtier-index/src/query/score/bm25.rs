@@ -39,6 +39,9 @@ pub(super) async fn read_terms(
     let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
         exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
     request_id_ranks(context, attribute, tokens.len())?;
+    let clause_size = size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
+    let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
+    context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
     let segments = context
         .join_segments(|live| read_segment(context, live, attribute, &tokens, prefix.as_deref()))
         .await?;
@@ -52,9 +55,14 @@ pub(super) async fn read_terms(
         |_| Clause { sources: Vec::with_capacity(segments.len()), ..Clause::default() };
     let mut clauses: Vec<_> = tokens.iter().map(create_clause).collect();
     let mut prefix_matches = Vec::new();
-    for (segment, live) in segments.into_iter().zip(&context.snapshot.segments) {
-        let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
-        let norms = Arc::new(LengthNorms { lengths: segment.lengths, intercept, slope });
+    let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
+    let norms = segments
+        .iter()
+        .map(|s| Arc::new(LengthNorms { lengths: s.lengths.clone(), intercept, slope }));
+    let norms = context.memory.columns.norms.get_or_insert(attribute.name, norms.collect());
+    for ((segment, live), norms) in
+        segments.into_iter().zip(&context.snapshot.segments).zip(&*norms)
+    {
         segment.terms.iter().flatten().for_each(|term| term.postings.prefetch_start());
         let live_counts =
             live.count_live_postings(attribute.get_definition()?.id, &segment.terms)?;

@@ -11,6 +11,7 @@ use std::ops::Range;
 use super::partial_scores::{PartialScores, WINDOW_ROW_COUNT};
 use super::weighted_sum::{BlockScorer, ClauseCursor, ScoreBounds, WeightedSum};
 use crate::model::Result;
+use crate::plan::Reader;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
 use crate::vector::{Simd, compute_mask, iterate_set_bits};
@@ -63,6 +64,7 @@ impl Collector {
 /// Returns a superset of the `count` best rows of `matches`, which has a set for each segment.
 pub(super) fn find_best_hits(
     sum: &WeightedSum,
+    reader: &Reader,
     matches: &[RowSet],
     count: usize,
 ) -> Result<Vec<Hit>> {
@@ -75,6 +77,7 @@ pub(super) fn find_best_hits(
         let remaining_weights = compute_remaining_weights(&cursors);
         let mut window = Window::new(matches, &remaining_weights, count);
         for start in (0..matches.get_capacity()).step_by(WINDOW_ROW_COUNT as usize) {
+            reader.check_cancellation()?;
             let ordinals =
                 start..matches.get_capacity().min(start.saturating_add(WINDOW_ROW_COUNT));
             let rows = window.search_rows(ordinals, &mut cursors, collector.threshold)?;

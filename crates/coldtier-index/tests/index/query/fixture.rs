@@ -132,6 +132,11 @@ impl Namespace {
     }
 }
 
+/// Returns a reader for computations that read nothing.
+pub(super) fn create_reader() -> Reader {
+    Namespace::new(Schema::default()).run_plan(std::future::ready).0
+}
+
 pub(super) fn create_request(queries: Vec<RowQuery>) -> QueryRequest {
     QueryRequest { queries: queries.into_iter().map(Query::Rows).collect(), fusion: None }
 }

@@ -4,6 +4,7 @@ use coldtier_index::model::*;
 use coldtier_index::query::{Condition, find_matches};
 use rand::Rng;
 
+use super::fixture::create_reader;
 use super::fixture::{Namespace, create_bm25, create_query, create_request, create_schema};
 use super::generator::Generator;
 use super::reference::{Reference, assert_results_match};
@@ -48,8 +49,9 @@ fn write_filters_and_conditions_equal_a_linear_scan() {
             let filter = &generator.generate_filter(3);
             let expected = reference.evaluate_filter(filter);
             for (document, &expected) in documents.iter().zip(&expected).take(20) {
-                let actual = Condition::compile(&snapshot.schema, filter)
-                    .map(|condition| condition.matches_document(document, None));
+                let actual = Condition::compile(&snapshot.schema, filter).and_then(|condition| {
+                    condition.matches_document(&create_reader(), document, None)
+                });
                 assert_eq!(actual, Ok(expected), "seed {seed}: {filter:?} on {document:?}");
             }
             let (mut actual_ids, _) = namespace.run_plan(|reader| async move {

@@ -174,9 +174,9 @@ fn condition_compares_with_the_new_document() {
     };
     let condition = create_filter("size", Predicate::CompareWithNew(Comparison::Lt, "size".into()));
     let condition = Condition::compile(&schema, &condition).unwrap();
-    assert!(condition.matches_document(old, Some(new)));
-    assert!(!condition.matches_document(new, Some(old)));
-    assert!(!condition.matches_document(old, None));
+    assert!(condition.matches_document(&create_reader(), old, Some(new)).unwrap());
+    assert!(!condition.matches_document(&create_reader(), new, Some(old)).unwrap());
+    assert!(!condition.matches_document(&create_reader(), old, None).unwrap());
 }
 
 #[test]

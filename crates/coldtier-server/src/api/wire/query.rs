@@ -199,7 +199,7 @@ impl QueryBody {
         let Limit { total, per } = self.take_limit()?.ok_or_else(|| require("top_k or limit"))?;
         let computed = self.compute_attributes.take().into_iter().flat_map(|members| members.0);
         let computed = computed.map(|(label, expression)| {
-            let computed = parse_computed_attribute(&expression, &ranking);
+            let computed = parse_computed_attribute(&expression);
             Ok((label, computed.map_err(|error| error.add_context("compute_attributes"))?))
         });
         let computed_attributes = computed.collect::<Result<_>>()?;

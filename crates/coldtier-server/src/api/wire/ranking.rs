@@ -72,14 +72,13 @@ pub(super) fn parse_ranking(Expression(items): &Expression) -> Result<Ranking> {
 
 pub(super) fn parse_computed_attribute(
     Expression(items): &Expression,
-    ranking: &Ranking,
 ) -> Result<ComputedAttribute> {
     match items.as_slice() {
         [operator, attribute, options @ ..]
             if operator.as_str() == Some("Highlight")
                 && matches!(options, [] | [Json::Object(_)]) =>
         {
-            let highlight = parse_highlight(&attribute.read_string()?, options.first(), ranking);
+            let highlight = parse_highlight(&attribute.read_string()?, options.first());
             highlight.map(ComputedAttribute::Highlight)
         }
         [attribute, operator, vector] if operator.as_str() == Some("VectorDist") => {

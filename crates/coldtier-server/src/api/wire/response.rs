@@ -177,7 +177,11 @@ pub(in crate::api) fn get_cache_temperature(statistics: &ReadStatistics) -> &'st
 /// Returns the logical size of the returned values, counting 8 bytes for an id.
 pub(in crate::api) fn get_result_size(outcome: &QueryOutcome) -> usize {
     let get_size = |values: &NamedValues| -> usize {
-        values.iter().map(|(_, value)| value.get_logical_size()).sum()
+        let sizes = values.iter().map(|(name, value)| match value {
+            Value::Array(elements) => name.len() + value.get_logical_size() + elements.len(),
+            _ => name.len() + value.get_logical_size(),
+        });
+        sizes.sum()
     };
     let get_row_size = |row: &ResultRow| {
         let fragments = row.highlights.iter().flat_map(|(_, fragments)| fragments);

@@ -49,6 +49,30 @@ async fn bounds_the_total_compiled_size_of_patterns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bounds_the_parsing_time_of_patterns() {
+    let node = TestNode::start_with_documents().await;
+    let repeat_class = |flags: &str, class: &str, count| flags.to_owned() + &class.repeat(count);
+    for pattern in [
+        repeat_class("(?i)", r"a[\s\S]*", 10),
+        repeat_class("(?i:a)", r"[\s\S]", 1000),
+        repeat_class("(?i)", "[^/][a-z]", 1000),
+        repeat_class("(?i)", r"[\w-]\p{L}", 100),
+    ] {
+        node.query(build_filtered_query(json!(["path", "Regex", pattern]))).await;
+    }
+    for (operator, pattern) in [
+        ("Regex", repeat_class("(?i)", r"[\s\S]", 200)),
+        ("Regex", repeat_class("(?i)a|", r"\P{Any}", 200)),
+        ("Regex", repeat_class("(?i)", r"[[^a]b]{0}", 200)),
+        ("Regex", format!("[{}]", r"\w".repeat(10_000))),
+        ("IGlob", "[ -\u{10ffff}]".repeat(200)),
+    ] {
+        let reply = node.post(QUERY_PATH, build_filtered_query(json!(["path", operator, pattern])));
+        reply.await.assert_error(400, "the size of character classes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn query_vectors_accept_only_json_numbers() {
     let node = TestNode::start_with_documents().await;
     for number in ["+1", "01", ".5", "1.", "1.e1", "-", "inf", "NaN", "1e"] {

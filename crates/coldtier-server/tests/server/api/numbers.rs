@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
+use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode, collect_ids};
 
 const LARGE: i64 = 1 << 60;
 
@@ -63,6 +63,26 @@ async fn a_float_sum_survives_an_intermediate_overflow() {
         node.write(json!({"upsert_columns": {"id": [1, 2, 3, 4, 5], "n": values}})).await;
         let response = node.query(json!({"aggregate_by": {"sum": ["Sum", "n"]}})).await;
         assert_eq!(response["aggregations"]["sum"], expected, "{values:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_score_of_only_missing_attributes_is_zero() {
+    let node = TestNode::start_with_documents().await;
+    let (size, text) = (json!(["Attribute", "size"]), json!(["text", "BM25", "user"]));
+    for (operand, expected_count) in [
+        (json!(["Sum", [size]]), 3),
+        (json!(["Max", [size, text]]), 3),
+        (json!(["Product", 2, ["Sum", [text, ["text", "BM25", "absent"]]]]), 3),
+        (json!(["Sum", [size, ["Attribute", "id"]]]), 4),
+        (json!(["Sum", [text, ["id", "Eq", 1]]]), 4),
+        (json!(["Sum", []]), 4),
+    ] {
+        for score in [json!(["Decay", operand, {"midpoint": 1}]), json!(["Dist", operand, -1])] {
+            let response = node.query(json!({"rank_by": score, "top_k": 9})).await;
+            let ids = collect_ids(&response["rows"]);
+            assert_eq!(ids.as_array().unwrap().len(), expected_count, "{score}: {ids}");
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::util::start;
 use rustc_hash::FxHashMap;
 
+use crate::plan::Reader;
 use crate::segment::{StoredString, SymbolTable};
 
 type State = u16;
@@ -19,7 +20,8 @@ type State = u16;
 const UNKNOWN: State = 0;
 const MATCH: State = 1;
 const MISMATCH: State = 2;
-/// An automaton is full, the DFA met a Unicode word boundary, or the string is corrupt.
+/// An automaton is full, the DFA met a Unicode word boundary, the string is corrupt, or the plan
+/// is cancelled.
 const UNDECIDED: State = 3;
 
 /// Limits the transition table to 2 MiB.
@@ -32,6 +34,7 @@ const STEP_COUNT_MAX: usize = 64;
 
 pub(super) struct CodeAutomaton<'a> {
     dfa: &'a DFA,
+    reader: &'a Reader,
     cache: Cache,
     symbols: &'a SymbolTable,
     start: State,
@@ -51,9 +54,10 @@ struct Lane<'a> {
 
 impl<'a> CodeAutomaton<'a> {
     /// `dfa` must fail instead of clearing its cache, which would invalidate its states.
-    pub(super) fn new(dfa: &'a DFA, symbols: &'a SymbolTable) -> Self {
+    pub(super) fn new(dfa: &'a DFA, symbols: &'a SymbolTable, reader: &'a Reader) -> Self {
         let mut automaton = Self {
             dfa,
+            reader,
             cache: dfa.create_cache(),
             symbols,
             start: UNKNOWN,
@@ -127,6 +131,7 @@ impl<'a> CodeAutomaton<'a> {
     }
 
     fn compute_target(&mut self, state: State, code: u8) -> Option<State> {
+        self.reader.check_cancellation().ok()?;
         let (mut id, is_escaped) = self.get_source(state);
         let bytes = match code {
             _ if is_escaped => &[code][..],

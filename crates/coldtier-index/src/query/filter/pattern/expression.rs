@@ -3,11 +3,13 @@
 use std::sync::OnceLock;
 
 use regex_automata::hybrid::dfa::DFA;
-use regex_automata::meta::Regex;
 use regex_automata::nfa::thompson::{NFA, WhichCaptures};
+use regex_automata::util::prefilter::Prefilter;
+use regex_automata::{MatchKind, Span};
 use regex_syntax::hir::{Hir, HirKind};
 
 use super::automaton::CodeAutomaton;
+use super::text_matcher::TextMatcher;
 use super::trigrams::TrigramQuery;
 use crate::model::{AttributeId, Result};
 use crate::plan::Reader;
@@ -20,9 +22,11 @@ const PREFETCH_DISTANCE: usize = 8;
 
 pub(in crate::query) struct Expression {
     syntax: Hir,
-    regex: OnceLock<Regex>,
+    /// Finds a literal that every match contains.
+    prefilter: OnceLock<Option<Prefilter>>,
+    nfa: OnceLock<NFA>,
     /// Matches a superset, without assertions.
-    relaxed_regex: OnceLock<Regex>,
+    relaxed: OnceLock<Box<Self>>,
     dfa: OnceLock<Option<DFA>>,
     trigram_query: OnceLock<TrigramQuery>,
 }
@@ -30,19 +34,35 @@ pub(in crate::query) struct Expression {
 impl Expression {
     /// The binder has limited the compiled size of `syntax`.
     pub(super) fn new(syntax: Hir) -> Self {
-        let (regex, relaxed_regex, dfa, trigram_query) = Default::default();
-        Self { syntax, regex, relaxed_regex, dfa, trigram_query }
+        let (prefilter, nfa, relaxed, dfa, trigram_query) = Default::default();
+        Self { syntax, prefilter, nfa, relaxed, dfa, trigram_query }
     }
 
-    pub(super) fn matches_text(&self, text: &[u8]) -> bool {
-        // No DFA evaluates a Unicode word boundary in such text, and the alternative is 50 times slower.
-        if self.syntax.properties().look_set().contains_word_unicode() && !text.is_ascii() {
-            let compile_relaxed = || compile_regex(&remove_assertions(&self.syntax));
-            if !self.relaxed_regex.get_or_init(compile_relaxed).is_match(text) {
-                return false;
-            }
-        }
-        self.regex.get_or_init(|| compile_regex(&self.syntax)).is_match(text)
+    /// Returns false if `text` lacks the longest literal that the expression requires.
+    pub(super) fn may_match(&self, text: &[u8]) -> bool {
+        let prefilter = self.prefilter.get_or_init(|| {
+            Prefilter::new(MatchKind::LeftmostFirst, &[find_required_literal(&self.syntax)?])
+        });
+        prefilter.as_ref().is_none_or(|p| p.find(text, Span::from(0..text.len())).is_some())
+    }
+
+    pub(super) fn get_nfa(&self) -> &NFA {
+        self.nfa.get_or_init(|| {
+            let config = NFA::config().utf8(false).which_captures(WhichCaptures::None);
+            let nfa = NFA::compiler().configure(config).build_from_hir(&self.syntax);
+            nfa.expect("a parsed pattern compiles without a size limit")
+        })
+    }
+
+    pub(super) fn get_dfa(&self) -> Option<&DFA> {
+        self.dfa.get_or_init(|| self.compile_dfa()).as_ref()
+    }
+
+    /// Returns an expression for a superset of the matches, if this one has a Unicode word boundary.
+    pub(super) fn get_relaxed(&self) -> Option<&Self> {
+        let create_relaxed = || Box::new(Self::new(remove_assertions(&self.syntax)));
+        let has_word_boundary = self.syntax.properties().look_set().contains_word_unicode();
+        has_word_boundary.then(|| &**self.relaxed.get_or_init(create_relaxed))
     }
 
     /// Reports whether [`Self::read_candidates`] can exclude rows.
@@ -70,8 +90,8 @@ impl Expression {
         let Some(symbols) = rows.first().map(|(_, row)| row.get_symbols()) else {
             return Ok(Vec::new());
         };
-        let dfa = self.dfa.get_or_init(|| self.compile_dfa());
-        let mut automaton = dfa.as_ref().map(|dfa| CodeAutomaton::new(dfa, symbols));
+        let mut automaton = self.get_dfa().map(|dfa| CodeAutomaton::new(dfa, symbols, reader));
+        let mut matcher = TextMatcher::new(self, reader);
         let (mut matches, mut strings, mut ordinals) = (Vec::new(), Vec::new(), Vec::new());
         let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
         for chunk in rows.chunks(CHUNK_ROW_COUNT) {
@@ -88,8 +108,7 @@ impl Expression {
                 strings.drain(..).zip(ordinals.drain(..)).zip(results)
             {
                 reader.check_cancellation()?;
-                let match_decompressed =
-                    || string.decompress(symbols).map(|text| self.matches_text(&text));
+                let match_decompressed = || matcher.matches_text(&string.decompress(symbols)?);
                 if result.map_or_else(match_decompressed, Ok)? {
                     matches.push(ordinal);
                 }
@@ -103,8 +122,7 @@ impl Expression {
     }
 
     fn compile_dfa(&self) -> Option<DFA> {
-        let config = NFA::config().utf8(false).which_captures(WhichCaptures::None);
-        let nfa = NFA::compiler().configure(config).build_from_hir(&self.syntax).ok()?;
+        let nfa = self.get_nfa().clone();
         let config = DFA::config().unicode_word_boundary(true).minimum_cache_clear_count(Some(0));
         let capacity =
             config.get_cache_capacity() + config.get_minimum_cache_capacity(&nfa).ok()?;
@@ -112,10 +130,15 @@ impl Expression {
     }
 }
 
-fn compile_regex(syntax: &Hir) -> Regex {
-    let config = Regex::config().which_captures(WhichCaptures::Implicit).utf8_empty(false);
-    let regex = Regex::builder().configure(config.nfa_size_limit(None)).build_from_hir(syntax);
-    regex.expect("a parsed pattern compiles without a size limit")
+fn find_required_literal(syntax: &Hir) -> Option<&[u8]> {
+    match syntax.kind() {
+        HirKind::Literal(literal) => Some(&literal.0),
+        HirKind::Capture(capture) => find_required_literal(&capture.sub),
+        HirKind::Concat(parts) => {
+            parts.iter().filter_map(find_required_literal).max_by_key(|l| l.len())
+        }
+        _ => None,
+    }
 }
 
 fn remove_assertions(syntax: &Hir) -> Hir {

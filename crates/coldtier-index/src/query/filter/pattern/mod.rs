@@ -2,6 +2,7 @@
 
 mod automaton;
 mod expression;
+mod text_matcher;
 mod trigrams;
 
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use regex_syntax::ParserBuilder;
 use regex_syntax::hir::{Dot, Hir, Look, Repetition};
 
 pub(super) use self::expression::Expression;
+use self::text_matcher::TextMatcher;
 use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
 use crate::model::Result;
@@ -33,13 +35,29 @@ pub(super) enum Matcher {
     Regex(Arc<Expression>),
 }
 
-impl Matcher {
-    pub(super) fn matches_key(&self, key: &[u8]) -> bool {
-        match self {
-            Self::Suffix { prefix_length, suffix } => {
-                key.len() >= prefix_length + suffix.len() && key.ends_with(suffix.as_bytes())
+/// An optional [`Matcher`] with the state of one scan.
+pub(super) struct KeyMatcher<'a> {
+    matcher: Option<&'a Matcher>,
+    reader: &'a Reader,
+    text_matcher: Option<TextMatcher<'a>>,
+}
+
+impl<'a> KeyMatcher<'a> {
+    /// Without `matcher`, every key matches.
+    pub(super) fn new(matcher: Option<&'a Matcher>, reader: &'a Reader) -> Self {
+        Self { matcher, reader, text_matcher: None }
+    }
+
+    #[inline]
+    pub(super) fn matches_key(&mut self, key: &[u8]) -> Result<bool> {
+        match self.matcher {
+            None => Ok(true),
+            Some(Matcher::Suffix { prefix_length, suffix }) => {
+                Ok(key.len() >= prefix_length + suffix.len() && key.ends_with(suffix.as_bytes()))
             }
-            Self::Regex(expression) => expression.matches_text(key),
+            Some(Matcher::Regex(expression)) => (self.text_matcher)
+                .get_or_insert_with(|| TextMatcher::new(expression, self.reader))
+                .matches_text(key),
         }
     }
 }

@@ -42,14 +42,18 @@ impl Reference<'_> {
         let fold_operands = |operands: &[Score], combine: fn(f64, f64) -> f64| {
             let operands: Vec<_> = operands.iter().map(|s| self.evaluate_score(s)).collect();
             let fold_row = |row: usize| operands.iter().filter_map(|s| s[row]).fold(0.0, combine);
-            (0..self.documents.len()).map(fold_row).map(Some).collect()
+            let has_value =
+                |row: usize| operands.is_empty() || operands.iter().any(|s| s[row].is_some());
+            (0..self.documents.len()).map(|row| has_value(row).then(|| fold_row(row))).collect()
         };
         let compute_powers = |x: f64, curve: &Curve| {
             (x.max(0.0).powf(curve.exponent), curve.midpoint.powf(curve.exponent))
         };
         match score {
             Score::Bm25(name, query) => {
-                self.compute_bm25(name, query).into_iter().map(Some).collect()
+                let has_values = self.map_values(name, |value| *value != Value::Null);
+                let scores = self.compute_bm25(name, query).into_iter().zip(has_values);
+                scores.map(|(score, has_value)| has_value.then_some(score)).collect()
             }
             Score::Filter(filter) => {
                 self.evaluate_filter(filter).into_iter().map(|m| Some(m.into())).collect()

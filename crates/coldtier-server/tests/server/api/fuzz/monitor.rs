@@ -9,6 +9,8 @@ const ALLOCATION_BYTES_MAX: usize = 16 << 20;
 
 thread_local! {
     static LARGEST_ALLOCATION: Cell<usize> = const { Cell::new(0) };
+    static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
+    static PEAK_BYTES: Cell<isize> = const { Cell::new(0) };
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -17,15 +19,18 @@ struct RecordingAllocator;
 #[global_allocator]
 static ALLOCATOR: RecordingAllocator = RecordingAllocator;
 
-// SAFETY: Both methods delegate to `System`, and the thread-local cell does not allocate.
+// SAFETY: Both methods delegate to `System`, and the thread-local cells do not allocate.
 unsafe impl GlobalAlloc for RecordingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         LARGEST_ALLOCATION.set(LARGEST_ALLOCATION.get().max(layout.size()));
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size().cast_signed());
+        PEAK_BYTES.set(PEAK_BYTES.get().max(ALLOCATED_BYTES.get()));
         // SAFETY: The caller's obligations are those of `System`.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() - layout.size().cast_signed());
         // SAFETY: `pointer` came from `System` with this `layout`.
         unsafe { System.dealloc(pointer, layout) }
     }
@@ -47,4 +52,12 @@ pub(super) async fn run_monitored<T>(case_index: u64, work: impl Future<Output =
     assert!(size <= ALLOCATION_BYTES_MAX, "case {case_index} allocated {size} bytes at once");
     assert!(!HAS_PANICKED.get(), "case {case_index} caused a panic in a background task");
     output
+}
+
+/// Returns the output of `work`, and the most MiB that it and the background tasks added at once.
+pub(super) async fn measure_peak_memory<T>(work: impl Future<Output = T>) -> (T, isize) {
+    ALLOCATED_BYTES.set(0);
+    PEAK_BYTES.set(0);
+    let output = work.await;
+    (output, PEAK_BYTES.get() >> 20)
 }

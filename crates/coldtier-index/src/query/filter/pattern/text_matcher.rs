@@ -1,0 +1,103 @@
+//! Matches a regular expression in steps between which the plan can be cancelled.
+//!
+//! A search of the library cannot be interrupted, and takes up to the length of the text times the
+//! size of the automaton: hours for one value.
+
+use regex_automata::hybrid::dfa::{Cache, DFA};
+use regex_automata::nfa::thompson::{NFA, State};
+use regex_automata::util::start;
+
+use super::Expression;
+use crate::model::Result;
+use crate::plan::Reader;
+
+/// The bytes between two checks for cancellation.
+const CHUNK_LENGTH: usize = 128;
+
+/// The state of the searches of one scan. It takes megabytes, so an [`Expression`] does not keep it.
+pub(in crate::query) struct TextMatcher<'a> {
+    expression: &'a Expression,
+    reader: &'a Reader,
+    cache: Option<Box<Cache>>,
+    relaxed: Option<Box<Self>>,
+}
+
+impl<'a> TextMatcher<'a> {
+    pub(super) fn new(expression: &'a Expression, reader: &'a Reader) -> Self {
+        Self { expression, reader, cache: None, relaxed: None }
+    }
+
+    pub(super) fn matches_text(&mut self, text: &[u8]) -> Result<bool> {
+        let Self { expression, reader, .. } = *self;
+        if !expression.may_match(text) {
+            return Ok(false);
+        }
+        if let Some(dfa) = expression.get_dfa()
+            && let Some(is_match) = self.run_dfa(dfa, text)?
+        {
+            return Ok(is_match);
+        }
+        // No DFA evaluates a Unicode word boundary in non-ASCII text, and the NFA is 50 times slower.
+        if let Some(relaxed) = expression.get_relaxed() {
+            let relaxed = self.relaxed.get_or_insert_with(|| Box::new(Self::new(relaxed, reader)));
+            if !relaxed.matches_text(text)? {
+                return Ok(false);
+            }
+        }
+        simulate_nfa(expression.get_nfa(), reader, text)
+    }
+
+    /// Returns `None` if the cache is full, or if `dfa` cannot evaluate a word boundary.
+    fn run_dfa(&mut self, dfa: &DFA, text: &[u8]) -> Result<Option<bool>> {
+        let cache = self.cache.get_or_insert_with(|| Box::new(dfa.create_cache()));
+        let Ok(mut state) = dfa.start_state(cache, &start::Config::new()) else { return Ok(None) };
+        for chunk in text.chunks(CHUNK_LENGTH) {
+            self.reader.check_cancellation()?;
+            for &byte in chunk {
+                let Ok(next_state) = dfa.next_state(cache, state, byte) else {
+                    self.cache = None;
+                    return Ok(None);
+                };
+                state = next_state;
+                if state.is_tagged() {
+                    return Ok((!state.is_quit()).then_some(state.is_match()));
+                }
+            }
+        }
+        Ok(dfa.next_eoi_state(cache, state).ok().map(|state| state.is_match()))
+    }
+}
+
+/// Advances the set of all active states by one byte at a time.
+fn simulate_nfa(nfa: &NFA, reader: &Reader, text: &[u8]) -> Result<bool> {
+    let mut visit_offsets = vec![usize::MAX; nfa.states().len()];
+    let (mut active, mut next) = (vec![nfa.start_unanchored()], Vec::new());
+    for offset in 0..=text.len() {
+        reader.check_cancellation()?;
+        while let Some(id) = active.pop() {
+            if std::mem::replace(&mut visit_offsets[id], offset) == offset {
+                continue;
+            }
+            match nfa.state(id) {
+                State::Match { .. } => return Ok(true),
+                State::ByteRange { trans } => {
+                    next.extend(trans.matches(text, offset).then_some(trans.next));
+                }
+                State::Sparse(transitions) => next.extend(transitions.matches(text, offset)),
+                State::Dense(transitions) => next.extend(transitions.matches(text, offset)),
+                State::Look { look, next } => {
+                    active.extend(nfa.look_matcher().matches(*look, text, offset).then_some(next));
+                }
+                State::Union { alternates } => active.extend(alternates),
+                State::BinaryUnion { alt1, alt2 } => active.extend([alt1, alt2]),
+                State::Capture { next, .. } => active.push(*next),
+                State::Fail => {}
+            }
+        }
+        if next.is_empty() {
+            break;
+        }
+        std::mem::swap(&mut active, &mut next);
+    }
+    Ok(false)
+}

@@ -1,0 +1,139 @@
+//! The memory of one request: its result, and the working memory of its operands.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::TryFutureExt;
+
+use super::context::Context;
+use super::score::SharedColumns;
+use crate::model::bind::ExpressionSize;
+use crate::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX, WORKING_BYTES_MAX};
+use crate::model::{IndexError, Result, Value};
+use crate::plan::try_join_all;
+
+/// Raises [`WORKING_BYTES_MAX`], so that a few columns or 256 row sets fit in any namespace.
+const WORKING_BYTES_PER_ROW: usize = 32;
+
+/// The most operators of one expression that wait for the same round.
+const BATCH_OPERATOR_COUNT_MAX: usize = 1024;
+
+/// The futures and ranges of an operator that waits for a round, in one segment.
+const PENDING_OPERATOR_BYTES: usize = 2 << 10;
+
+/// The state that all subqueries of a request share.
+#[derive(Default)]
+pub(super) struct RequestMemory {
+    result_bytes: AtomicUsize,
+    result_overhead_bytes: AtomicUsize,
+    /// The memory of the running subqueries that grows with their operands.
+    working_bytes: AtomicUsize,
+    pub(super) columns: SharedColumns,
+}
+
+impl Context<'_> {
+    /// Counts a named `value` as part of the response, and fails if that exceeds its limits.
+    pub(super) fn count_result_value(self, name: &str, value: &Value) -> Result<()> {
+        self.count_result_overhead(name, value)?;
+        self.count_result_bytes(value.get_logical_size())
+    }
+
+    pub(super) fn count_result_overhead(self, name: &str, value: &Value) -> Result<()> {
+        let size = value.get_overhead_size(name);
+        let total = self.memory.result_overhead_bytes.fetch_add(size, Ordering::Relaxed) + size;
+        check_result_size(total, RESULT_OVERHEAD_BYTES_MAX, " of names and structure")
+    }
+
+    pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
+        let total = self.memory.result_bytes.fetch_add(size, Ordering::Relaxed) + size;
+        check_result_size(total, RESULT_BYTES_MAX, "")
+    }
+
+    /// Adds `size` to the working memory, and fails if that exceeds its limit. Then waits until the
+    /// node has granted that memory and the result so far.
+    pub(super) async fn reserve_memory(self, size: usize) -> Result<()> {
+        let RequestMemory { result_bytes, result_overhead_bytes, working_bytes, .. } = self.memory;
+        working_bytes.fetch_add(size, Ordering::Relaxed);
+        self.check_working_memory()?;
+        let counters = [result_bytes, result_overhead_bytes, working_bytes];
+        let total = counters.iter().map(|counter| counter.load(Ordering::Relaxed)).sum();
+        self.reader.reserve_memory(total).await;
+        self.reader.check_cancellation()
+    }
+
+    /// Runs `evaluate` for each index of `sizes` in shared rounds, or one at a time if they
+    /// do not fit the working memory together.
+    pub(super) async fn join_subqueries<T, F: Future<Output = Result<T>>>(
+        self,
+        sizes: &[ExpressionSize],
+        evaluate: impl Fn(usize) -> F,
+    ) -> Result<Vec<T>> {
+        let RequestMemory { result_bytes, result_overhead_bytes, working_bytes, columns } =
+            self.memory;
+        let evaluate = |index: usize| {
+            let ExpressionSize { operator_count, pattern_bytes } = sizes[index];
+            let pending_count = operator_count.min(BATCH_OPERATOR_COUNT_MAX);
+            let pending_bytes =
+                pending_count * self.snapshot.segments.len() * PENDING_OPERATOR_BYTES;
+            // The segment count must not decide whether a query is valid.
+            let size = 2 * pattern_bytes + pending_bytes.min(WORKING_BYTES_MAX / 8);
+            let evaluate = &evaluate;
+            self.reserve_memory(size).and_then(move |()| evaluate(index))
+        };
+        let query_count = sizes.len();
+        let joined = try_join_all((0..query_count).map(&evaluate)).await;
+        if query_count == 1 || self.check_working_memory().is_ok() {
+            return joined;
+        }
+        result_bytes.store(0, Ordering::Relaxed);
+        result_overhead_bytes.store(0, Ordering::Relaxed);
+        let mut results = Vec::new();
+        for index in 0..query_count {
+            working_bytes.store(0, Ordering::Relaxed);
+            columns.clear();
+            results.push(Box::pin(evaluate(index)).await?);
+        }
+        Ok(results)
+    }
+
+    fn check_working_memory(self) -> Result<()> {
+        let size = self.memory.working_bytes.load(Ordering::Relaxed);
+        if size <= WORKING_BYTES_MAX {
+            return Ok(());
+        }
+        let size_max = WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * self.count_stored_rows();
+        if size > size_max {
+            return Err(IndexError::InvalidRequest(format!(
+                "the query needs over {size_max} bytes of memory; use fewer operators, tokens or \
+                 highlights, or fewer rows with long keys"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Includes deleted rows.
+    pub(super) fn count_stored_rows(self) -> usize {
+        self.iter_segments().map(|segment| segment.get_row_count() as usize).sum()
+    }
+}
+
+fn check_result_size(size: usize, size_max: usize, description: &str) -> Result<()> {
+    if size > size_max {
+        return Err(IndexError::InvalidRequest(format!(
+            "the returned attributes exceed {size_max} bytes{description}; lower top_k or limit, \
+             or return fewer attributes"
+        )));
+    }
+    Ok(())
+}
+
+/// Splits `operands` into batches of one operand, or of at most [`BATCH_OPERATOR_COUNT_MAX`] operators.
+pub(super) fn split_operands<T>(operands: &[T], count_operators: fn(&T) -> usize) -> Vec<&[T]> {
+    let mut operator_count = operands.first().map_or(0, count_operators);
+    let batches = operands.chunk_by(|_, operand| {
+        let added_count = count_operators(operand);
+        let is_same_batch = operator_count + added_count <= BATCH_OPERATOR_COUNT_MAX;
+        operator_count = added_count + if is_same_batch { operator_count } else { 0 };
+        is_same_batch
+    });
+    batches.collect()
+}

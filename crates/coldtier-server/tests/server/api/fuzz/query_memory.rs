@@ -1,0 +1,192 @@
+//! The memory of queries that multiply the documented limits with each other.
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use super::monitor::measure_peak_memory;
+use super::select_cases;
+use crate::api::client::{QUERY_PATH, Reply, TestNode};
+
+const ROW_COUNT: usize = 10_000;
+const RESULT_MESSAGE: &str = "the returned attributes exceed";
+
+async fn send_bounded_query(node: &TestNode, query: &Value, peak_mib_max: isize) -> Reply {
+    let body = query.to_string();
+    let request = node.send_unchecked_request("POST", QUERY_PATH, &[], body.clone());
+    let (reply, peak_mib) = measure_peak_memory(request).await;
+    assert!(peak_mib <= peak_mib_max, "{peak_mib} MiB and status {} for {body:.300}", reply.status);
+    reply
+}
+
+async fn drop_caches(node: &TestNode) {
+    node.send_request("POST", "/admin/drop-caches", &[], ()).await.expect_json();
+}
+
+/// Starts a node with [`ROW_COUNT`] small rows in two objects, and one row with large values.
+async fn start_node() -> TestNode {
+    let node = TestNode::start().await;
+    let schema = json!({
+        "text": {"type": "string", "full_text_search": true},
+        "content": {"type": "string", "filterable": true, "regex": true},
+    });
+    for ids in Vec::from_iter(0..ROW_COUNT).chunks(ROW_COUNT / 2) {
+        let texts = Vec::from_iter(ids.iter().map(|id| format!("a b w{id} {:0100b}", id.pow(4))));
+        let columns = json!({"id": ids, "line": ids, "text": texts});
+        node.write(json!({"schema": schema, "upsert_columns": columns})).await;
+    }
+    let lines = Vec::from_iter(0..10_000);
+    let row = json!({"id": ROW_COUNT, "content": "x".repeat(50_000), "lines": lines});
+    node.write(json!({"upsert_rows": [row]})).await;
+    node
+}
+
+fn label_copies(expression: &Value, count: usize) -> Value {
+    (0..count).map(|index| (format!("label{index}"), expression.clone())).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn highlights_do_not_copy_the_operands_of_the_ranking() {
+    let node = TestNode::start_with_documents().await;
+    for (highlight_count, token_count, status) in
+        [(1000, 8000, 400), (32, 200_000, 400), (32, 8000, 200)]
+    {
+        let operands = vec![
+            json!(["text", "BM25", vec!["a"; token_count]]);
+            1 + 15 * usize::from(status == 200)
+        ];
+        let query = json!({
+            "rank_by": ["Sum", operands],
+            "top_k": 1,
+            "compute_attributes": label_copies(&json!(["Highlight", "text"]), highlight_count),
+        });
+        assert_eq!(send_bounded_query(&node, &query, 32).await.status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_keys_count_against_the_result_limit() {
+    let node = start_node().await;
+    let mut query = json!({
+        "aggregate_by": {"count": ["Count"]},
+        "group_by": ["content", {"element": ["ForEachUnique", "lines"]}],
+    });
+    send_bounded_query(&node, &query, 100).await.assert_error(400, RESULT_MESSAGE);
+    // The groups of the other segments fill the page, so it has no large key.
+    query["group_by"].as_array_mut().unwrap().push(json!("line"));
+    let response = send_bounded_query(&node, &query, 32).await.expect_json();
+    assert_eq!(response["aggregation_groups"][ROW_COUNT - 1]["line"], ROW_COUNT - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn score_operands_share_their_columns_and_hits() {
+    let node = start_node().await;
+    for (operator, operand, count, expected_id) in [
+        ("Sum", json!(["Attribute", "line"]), 2000, ROW_COUNT - 1),
+        ("Max", json!(["line", "Gte", 7]), 500, 7),
+    ] {
+        let query = json!({"rank_by": [operator, vec![operand; count]], "top_k": 1});
+        let response = send_bounded_query(&node, &query, 32).await.expect_json();
+        assert_eq!(response["rows"][0]["id"], expected_id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_values_and_names_count_against_the_result_limit() {
+    let flags = Value::from_iter((0..1000).map(|index| (format!("{index:0128}"), true)));
+    for (mut row, row_count) in [(json!({"lines": vec![""; 100_000]}), 8), (flags, 100)] {
+        let node = TestNode::start().await;
+        let create_row = |id| {
+            row["id"] = json!(id);
+            row.clone()
+        };
+        node.write(json!({"upsert_rows": Vec::from_iter((0..row_count).map(create_row))})).await;
+        let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "include_attributes": true});
+        assert_eq!(send_bounded_query(&node, &query, 100).await.status, 200);
+        let reply = send_bounded_query(&node, &json!({"queries": vec![query; 16]}), 300).await;
+        reply.assert_error(400, RESULT_MESSAGE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn subqueries_that_do_not_fit_together_run_in_turn() {
+    let node = TestNode::start_with_documents().await;
+    // Each ideograph, and each pair of them, is a token.
+    let build_query = |operand_count| {
+        let random = &mut StdRng::seed_from_u64(0);
+        let operands = (0..operand_count).map(|_| {
+            let text = (0..8000).map(|_| random.random_range('\u{4e00}'..'\u{9fff}'));
+            json!(["text", "BM25", format!("user {}", String::from_iter(text))])
+        });
+        json!({
+            "rank_by": ["Sum", Vec::from_iter(operands)],
+            "top_k": 1,
+            "compute_attributes": label_copies(&json!(["Highlight", "text"]), 32),
+        })
+    };
+    let expected = node.query(build_query(3)).await["rows"].take();
+    let query = json!({"queries": vec![build_query(3); 3]});
+    let response = send_bounded_query(&node, &query, 160).await.expect_json();
+    assert_eq!(response["results"], json!(vec![json!({"rows": expected}); 3]));
+    send_bounded_query(&node, &build_query(16), 160).await.assert_error(400, "bytes of memory");
+}
+
+fn generate_filter(random: &mut StdRng, index: usize, length: usize) -> Value {
+    let words = Vec::from_iter((index..index + length.min(1000)).map(|n| format!("w{n}")));
+    match random.random_range(0..6) {
+        0 => json!(["line", "In", Vec::from_iter(0..length)]),
+        1 => json!(["line", "Lt", index]),
+        2 => json!(["text", "ContainsAnyToken", words]),
+        3 => json!(["text", "ContainsTokenSequence", format!("b w{index}")]),
+        4 => json!(["content", "Regex", format!("b w{index} ")]),
+        _ => json!(["line", "Eq", index]),
+    }
+}
+
+/// Returns a subquery with about `operand_count` operands of one kind, of `length` elements each.
+fn generate_subquery(random: &mut StdRng, operand_count: usize, length: usize) -> Value {
+    let filters = (0..operand_count).map(|i| generate_filter(&mut random.clone(), i, length));
+    let filters = Vec::from_iter(filters);
+    let words = Vec::from_iter((0..length.min(1000)).map(|n| format!("w{n}")));
+    let terms = vec![json!(["text", "BM25", words]); operand_count];
+    let top_k = *[1, 10_000].choose(random).unwrap();
+    let operator = *["Sum", "Max"].choose(random).unwrap();
+    let mut query = match random.random_range(0..6) {
+        0 => json!({"filters": ["Or", filters], "include_attributes": true}),
+        1 => json!({"rank_by": [operator, filters], "filters": ["id", "Lt", 100]}),
+        2 => json!({"rank_by": [operator, terms]}),
+        3 => json!({
+            "rank_by": [operator, vec![json!(["Attribute", "line"]); operand_count]],
+            "filters": ["id", "Lt", 1000],
+        }),
+        4 => json!({
+            "rank_by": [operator, terms[..operand_count.min(64)]],
+            "compute_attributes": label_copies(&json!(["Highlight", "text"]), 32),
+        }),
+        _ => json!({
+            "aggregate_by": label_copies(&json!(["Sum", "line"]), 8),
+            "group_by": ["content", {"element": ["ForEachUnique", "lines"]}],
+            "filters": ["Not", ["Or", filters]],
+        }),
+    };
+    query["top_k"] = json!(top_k);
+    query
+}
+
+#[tokio::test(start_paused = true)]
+async fn products_of_limits_stay_within_the_memory_of_queries() {
+    let node = start_node().await;
+    for case_index in select_cases(24) {
+        let random = &mut StdRng::seed_from_u64(case_index);
+        let sizes = [(1, 50_000), (16, 1000), (1000, 20), (3000, 1)];
+        let (operand_count, length) = *sizes.choose(random).unwrap();
+        let subquery_count = *[1, 16].choose(random).unwrap();
+        let queries = vec![generate_subquery(random, operand_count, length); subquery_count];
+        if random.random() {
+            drop_caches(&node).await;
+        }
+        let reply = send_bounded_query(&node, &json!({"queries": queries}), 256).await;
+        if reply.status != 200 {
+            reply.assert_error(400, RESULT_MESSAGE);
+        }
+    }
+}

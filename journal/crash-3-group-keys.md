@@ -1,0 +1,9 @@
+# crash-3: group keys exhausted the memory
+
+- **Found by** the independent tests of overload, of filter results and of the clients.
+- **Symptom.** Grouping one row by a 1 MB string and an array of 10,000 integers needed 10 GB.
+- **Cause.** Each group of each segment held a copy of its key, and no limit counted groups.
+- **Fix.** Groups hold ranks. A merge decodes one key for each segment at a time, and counts each returned group against the result limit.
+- **Not chosen.** Counting keys as each segment creates its groups would refuse a small page for groups that are not on it.
+- **Cost.** Groups above 64 MiB are a 400.
+- **Test.** `group_keys_count_against_the_result_limit`.
