@@ -9,7 +9,7 @@ use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::Storage;
 use futures::future::RemoteHandle;
-use http::{HeaderMap, HeaderValue, Request};
+use http::Request;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -17,12 +17,12 @@ use crate::context::Context;
 use crate::forwarded_writes::ForwardedWrites;
 use crate::lease::Tenure;
 use crate::map::{Incarnation, Member, RoutingMap, Slot, SlotTransfer};
-use crate::peer::{Message, Peers, encode_secret};
+use crate::peer::{Message, Peers};
 use crate::state::{Phase, State, WriteRefusal};
 use crate::tasks::spawn_tasks;
 use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
-use crate::wire::{SECRET_HEADER, UnknownMessage, decode_message, encode_message};
+use crate::wire::{UnknownMessage, decode_message, encode_message};
 
 /// The identity of a node.
 #[derive(Clone, Debug)]
@@ -155,12 +155,14 @@ impl Cluster {
     }
 
     /// Just after a pause or the start, waits briefly for a read of the map, since the known version
-    /// may name any owner.
+    /// may name any owner, and for the proof without which peers reject this node's requests.
     pub async fn wait_for_map_after_pause(&self) {
         let is_starting = self.get_lease_age() < POLL_INTERVAL;
         if is_starting || self.admit_write() == Err(WriteRefusal::RecentlyPaused) {
             let Context { runtime, .. } = &*self.context;
-            let confirmed = self.context.wait_until(|state, now| state.leases.is_valid(now));
+            let confirmed = self.context.wait_until(|state, now| {
+                state.leases.is_valid(now) && !self.context.is_proof_missing(state)
+            });
             let _ = runtime.run_until(runtime.now() + POLL_INTERVAL, confirmed).await;
         }
     }
@@ -264,20 +266,8 @@ impl Cluster {
         status.is_some_and(|status| status.is_healthy() || !self.context.get_status().is_healthy())
     }
 
-    /// Returns the value of [`SECRET_HEADER`] for requests to peers.
-    pub fn get_secret(&self) -> HeaderValue {
-        encode_secret(&self.context.state.read().map)
-    }
-
-    /// Returns whether `headers` prove that the sender can read the cluster's store.
-    pub fn is_peer_request(&self, headers: &HeaderMap) -> bool {
-        let parse = |value: &HeaderValue| u128::from_str_radix(value.to_str().ok()?, 16).ok();
-        // Unlike a string comparison, an integer comparison does not reveal a matching prefix.
-        headers.get(SECRET_HEADER).and_then(parse) == Some(self.context.state.read().map.secret)
-    }
-
     /// Processes a `request` for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
-    /// [`Self::is_peer_request`]. Returns the response's body, or `None` if it asks for the
+    /// [`Self::verify_sender`]. Returns the response's body, or `None` if it asks for the
     /// confirmation of an abandoned write.
     pub async fn handle_message(
         &self,

@@ -10,6 +10,7 @@
 //!
 //! [`Cluster`] is one node's view of both.
 
+mod authentication;
 mod cluster;
 mod context;
 mod forwarded_writes;
@@ -18,14 +19,17 @@ mod map;
 mod map_access;
 mod peer;
 mod readiness;
+mod signature;
 mod slot_pin;
 mod state;
+mod store_proof;
 mod successor;
 mod tasks;
 mod timing;
 mod transport;
 mod wire;
 
+pub use authentication::{ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER};
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
 pub use forwarded_writes::WriteRegistration;
 pub use map::{
@@ -33,6 +37,7 @@ pub use map::{
 };
 pub use peer::CONTROL_PATH;
 pub use readiness::ReadinessError;
+pub use signature::SIGNATURE_HEADER;
 pub use state::WriteRefusal;
 pub use timing::LEASE_DURATION;
 pub use transport::{PeerTransport, TransportError};

@@ -137,7 +137,7 @@ impl Context {
             let request_context = create_request_context(sent_at + LEASE_DURATION);
             match self.storage.swap(MAP_KEY, next.encode(), etag.as_ref(), &request_context).await {
                 SwapOutcome::Committed(etag) => {
-                    self.publish_map(&map, &next, etag, sent_at).await;
+                    self.publish_map(&map, &Arc::new(next), etag, sent_at).await;
                     return true;
                 }
                 SwapOutcome::Rejected => self.read_map().await,
@@ -171,7 +171,7 @@ impl Context {
     async fn publish_map(
         &self,
         old_map: &RoutingMap,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         etag: ETag,
         sent_at: Instant,
     ) {
@@ -191,7 +191,7 @@ impl Context {
                 let deadline = self.runtime.now() + ADOPTION_DELAY_MAX;
                 let _ = self.runtime.run_until(deadline, self.read_map()).await;
             }
-            self.accept_map(map.clone(), etag, sent_at);
+            self.accept_map(RoutingMap::clone(map), etag, sent_at);
         };
         tracing::debug!(
             epoch = map.epoch,
@@ -215,6 +215,10 @@ impl Context {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
                 state.install_map(map, spare_incarnation, now);
+                if state.is_member() {
+                    *self.peers.client.proven_incarnation.write() =
+                        Some(state.identity.incarnation);
+                }
             }
             if epoch == state.map.epoch {
                 // The store may change the ETag of an unchanged object, as by re-encrypting it.
@@ -225,6 +229,6 @@ impl Context {
     }
 }
 
-fn create_request_context(deadline: Instant) -> RequestContext {
+pub(crate) fn create_request_context(deadline: Instant) -> RequestContext {
     RequestContext::new(RequestClass::Lease, 0, deadline)
 }

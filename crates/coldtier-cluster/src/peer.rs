@@ -12,6 +12,7 @@ use http::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::authentication::SigningClient;
 use crate::lease::Tenure;
 use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
 use crate::timing::{
@@ -133,46 +134,50 @@ async fn race_attempts<F: Future<Output = Option<Status>>>(
 /// The client for [`CONTROL_PATH`].
 pub(crate) struct Peers {
     runtime: Runtime,
-    transport: Arc<dyn PeerTransport>,
+    pub(crate) client: Arc<SigningClient>,
     probes: Mutex<BTreeMap<Incarnation, Probe>>,
 }
 
 impl Peers {
     pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
-        Self { runtime, transport, probes: Mutex::default() }
+        Self { runtime, client: Arc::new(SigningClient::new(transport)), probes: Mutex::default() }
     }
 
     /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`.
     pub(crate) fn send(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         member: &Member,
         message: &Message,
         timeout: Duration,
     ) -> impl Future<Output = Option<Status>> + use<> {
-        let request = create_peer_request(CONTROL_PATH, encode_secret(map), message);
-        let (runtime, transport) = (self.runtime.clone(), self.transport.clone());
-        let (address, incarnation) = (member.address.clone(), member.incarnation);
+        let request = create_peer_request(CONTROL_PATH, message);
+        let (runtime, client) = (self.runtime.clone(), self.client.clone());
+        let (map, member) = (map.clone(), member.clone());
         async move {
-            let response = transport.send(&address, request);
+            let response = client.send_request(&map, &member, request);
             let response = runtime.run_until(runtime.now() + timeout, response).await.ok()?.ok()?;
-            Status::decode(&extract_reply(&address, response)?)
-                .filter(|status| status.incarnation == incarnation)
+            Status::decode(&extract_reply(&member.address, response)?)
+                .filter(|status| status.incarnation == member.incarnation)
         }
     }
 
     /// Fetches the status of `member` on the control thread. Concurrent callers share one request.
-    pub(crate) fn probe(&self, map: &RoutingMap, member: &Member) -> ProbeResult {
+    pub(crate) fn probe(&self, map: &Arc<RoutingMap>, member: &Member) -> ProbeResult {
         self.start_probe(map, member).result
     }
 
     /// Like [`Self::probe`], but ends once `member` has been silent for [`AVAILABILITY_TIMEOUT`].
-    pub(crate) async fn probe_briefly(&self, map: &RoutingMap, member: &Member) -> Option<Status> {
+    pub(crate) async fn probe_briefly(
+        &self,
+        map: &Arc<RoutingMap>,
+        member: &Member,
+    ) -> Option<Status> {
         let Probe { unanswered_since, result, .. } = self.start_probe(map, member);
         self.runtime.run_until(unanswered_since + AVAILABILITY_TIMEOUT, result).await.ok()?
     }
 
-    fn start_probe(&self, map: &RoutingMap, member: &Member) -> Probe {
+    fn start_probe(&self, map: &Arc<RoutingMap>, member: &Member) -> Probe {
         let (mut probes, now) = (self.probes.lock(), self.runtime.now());
         let unanswered_since = match probes.get(&member.incarnation) {
             Some(probe) if probe.is_reusable(now) => return probe.clone(),
@@ -206,7 +211,7 @@ impl Peers {
     /// answers or `timeout` after the last request.
     pub(crate) async fn collect_statuses(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         members: Vec<&Member>,
         enough_count: usize,
         timeout: Duration,
@@ -234,7 +239,7 @@ impl Peers {
     /// Sends `message` to `members`, and waits up to `timeout` for each reply.
     pub(crate) async fn send_to_all(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         members: Vec<&Member>,
         message: &Message,
         timeout: Duration,
@@ -259,7 +264,7 @@ impl Peers {
     /// size, so the usual case costs one message and n failures cost log n timeouts.
     pub(crate) async fn find_healthy<'a>(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         mut candidates: &[&'a Member],
     ) -> Option<&'a Member> {
         let mut group_size = 1;

@@ -18,6 +18,9 @@ pub enum ReadinessError {
     /// The node has no lease. The text is the failure of its latest read.
     #[error("it cannot read the routing map: {0}")]
     MapUnreadable(String),
+    /// The node cannot store the proof that a join requires. The text is its latest failure.
+    #[error("it cannot write to the store: {0}")]
+    StoreUnwritable(String),
     /// The node refuses writes for a moment.
     #[error("it has just resumed from a pause")]
     RecentlyPaused,
@@ -46,6 +49,9 @@ impl State {
             _ if self.admit_write(now) == Err(WriteRefusal::RecentlyPaused) => RecentlyPaused,
             _ if !self.leases.is_valid(now) => {
                 MapUnreadable(self.read_error.as_deref().unwrap_or("no response yet").to_owned())
+            }
+            _ if self.requires_proof() && self.proof_error.is_some() => {
+                StoreUnwritable(self.proof_error.clone().unwrap_or_default())
             }
             Phase::Starting => Preloading,
             Phase::Serving if self.is_established(now) => return Ok(()),

@@ -9,6 +9,7 @@ use coldtier_storage::ETag;
 use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::slot_pin::SlotPin;
+use crate::store_proof::ProvenPeers;
 use crate::timing::{
     EDIT_DELAY_MAX, LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD,
     TAKEOVER_BACKOFF,
@@ -52,6 +53,9 @@ pub(crate) struct State {
     pub(crate) confirmed_at: Instant,
     /// The failure of the latest map read.
     pub(crate) read_error: Option<String>,
+    /// The failure of the latest write of this node's proof.
+    pub(crate) proof_error: Option<String>,
+    pub(crate) proven_peers: ProvenPeers,
     /// When this node last saw a sign of a storage fault that is not confined to one other member.
     pub(crate) shared_fault_seen_at: Option<Instant>,
     /// Since when at least half of the observed members have been healthy.
@@ -86,6 +90,8 @@ impl State {
             requested_epoch: 0,
             confirmed_at: now,
             read_error: None,
+            proof_error: None,
+            proven_peers: ProvenPeers::default(),
             shared_fault_seen_at: None,
             peers_healthy_since: None,
             is_isolated: false,
@@ -136,6 +142,10 @@ impl State {
             if map.takeover.is_none() {
                 self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
             }
+        }
+        // A removed node that cannot read the map keeps sending under its incarnation.
+        for member in self.map.members.iter().filter(|member| !map.has_member(member.incarnation)) {
+            self.proven_peers.add_incarnation(member.incarnation);
         }
         let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
         self.propagated_at = self.propagated_at.max(now + duration);

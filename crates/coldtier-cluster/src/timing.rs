@@ -100,3 +100,12 @@ pub(crate) const FAN_OUT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The interval at which a node logs why it is not ready.
 pub(crate) const UNREADY_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A node outside the map stores its proof again at this interval, since a sweep may delete it.
+pub(crate) const PROOF_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The interval between sweeps for the proofs of nodes that failed before they joined.
+pub(crate) const PROOF_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The time from the listing of a proof to its deletion by a sweep. It covers an ordinary join.
+pub(crate) const PROOF_GRACE_PERIOD: Duration = Duration::from_secs(25);

@@ -4,14 +4,14 @@
 //! fields, and an older receiver reports a variant that it lacks as an [`UnknownMessage`].
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http::{HeaderName, Method, Request, Response, StatusCode, Uri};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Rises with each release that adds a message or a field. Release 0.1 has 1, and does not send it.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 
-/// The header that authenticates a request from a peer.
+/// The header that authenticates a request to a peer that does not read format version 3.
 pub const SECRET_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-secret");
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-version");
@@ -27,15 +27,10 @@ pub fn encode_message(message: &impl Serialize) -> Bytes {
 }
 
 /// Returns the request that carries `message` to the route `path` of a peer.
-pub fn create_peer_request(
-    path: &'static str,
-    secret: HeaderValue,
-    message: &impl Serialize,
-) -> Request<Bytes> {
+pub fn create_peer_request(path: &'static str, message: &impl Serialize) -> Request<Bytes> {
     let mut request = Request::new(encode_message(message));
     (*request.method_mut(), *request.uri_mut()) = (Method::POST, Uri::from_static(path));
-    let headers = [(SECRET_HEADER, secret), (VERSION_HEADER, PROTOCOL_VERSION.into())];
-    request.headers_mut().extend(headers);
+    request.headers_mut().insert(VERSION_HEADER, PROTOCOL_VERSION.into());
     request
 }
 

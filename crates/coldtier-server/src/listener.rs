@@ -23,7 +23,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::response::Response;
-use coldtier_cluster::CONTROL_PATH;
+use coldtier_cluster::{CONTROL_PATH, ControlToken};
 use coldtier_runtime::{Runtime, TaskClass};
 use futures::future::RemoteHandle;
 use http::request::Parts;
@@ -45,7 +45,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tower::{Service, ServiceExt};
 
 use crate::socket::{ConnectionCounter, ProbedStream, Socket};
-use crate::tls::CONTROL_PROTOCOL;
+use crate::tls::{CONTROL_PROTOCOL, decode_token_protocol};
 use crate::{ClientConnection, NodeService};
 use unauthenticated::{Authentication, UnauthenticatedConnections};
 
@@ -88,13 +88,20 @@ pub(crate) trait RequestService:
     /// Returns whether the sender of `request` knows the cluster's secret.
     fn is_peer_request(&self, request: &Parts) -> bool;
 
+    /// Returns whether a TLS client that presents `token` is a peer.
+    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool;
+
     /// Returns whether `request` has a valid API key, or the node requires none.
     fn has_api_key(&self, request: &Parts) -> bool;
 }
 
 impl RequestService for NodeService {
     fn is_peer_request(&self, request: &Parts) -> bool {
-        self.0.cluster.is_peer_request(&request.headers)
+        self.0.cluster.authenticate_request(request).is_ok()
+    }
+
+    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
+        self.0.cluster.accepts_control_token(token)
     }
 
     fn has_api_key(&self, request: &Parts) -> bool {
@@ -131,8 +138,11 @@ impl PendingHandshake {
         Ok(Self { hello: acceptor.await?.accepted, config })
     }
 
-    fn offers_control_protocol(&self) -> bool {
-        self.hello.client_hello().alpn().into_iter().flatten().eq([CONTROL_PROTOCOL])
+    fn offers_control_protocol(&self, router: &impl RequestService) -> bool {
+        let hello = self.hello.client_hello();
+        let mut protocols = hello.alpn().into_iter().flatten();
+        protocols.next() == Some(CONTROL_PROTOCOL)
+            && router.accepts_control_token(protocols.next().and_then(decode_token_protocol))
     }
 
     async fn finish_handshake(self, stream: Socket) -> io::Result<TlsStream<Socket>> {
@@ -278,7 +288,7 @@ async fn dispatch_connection(
         io::Result::Ok(match tls {
             Some(config) => {
                 let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
-                (handshake.offers_control_protocol(), Some(handshake))
+                (handshake.offers_control_protocol(&router), Some(handshake))
             }
             None => (starts_with_control_request(&stream, &router).await?, None),
         })
@@ -417,6 +427,10 @@ mod tests {
 
     impl RequestService for Router {
         fn is_peer_request(&self, _: &Parts) -> bool {
+            true
+        }
+
+        fn accepts_control_token(&self, _: Option<ControlToken>) -> bool {
             true
         }
 

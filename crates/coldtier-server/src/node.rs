@@ -81,8 +81,7 @@ impl Node {
         let admission = Admission::new(runtime.clone(), config.load, config.cache.memory_capacity);
         let block_cache = BlockCache::new(storage.clone(), config.cache);
         let name = config.cluster.name.clone();
-        let cluster =
-            Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport.clone());
+        let cluster = Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport);
         let replicas = Arc::<Replicas>::default();
         let engine = Engine::start(
             config.engine,
@@ -119,7 +118,6 @@ impl Node {
             handover_timeout: config.handover_timeout,
             cluster,
             engine,
-            transport,
             metrics,
             api_state,
         });

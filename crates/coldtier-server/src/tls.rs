@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use coldtier_cluster::ControlToken;
 use coldtier_runtime::Runtime;
 use parking_lot::RwLock;
 use rustls::client::WebPkiServerVerifier;
@@ -23,6 +24,8 @@ use crate::reload::load_periodically;
 
 /// The ALPN name of a connection that carries membership messages, whose path is encrypted.
 pub(crate) const CONTROL_PROTOCOL: &[u8] = b"coldtier-control";
+/// The prefix of a further ALPN name, which carries a [`ControlToken`] and is never selected.
+const TOKEN_PROTOCOL_PREFIX: &[u8] = b"coldtier-token-";
 const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 
 /// The command-line arguments for TLS. Either every node of a cluster has them, or none.
@@ -171,6 +174,15 @@ impl ServerCertVerifier for CurrentCredentials {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.0.read().verifier.supported_verify_schemes()
     }
+}
+
+pub(crate) fn encode_token_protocol(ControlToken(token): ControlToken) -> Vec<u8> {
+    [TOKEN_PROTOCOL_PREFIX, &token.to_le_bytes()].concat()
+}
+
+pub(crate) fn decode_token_protocol(protocol: &[u8]) -> Option<ControlToken> {
+    let bytes = protocol.strip_prefix(TOKEN_PROTOCOL_PREFIX)?.try_into().ok()?;
+    Some(ControlToken(u128::from_le_bytes(bytes)))
 }
 
 pub(crate) fn create_client_config(roots: RootCertStore) -> ClientConfig {

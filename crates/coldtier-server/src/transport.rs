@@ -1,12 +1,12 @@
 //! Requests to peers over pooled HTTP/1.1 connections.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
+use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, TransportError};
 use coldtier_runtime::{ConnectionBudget, hedge_connect};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -24,7 +24,7 @@ use tower::{BoxError, ServiceExt, service_fn};
 use crate::api::BODY_BYTES_MAX;
 use crate::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
 use crate::socket::{ConnectionCounter, Socket};
-use crate::tls::{CONTROL_PROTOCOL, create_client_config};
+use crate::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -50,6 +50,9 @@ pub(crate) struct HttpTransport {
     /// A connection is driven by the executor that opened it. Only the control thread uses this
     /// pool, so request load cannot delay heartbeats.
     control_client: PeerClient,
+    /// Replaces `control_client` for requests with a [`ControlToken`], which never changes.
+    token_client: OnceLock<PeerClient>,
+    control_tls: ClientConfig,
     forwarding_client: PeerClient,
     /// Bounds the requests in flight of `forwarding_client`.
     budget: ConnectionBudget,
@@ -69,7 +72,9 @@ impl HttpTransport {
         let counter = Arc::<ConnectionCounter>::default();
         Self {
             scheme,
-            control_client: create_client(control_tls, Arc::default(), POOL_IDLE_TIMEOUT),
+            control_client: create_client(control_tls.clone(), Arc::default(), POOL_IDLE_TIMEOUT),
+            token_client: OnceLock::new(),
+            control_tls,
             forwarding_client: create_client(
                 forwarding_tls,
                 counter.clone(),
@@ -79,6 +84,15 @@ impl HttpTransport {
             counter,
             pool_size: connection_count / 2,
         }
+    }
+
+    fn select_control_client(&self, token: Option<ControlToken>) -> &PeerClient {
+        let Some(token) = token else { return &self.control_client };
+        self.token_client.get_or_init(|| {
+            let mut tls = self.control_tls.clone();
+            tls.alpn_protocols.push(encode_token_protocol(token));
+            create_client(tls, Arc::default(), POOL_IDLE_TIMEOUT)
+        })
     }
 }
 
@@ -129,7 +143,7 @@ impl PeerTransport for HttpTransport {
         let path =
             request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
         let (client, _permit) = if path == CONTROL_PATH {
-            (&self.control_client, None)
+            (self.select_control_client(request.extensions().get().copied()), None)
         } else {
             let permit =
                 self.budget.reserve_connection(address).ok_or(TransportError::ConnectionLimit)?;

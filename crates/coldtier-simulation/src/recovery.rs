@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_runtime::{Platform, TaskClass};
 use coldtier_storage::keys::{MAP_KEY, get_head_key, get_striped_flag_key};
 use futures::future::{join_all, try_join_all};
 
@@ -94,6 +95,11 @@ async fn wait_for_collection(world: &World) -> Check {
         }
         if world.executor.get_time() >= deadline {
             return ViolationKind::NoRecovery.fail(format!("garbage remains: {unused_keys:?}"));
+        }
+        if let Some(node) = world.hosts.iter().find_map(|host| host.get_node()) {
+            let cluster = node.node.get_cluster().clone();
+            let sweep = async move { drop(cluster.sweep_proofs().await) };
+            node.platform.spawn(TaskClass::Control, Box::pin(sweep));
         }
         join_all((0..world.scenario.namespaces.len()).map(|index| start_sweep(world, index))).await;
         world.executor.sleep_for(CHECK_INTERVAL * 2).await;

@@ -152,7 +152,7 @@ impl Coordinator {
 
     /// Returns the format versions that the map lacks. The edit that completes them may raise the
     /// cluster's.
-    async fn probe_format_versions(&self, map: &RoutingMap) -> Vec<Change> {
+    async fn probe_format_versions(&self, map: &Arc<RoutingMap>) -> Vec<Change> {
         let members = map.members.iter().filter(|member| member.format_version.is_none()).collect();
         let statuses = self.context.collect_statuses(map, members, usize::MAX, VETO_TIMEOUT).await;
         (statuses.into_values())
@@ -184,7 +184,7 @@ impl Coordinator {
     /// Returns the statuses of the members that a rebalancing after `changes` takes slots from.
     async fn probe_owners(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         changes: &[Change],
     ) -> BTreeMap<Incarnation, Status> {
         let context = &self.context;

@@ -58,7 +58,7 @@ impl Detector {
         if now < state.suspicion_resumes_at { Vec::new() } else { suspects }
     }
 
-    async fn send_heartbeat(&self, map: &RoutingMap, member: &Member) {
+    async fn send_heartbeat(&self, map: &Arc<RoutingMap>, member: &Member) {
         let reply = self.context.peers.send(map, member, &Message::Heartbeat, SUSPICION_TIMEOUT);
         if reply.await.is_some_and(|status| status.is_healthy()) {
             self.healthy_at.lock().insert(member.incarnation, self.context.runtime.now());

@@ -43,7 +43,7 @@ impl EvictionPolicy {
     /// node works toward a takeover instead.
     pub(super) async fn decide_evictions(
         &mut self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         report_counts: &BTreeMap<Incarnation, usize>,
     ) -> Vec<Change> {
         let incarnation = self.context.get_incarnation();
@@ -83,7 +83,7 @@ impl EvictionPolicy {
 
     /// Returns the lease age at which a member that answers is evicted. If many lack a lease, the
     /// likely cause is the store, and their load would overwhelm the others.
-    async fn select_lease_age_max(&mut self, map: &RoutingMap) -> Duration {
+    async fn select_lease_age_max(&mut self, map: &Arc<RoutingMap>) -> Duration {
         let (context, voters) = (&self.context, map.get_voters());
         let statuses =
             context.collect_statuses(map, voters.iter().collect(), usize::MAX, VETO_TIMEOUT).await;
@@ -117,7 +117,7 @@ impl EvictionPolicy {
     /// the first usually saves the others the probes, and repeat the check while the request stays.
     pub(super) async fn check_takeover(
         &mut self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         member_index: usize,
     ) -> Option<Change> {
         let age = self.context.runtime.now() - self.context.state.read().takeover_seen_at;
@@ -127,7 +127,7 @@ impl EvictionPolicy {
         (is_due && self.check_majority(map).await).then_some(Change::ClearTakeover)
     }
 
-    async fn check_majority(&mut self, map: &RoutingMap) -> bool {
+    async fn check_majority(&mut self, map: &Arc<RoutingMap>) -> bool {
         let (context, voters) = (&self.context, Vec::from_iter(map.get_voters()));
         let majority_count = voters.len() / 2 + 1;
         let statuses = context.collect_statuses(map, voters, majority_count, PROBE_TIMEOUT).await;

@@ -19,7 +19,11 @@ const JOIN_CANDIDATE_COUNT: usize = 3;
 
 pub(super) async fn maintain_membership(context: Arc<Context>) {
     loop {
-        let change = context.wait_for(select_change).await;
+        let change = context
+            .wait_for(|state, now| {
+                select_change(state, now).filter(|_| !context.is_proof_missing(state))
+            })
+            .await;
         let map = context.get_map();
         if let Change::Join(identity) = change {
             let is_isolated = !attempt_join(&context, &map, identity).await;
@@ -44,7 +48,7 @@ fn select_change(state: &State, now: Instant) -> Option<Change> {
 }
 
 /// Returns false if this node found no way to join.
-async fn attempt_join(context: &Context, map: &RoutingMap, identity: Member) -> bool {
+async fn attempt_join(context: &Context, map: &Arc<RoutingMap>, identity: Member) -> bool {
     let has_predecessor = map.find_member_by_name(&identity.name).is_some();
     let is_superseded = context.state.read().is_superseded();
     let candidates = select_candidates(context, map, &identity.name);

@@ -1,6 +1,7 @@
 //! Handles the messages of peers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::coordinator::{receive_change, receive_report};
@@ -33,7 +34,7 @@ impl Context {
     /// Returns up to `enough_count` statuses of `members`, which may include this node.
     pub(crate) async fn collect_statuses(
         &self,
-        map: &RoutingMap,
+        map: &Arc<RoutingMap>,
         mut members: Vec<&Member>,
         enough_count: usize,
         timeout: Duration,

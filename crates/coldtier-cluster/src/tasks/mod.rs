@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 
 use crate::context::Context;
 use crate::readiness::log_unreadiness;
+use crate::store_proof::{maintain_proof, sweep_proofs_periodically};
 use crate::timing::STALL_TICK_INTERVAL;
 
 /// Starts the tasks. They run until their handles are dropped.
@@ -29,6 +30,8 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         detector::detect_failures(context.clone()).boxed(),
         membership::maintain_membership(context.clone()).boxed(),
         coordinator::coordinate(context.clone()).boxed(),
+        maintain_proof(context.clone()).boxed(),
+        sweep_proofs_periodically(context.clone()).boxed(),
         log_unreadiness(context.clone()).boxed(),
     ]
     .into_iter()

@@ -47,7 +47,7 @@ pub(super) async fn release_tenures(context: Arc<Context>) {
 
 fn create_release_requests(
     context: &Context,
-    map: &RoutingMap,
+    map: &Arc<RoutingMap>,
     tenures: Vec<Tenure>,
 ) -> Vec<impl Future<Output = Option<Status>> + use<>> {
     let mut tenures_by_successor = BTreeMap::<_, Vec<_>>::new();

@@ -3,6 +3,8 @@
 //! A node cannot tell whether the others are gone or whether it is cut off from them. It asks
 //! through the store: a member that has a majority clears the request.
 
+use std::sync::Arc;
+
 use crate::context::Context;
 use crate::map::{Change, RoutingMap};
 use crate::timing::{LEASE_DURATION, PROBE_TIMEOUT, TAKEOVER_DELAY};
@@ -33,7 +35,7 @@ pub(super) async fn advance_takeover(context: &Context) {
 }
 
 /// Removes the members of `map` that do not answer, and adds this node.
-async fn complete_takeover(context: &Context, map: &RoutingMap) {
+async fn complete_takeover(context: &Context, map: &Arc<RoutingMap>) {
     let identity = context.state.read().identity.clone();
     let incarnation = identity.incarnation;
     let others: Vec<_> =

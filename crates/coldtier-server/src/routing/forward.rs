@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{Incarnation, Member, SECRET_HEADER, TransportError};
+use coldtier_cluster::{Incarnation, Member, TransportError};
 use http::{HeaderMap, HeaderName, HeaderValue, Request, header};
 use serde::{Deserialize, Serialize};
 
@@ -102,11 +102,10 @@ impl Routing {
                 headers.append(&name, value.clone());
             }
         }
-        headers.insert(SECRET_HEADER, self.cluster.get_secret());
         headers.insert(FORWARD_HEADER, header.encode());
         self.metrics.forward_count.fetch_add(1, Ordering::Relaxed);
 
-        let mut response = match self.transport.send(&owner.address, forwarded).await {
+        let mut response = match self.cluster.send_request(owner, forwarded).await {
             Ok(response) => response,
             Err(error @ TransportError::ConnectionLimit) => {
                 let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
@@ -119,7 +118,7 @@ impl Routing {
             let map_epoch = value.to_str().ok().and_then(|text| text.parse().ok());
             return ForwardOutcome::Refused { map_epoch: map_epoch.unwrap_or(0) };
         }
-        // Another server may have taken the address of a dead member. A node echoes the request id.
+        // A member of an older release signs no response, but it echoes the request id.
         if response.headers().get(REQUEST_ID_HEADER) != request.parts.headers.get(REQUEST_ID_HEADER)
         {
             return ForwardOutcome::Unknown(format!(

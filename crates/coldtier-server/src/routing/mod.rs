@@ -3,6 +3,7 @@
 //! A request passes [`receive_request`] before its body is read, then the API's request layer,
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
+mod authentication;
 mod forward;
 mod guard;
 mod ownership;
@@ -18,11 +19,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{HttpBody, to_bytes};
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, Cluster, PeerTransport, SECRET_HEADER};
+use coldtier_cluster::{CONTROL_PATH, Cluster, PeerRejection, PeerRequest};
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
 use futures::FutureExt;
@@ -33,16 +34,14 @@ use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
 use crate::replication::{PendingReads, Replicas};
-use forward::{FORWARD_HEADER, ForwardHeader, create_refusal};
+use authentication::{create_rejection, has_peer_header, receive_message, serve_peer_request};
+use forward::ForwardHeader;
 use guard::ArrivalState;
 pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
 pub(crate) use peer::PeerMessage;
 use peer::{PEER_PATH, handle_peer_message};
 pub(crate) use read::create_resumed_read_queue;
-
-/// The largest message is a list of namespaces to hand over.
-const MESSAGE_BYTES_MAX: usize = 8 << 20;
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -64,7 +63,6 @@ pub(crate) struct Routing {
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) handover_timeout: Duration,
-    pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) metrics: Arc<RoutingMetrics>,
     pub(crate) api_state: ApiState,
 }
@@ -84,14 +82,17 @@ impl Service<Request> for NodeService {
 
     fn call(&mut self, request: Request) -> Self::Future {
         let routing = self.0.clone();
-        match (request.method(), request.uri().path()) {
-            (&Method::POST, CONTROL_PATH) => {
-                box_handler(handle_message(State(routing.cluster.clone()), request))
-            }
-            (&Method::POST, PEER_PATH) => box_handler(handle_peer_message(routing, request)),
-            (&Method::HEAD, _) => box_handler(receive_request(routing, request).map(remove_body)),
-            _ => box_handler(receive_request(routing, request)),
+        let is_internal = [CONTROL_PATH, PEER_PATH].contains(&request.uri().path());
+        if !is_internal && !has_peer_header(request.headers()) {
+            return box_handler(receive_request(routing, request, None));
         }
+        box_handler(serve_peer_request(routing.cluster.clone(), request, |request, peer| {
+            match request.uri().path() {
+                CONTROL_PATH => handle_message(routing.cluster.clone(), request, peer).boxed(),
+                PEER_PATH => handle_peer_message(routing, request, peer).boxed(),
+                _ => receive_request(routing, request, Some(peer)).boxed(),
+            }
+        }))
     }
 }
 
@@ -113,8 +114,9 @@ fn box_handler(
 /// which a proxy may share between peers and clients.
 pub(crate) fn build_control_router(cluster: Cluster) -> Router {
     let handle_request = async |State(cluster): State<Cluster>, request: Request| {
-        if request.uri() == CONTROL_PATH && cluster.is_peer_request(request.headers()) {
-            return handle_message(State(cluster), request).await.into_response();
+        if request.uri() == CONTROL_PATH {
+            let handle = |request, peer| handle_message(cluster.clone(), request, peer);
+            return serve_peer_request(cluster.clone(), request, handle).await;
         }
         let message = "this connection carries only membership messages; retry on another";
         ([(header::CONNECTION, "close")], ApiError::new(ErrorKind::Unavailable, message))
@@ -123,46 +125,46 @@ pub(crate) fn build_control_router(cluster: Cluster) -> Router {
     Router::new().fallback(handle_request).with_state(cluster)
 }
 
-async fn handle_message(
-    State(cluster): State<Cluster>,
-    request: Request,
-) -> Result<Bytes, ApiError> {
-    let reply = cluster.handle_message(receive_peer_request(&cluster, request).await?).await?;
-    reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "refused message"))
-}
-
-/// Authenticates a peer's message and reads its body.
-async fn receive_peer_request(
-    cluster: &Cluster,
-    request: Request,
-) -> Result<Request<Bytes>, ApiError> {
-    if !cluster.is_peer_request(request.headers()) {
-        return Err(create_peer_error());
+async fn handle_message(cluster: Cluster, request: Request, peer: Arc<PeerRequest>) -> Response {
+    if let Err(rejection) = cluster.verify_sender(&peer).await {
+        return create_rejection(rejection);
     }
-    let (parts, body) = request.into_parts();
-    let request =
-        to_bytes(body, MESSAGE_BYTES_MAX).await.map(|body| Request::from_parts(parts, body));
-    request.map_err(|error| ApiError::new(ErrorKind::BodyTooLarge, error.to_string()))
+    let handle = |request| async {
+        let reply = cluster.handle_message(request).await?;
+        reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "refused message"))
+    };
+    receive_message(&peer, request, handle).await
 }
 
-fn create_peer_error() -> ApiError {
-    ApiError::new(ErrorKind::Forbidden, "this route or header is reserved for the cluster's nodes")
-}
-
-/// Authenticates a peer, and records the node's state at the time when the request arrived.
-async fn receive_request(routing: Arc<Routing>, mut request: Request) -> Response {
-    let cluster = &routing.cluster;
-    let headers = request.headers();
-    if headers.contains_key(FORWARD_HEADER) || headers.contains_key(SECRET_HEADER) {
-        let header = cluster.is_peer_request(headers).then(|| ForwardHeader::decode(headers));
-        // The sender may also be a peer that reached a process which has not read the map yet.
-        let Some(header) = header.flatten() else { return create_refusal(0, create_peer_error()) };
+/// Records the node's state at the time when the request arrived, and verifies that of a `peer`.
+async fn receive_request(
+    routing: Arc<Routing>,
+    mut request: Request,
+    peer: Option<Arc<PeerRequest>>,
+) -> Response {
+    let (routing, cluster, is_head) =
+        (&routing, &routing.cluster, request.method() == Method::HEAD);
+    request.extensions_mut().insert(ArrivalState(cluster.admit_write(), routing.runtime.now()));
+    if let Some(peer) = &peer {
+        let Some(header) = ForwardHeader::decode(request.headers()) else {
+            return create_rejection(PeerRejection::Unauthenticated);
+        };
+        if let Err(rejection) = cluster.verify_sender(peer).await {
+            return create_rejection(rejection);
+        }
         request.extensions_mut().insert(header);
         request.extensions_mut().insert(Forwarded { read_timeout: header.read_timeout });
     }
-    request.extensions_mut().insert(ArrivalState(cluster.admit_write(), routing.runtime.now()));
-    let route = |parts, body| route_request(&routing, parts, body);
-    api::process_request(&routing.api_state, request, route).await
+    let route = |parts, body: Bytes| async move {
+        if let Some(peer) = peer
+            && let Err(rejection) = peer.verify_body(&body).await
+        {
+            return create_rejection(rejection);
+        }
+        route_request(routing, parts, body).await
+    };
+    let response = api::process_request(&routing.api_state, request, route).await;
+    if is_head { remove_body(response) } else { response }
 }
 
 /// A request on one namespace. It is buffered, so it can be attempted more than once.

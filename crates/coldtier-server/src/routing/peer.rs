@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use coldtier_cluster::{
-    Member, create_peer_request, decode_message, encode_message, extract_reply,
+    Member, PeerRequest, create_peer_request, decode_message, encode_message, extract_reply,
 };
 use coldtier_engine::{ActiveNamespace, HeadVersion, NamespaceName};
 use coldtier_runtime::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Routing, receive_peer_request};
+use super::Routing;
+use super::authentication::{create_rejection, receive_message};
 use crate::api::ApiError;
 use crate::replication::HeadCheck;
 
@@ -46,8 +48,26 @@ pub(crate) enum PeerMessage {
 pub(super) async fn handle_peer_message(
     routing: Arc<Routing>,
     request: Request,
+    peer: Arc<PeerRequest>,
+) -> Response {
+    receive_message(&peer, request, |request| answer_message(&routing, &peer, request)).await
+}
+
+async fn answer_message(
+    routing: &Arc<Routing>,
+    peer: &PeerRequest,
+    request: Request<Bytes>,
 ) -> Result<Response, ApiError> {
-    let message = decode_message(&receive_peer_request(&routing.cluster, request).await?)?;
+    let message = decode_message(&request)?;
+    // When a large cluster starts, each joiner asks many members, and each would read its proof.
+    if matches!(message, PeerMessage::ListNamespaces { .. })
+        && routing.engine.list_active_namespaces().is_empty()
+    {
+        return Ok(encode_message(&Vec::<ActiveNamespace>::new()).into_response());
+    }
+    if let Err(rejection) = routing.cluster.verify_sender(peer).await {
+        return Ok(create_rejection(rejection));
+    }
     let reply = match message {
         PeerMessage::ListNamespaces { mut slot_indexes } => {
             if let Some(index) = routing.cluster.get_pinned_slot_index() {
@@ -82,11 +102,11 @@ impl Routing {
         message: &PeerMessage,
         deadline: Instant,
     ) -> Option<T> {
-        let request = create_peer_request(PEER_PATH, self.cluster.get_secret(), message);
+        let request = create_peer_request(PEER_PATH, message);
         let exchange = async {
             tokio::select! {
                 biased;
-                response = self.transport.send(&peer.address, request) => response.ok(),
+                response = self.cluster.send_request(peer, request) => response.ok(),
                 () = self.wait_until_unavailable(peer) => None,
             }
         };

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use coldtier_bench::LocalCluster;
-use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};
+use coldtier_cluster::{CONTROL_PATH, RoutingMap, SECRET_HEADER, SIGNATURE_HEADER};
 use coldtier_simstore::{Fault, FaultKind};
 use coldtier_storage::keys::{MAP_KEY, parse_object_key};
 use serde_json::{Value, json};
@@ -38,6 +38,21 @@ async fn read_peer_secret(cluster: &SecureCluster) -> String {
     type Prefix = (u64, u64, Vec<Vec<u8>>);
     let (_prefix, _epoch, secret): (Prefix, u64, u128) = postcard::from_bytes(&map[1..]).unwrap();
     format!("{secret:032x}")
+}
+
+/// Returns the signature with which a member forwards [`build_scan`] to node `node_index`.
+async fn sign_forwarded_scan(cluster: &SecureCluster, node_index: usize, route: &str) -> String {
+    let response = create_http_client().get(format_object_url(&cluster.store, MAP_KEY)).send();
+    let map = RoutingMap::decode(&response.await.unwrap().bytes().await.unwrap()).unwrap();
+    let mut members = map.get_members().iter();
+    let member = members.find(|member| cluster.urls[node_index].ends_with(&member.address));
+    let incarnation = member.unwrap().incarnation;
+    let request = cluster.build_request(node_index, route).build().unwrap();
+    let (mut parts, _) =
+        axum::http::Request::<reqwest::Body>::try_from(request).unwrap().into_parts();
+    let body = build_scan().to_string();
+    map.sign_request((incarnation, 0), incarnation, &mut parts, body.as_bytes()).await;
+    parts.headers[SIGNATURE_HEADER].to_str().unwrap().to_owned()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,11 +166,16 @@ async fn internal_routes_need_the_peer_secret_and_forwarded_requests_still_need_
         for headers in [&[FORWARD_HEADER][..], &[wrong_secret], &[FORWARD_HEADER, wrong_secret]] {
             assert_eq!(get_status(OWN_QUERY_ROUTE, ADMIN_KEY, headers).await, 403, "{headers:?}");
         }
-        let peer_headers = [FORWARD_HEADER, (secret_header.as_str(), &secret)];
-        assert_eq!(get_status(OWN_QUERY_ROUTE, TENANT_KEY, &peer_headers).await, 200);
-        assert_eq!(get_status(OWN_QUERY_ROUTE, "unknown", &peer_headers).await, 401);
+        let unsigned_headers = [FORWARD_HEADER, (secret_header.as_str(), &secret)];
+        assert_eq!(get_status(OWN_QUERY_ROUTE, TENANT_KEY, &unsigned_headers).await, 403);
+        let get_signed_status = async |route, key| {
+            let signature = sign_forwarded_scan(&cluster, node_index, route).await;
+            get_status(route, key, &[FORWARD_HEADER, (SIGNATURE_HEADER.as_str(), &signature)]).await
+        };
+        assert_eq!(get_signed_status(OWN_QUERY_ROUTE, TENANT_KEY).await, 200);
+        assert_eq!(get_signed_status(OWN_QUERY_ROUTE, "unknown").await, 401);
         for route in ["POST /v2/namespaces/other-code/query", "DELETE /v2/namespaces/other-code"] {
-            assert_eq!(get_status(route, TENANT_KEY, &peer_headers).await, 403, "{route}");
+            assert_eq!(get_signed_status(route, TENANT_KEY).await, 403, "{route}");
         }
     }
 }

@@ -142,8 +142,6 @@ pub(crate) struct Environment {
     pub(crate) forwarding_delay: Mutex<Duration>,
     /// For a source and a target address, the number of membership messages that will be lost.
     pub(crate) lost_message_counts: Mutex<BTreeMap<(String, String), usize>>,
-    /// The addresses that answer every forwarded query with a 429.
-    pub(crate) overloaded_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Environment {
@@ -211,15 +209,6 @@ impl PeerTransport for Endpoint {
         }
         if request.uri().path() == CONTROL_PATH && self.environment.lose_message(&link) {
             return pending().await;
-        }
-        if request.uri().path().ends_with("/query")
-            && self.environment.overloaded_addresses.lock().contains(address)
-        {
-            let response = Response::builder()
-                .status(429)
-                .header("x-request-id", &request.headers()["x-request-id"])
-                .body(r#"{"code":"overloaded"}"#.into());
-            return Ok(response.unwrap());
         }
         let delay = *self.environment.forwarding_delay.lock();
         if !delay.is_zero() && request.uri().path() != CONTROL_PATH {

@@ -3,6 +3,8 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::Next;
 use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use serde_json::json;
@@ -10,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::environment::{NETWORK_DELAY, ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster, format_address};
+use crate::cluster::routing::peer_authentication::add_proxy;
 
 const NODE_COUNT: usize = 4;
 
@@ -205,6 +208,25 @@ async fn resumed_server_forwards_its_backlog_instead_of_reading_storage() {
     }
 }
 
+/// Makes node `index` answer every forwarded query with a 429.
+fn refuse_queries(cluster: &TestCluster, index: usize) {
+    let node = cluster.get_cluster(index).clone();
+    add_proxy(cluster, index, move |request: Request, next: Next| {
+        let node = node.clone();
+        async move {
+            if !request.uri().path().ends_with("/query") {
+                return next.run(request).await;
+            }
+            let response = http::Response::builder()
+                .status(429)
+                .header("x-request-id", &request.headers()["x-request-id"])
+                .body(r#"{"code":"overloaded"}"#.into());
+            let peer = node.authenticate_request(&request.into_parts().0).unwrap();
+            peer.sign_response(response.unwrap()).await.map(Into::into)
+        }
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn client_gets_a_429_only_if_the_other_servers_are_overloaded_too() {
     let (mut cluster, clients) = start_cluster().await;
@@ -216,11 +238,7 @@ async fn client_gets_a_429_only_if_the_other_servers_are_overloaded_too() {
     let client = cluster.create_client(NODE_COUNT, &namespace);
     client.read_value().await.unwrap();
     for (overloaded_count, expected) in [(1, Ok(0)), (NODE_COUNT, Err("overloaded".to_owned()))] {
-        cluster
-            .environment
-            .overloaded_addresses
-            .lock()
-            .extend((1..=overloaded_count).map(|count| format_address(NODE_COUNT - count)));
+        (1..=overloaded_count).for_each(|count| refuse_queries(&cluster, NODE_COUNT - count));
         for _ in 0..50 {
             assert_eq!(client.read_value().await, expected);
         }

@@ -1,5 +1,7 @@
 //! Forwarding in a healthy cluster, and the protection of the peer routes.
 
+pub(super) mod peer_authentication;
+
 use axum::Router;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};

@@ -65,10 +65,11 @@ async fn unknown_message_gets_an_explicit_reply() {
     let cluster = TestCluster::start(1).await;
     for path in [CONTROL_PATH, "/internal/namespaces"] {
         let variant_index = 100u8;
-        let request =
-            create_peer_request(path, cluster.get_cluster(0).get_secret(), &variant_index);
-        let (status, body) = cluster.create_client(0, "").send_request(request).await;
-        assert_eq!(status, StatusCode::NOT_IMPLEMENTED);
-        assert_eq!(body["error"], "unknown message of protocol version 2; this node has version 2");
+        let (node, map) = (cluster.get_cluster(0), cluster.read_map());
+        let request = create_peer_request(path, &variant_index);
+        let response = node.send_request(&map.get_members()[0], request).await.unwrap();
+        let body: serde_json::Value = serde_json::from_slice(response.body()).unwrap();
+        assert_eq!(response.status(), StatusCode::NOT_IMPLEMENTED);
+        assert_eq!(body["error"], "unknown message of protocol version 3; this node has version 3");
     }
 }

@@ -1,0 +1,234 @@
+//! Proves that a request and its response belong to this store, to the intended process and to each
+//! other, and that their bytes are intact.
+//!
+//! A node signs every request, and the response to every signed request. It requires a signature
+//! from each member whose entry in the map has [`SIGNED_FORMAT_VERSION`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::Cluster;
+use crate::map::{Incarnation, Member, RoutingMap};
+use crate::peer::{CONTROL_PATH, encode_secret};
+use crate::signature::{
+    Record, SIGNATURE_HEADER, Tag, compute_checksum, compute_tag, sign_message, verify_headers,
+};
+use crate::transport::{PeerTransport, TransportError};
+use crate::wire::SECRET_HEADER;
+
+/// Nodes that read only older formats authenticate with [`SECRET_HEADER`].
+const SIGNED_FORMAT_VERSION: u8 = 3;
+
+/// Marks the response to a request that was not executed, and repeats its [`SIGNATURE_HEADER`]. The
+/// response is unsigned, since a starting node does not know the secret yet.
+pub const REJECTION_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-rejection");
+
+/// The reason why a node does not execute a peer's request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PeerRejection {
+    /// The signature is absent or wrong.
+    #[error("this route or header is reserved for the cluster's nodes")]
+    Unauthenticated,
+    /// The request is meant for an earlier incarnation at this address.
+    #[error("the request is for incarnation {0}, which is not this node's")]
+    WrongRecipient(Incarnation),
+    /// The sender has no trace in this node's store.
+    #[error("incarnation {0} is unknown in this node's store; it may run on a copy of the bucket")]
+    UnprovenSender(Incarnation),
+    /// The body was damaged in transit.
+    #[error("the request's body has a wrong checksum")]
+    DamagedBody,
+}
+
+/// An extension of a membership message. A TLS connection that presents it in the client's hello
+/// is served by the receiver's control thread. It authenticates no request.
+#[derive(Clone, Copy)]
+pub struct ControlToken(pub u128);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RequestClaims {
+    sender: Incarnation,
+    /// The epoch of the sender's map.
+    map_epoch: u64,
+    recipient: Incarnation,
+    /// Distinguishes the sender's requests, so that a response matches only one.
+    request_number: u64,
+}
+
+fn encode_request_subject(request: &Parts) -> Vec<u8> {
+    let path = request.uri.path_and_query().map_or("/", |path| path.as_str());
+    [request.method.as_str(), " ", path].concat().into_bytes()
+}
+
+fn encode_response_subject(request_tag: &Tag, status: StatusCode) -> Vec<u8> {
+    [status.as_str().as_bytes(), request_tag].concat()
+}
+
+impl RoutingMap {
+    pub(crate) fn requires_signature(&self, member: &Member) -> bool {
+        member.format_version.unwrap_or(self.format_version) >= SIGNED_FORMAT_VERSION
+    }
+
+    /// Signs `request` with this map's secret. Each request of `sender` needs another `request_number`.
+    pub async fn sign_request(
+        &self,
+        (sender, request_number): (Incarnation, u64),
+        recipient: Incarnation,
+        request: &mut Parts,
+        body: &[u8],
+    ) -> [u8; 32] {
+        let claims = RequestClaims { sender, map_epoch: self.epoch, recipient, request_number };
+        let subject = encode_request_subject(request);
+        sign_message(self.secret, &subject, claims, &mut request.headers, body).await
+    }
+
+    fn compute_control_token(&self) -> ControlToken {
+        let tag = compute_tag(self.secret, b"control token");
+        ControlToken(u128::from_le_bytes(*tag.first_chunk().expect("a tag has 32 bytes")))
+    }
+}
+
+/// Signs requests and verifies their responses.
+pub(crate) struct SigningClient {
+    transport: Arc<dyn PeerTransport>,
+    /// This process's latest incarnation that has been a member, or has stored a proof.
+    pub(crate) proven_incarnation: RwLock<Option<Incarnation>>,
+    request_count: AtomicU64,
+}
+
+impl SigningClient {
+    pub(crate) fn new(transport: Arc<dyn PeerTransport>) -> Self {
+        Self { transport, proven_incarnation: RwLock::default(), request_count: AtomicU64::new(0) }
+    }
+
+    pub(crate) async fn send_request(
+        &self,
+        map: &RoutingMap,
+        recipient: &Member,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let Some(sender) = *self.proven_incarnation.read() else {
+            return Err(TransportError::NotSent("this node has not stored its proof yet".into()));
+        };
+        let request_id = (sender, self.request_count.fetch_add(1, Ordering::Relaxed));
+        let (mut parts, body) = request.into_parts();
+        let tag = map.sign_request(request_id, recipient.incarnation, &mut parts, &body).await;
+        let signature = parts.headers[SIGNATURE_HEADER].clone();
+        if !map.requires_signature(recipient) {
+            parts.headers.insert(SECRET_HEADER, encode_secret(map));
+        } else if parts.uri == CONTROL_PATH {
+            parts.extensions.insert(map.compute_control_token());
+        }
+
+        let address = &recipient.address;
+        let mut response = self.transport.send(address, Request::from_parts(parts, body)).await?;
+        if response.headers().get(REJECTION_HEADER) == Some(&signature) {
+            let reason = String::from_utf8_lossy(response.body());
+            tracing::debug!(address, %reason, "a peer rejected a request");
+            return Err(TransportError::NotSent(format!("{address} rejected it: {reason}")));
+        }
+        if (map.requires_signature(recipient) || response.headers().contains_key(SIGNATURE_HEADER))
+            && !is_valid_response(map.secret, &tag, &response).await
+        {
+            return Err(TransportError::OutcomeUnknown(format!(
+                "the response from {address} is damaged, or not from a node of this cluster"
+            )));
+        }
+        response.headers_mut().remove(SIGNATURE_HEADER);
+        Ok(response)
+    }
+}
+
+async fn is_valid_response(secret: u128, request_tag: &Tag, response: &Response<Bytes>) -> bool {
+    let subject = encode_response_subject(request_tag, response.status());
+    match verify_headers::<()>(secret, &subject, response.headers()) {
+        Some((_, record)) => record.body_checksum == compute_checksum(response.body()).await,
+        None => false,
+    }
+}
+
+/// A received request whose sender knows the cluster's secret.
+pub struct PeerRequest {
+    secret: u128,
+    /// `None` for a request with [`SECRET_HEADER`] alone.
+    signature: Option<(Tag, Record<RequestClaims>)>,
+}
+
+impl PeerRequest {
+    /// Fails if `body` differs from the one that was sent.
+    pub async fn verify_body(&self, body: &[u8]) -> Result<(), PeerRejection> {
+        if let Some((_, record)) = &self.signature
+            && record.body_checksum != compute_checksum(body).await
+        {
+            tracing::warn!(sender = %record.claims.sender, "a peer's request was damaged in transit");
+            return Err(PeerRejection::DamagedBody);
+        }
+        Ok(())
+    }
+
+    /// Binds `response` to this request.
+    pub async fn sign_response(&self, response: Response<Bytes>) -> Response<Bytes> {
+        let Some((tag, _)) = &self.signature else { return response };
+        let (mut parts, body) = response.into_parts();
+        let subject = encode_response_subject(tag, parts.status);
+        sign_message(self.secret, &subject, (), &mut parts.headers, &body).await;
+        Response::from_parts(parts, body)
+    }
+}
+
+impl Cluster {
+    /// Sends `request` at most once, and returns the response of the incarnation of `member`.
+    pub async fn send_request(
+        &self,
+        member: &Member,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        self.context.peers.client.send_request(&self.get_map(), member, request).await
+    }
+
+    /// Verifies the method, the path, the headers and the recipient of `request`. The caller then
+    /// uses [`Self::verify_sender`] and [`PeerRequest::verify_body`].
+    pub fn authenticate_request(&self, request: &Parts) -> Result<PeerRequest, PeerRejection> {
+        let (map, headers) = (self.get_map(), &request.headers);
+        let secret = map.secret;
+        if !headers.contains_key(SIGNATURE_HEADER) && map.format_version < SIGNED_FORMAT_VERSION {
+            let parse = |value: &HeaderValue| u128::from_str_radix(value.to_str().ok()?, 16).ok();
+            // Unlike a string comparison, an integer comparison does not reveal a matching prefix.
+            if headers.get(SECRET_HEADER).and_then(parse) == Some(secret) {
+                return Ok(PeerRequest { secret, signature: None });
+            }
+        }
+        let (tag, record) =
+            verify_headers::<RequestClaims>(secret, &encode_request_subject(request), headers)
+                .ok_or(PeerRejection::Unauthenticated)?;
+        if record.claims.recipient != self.get_incarnation() {
+            return Err(PeerRejection::WrongRecipient(record.claims.recipient));
+        }
+        Ok(PeerRequest { secret, signature: Some((tag, record)) })
+    }
+
+    /// Fails unless the sender of `request` uses this node's store, as opposed to a copy of it.
+    pub async fn verify_sender(&self, request: &PeerRequest) -> Result<(), PeerRejection> {
+        if let Some((_, Record { claims, .. })) = &request.signature
+            && !self.context.verify_store_access(claims.sender, claims.map_epoch).await
+        {
+            return Err(PeerRejection::UnprovenSender(claims.sender));
+        }
+        Ok(())
+    }
+
+    /// Returns whether a TLS connection that presents `token` may use the control thread.
+    pub fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
+        let map = self.get_map();
+        match token {
+            Some(ControlToken(token)) => token == map.compute_control_token().0,
+            None => map.epoch > 0 && map.format_version < SIGNED_FORMAT_VERSION,
+        }
+    }
+}

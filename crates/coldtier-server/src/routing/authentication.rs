@@ -1,0 +1,74 @@
+//! Verifies the requests of peers, and signs their responses.
+
+use std::sync::Arc;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use coldtier_cluster::{
+    Cluster, PeerRejection, PeerRequest, REJECTION_HEADER, SECRET_HEADER, SIGNATURE_HEADER,
+};
+use http::{HeaderMap, HeaderValue, header};
+
+use super::forward::{FORWARD_HEADER, create_refusal};
+use crate::api::{ApiError, ErrorKind};
+
+/// The largest message is a list of namespaces to hand over.
+const MESSAGE_BYTES_MAX: usize = 8 << 20;
+
+pub(super) fn has_peer_header(headers: &HeaderMap) -> bool {
+    [SIGNATURE_HEADER, SECRET_HEADER, FORWARD_HEADER].iter().any(|name| headers.contains_key(name))
+}
+
+/// Returns the response to a request that was not executed. It closes the connection.
+pub(super) fn create_rejection(rejection: PeerRejection) -> Response {
+    let mut response =
+        create_refusal(0, ApiError::new(ErrorKind::Forbidden, rejection.to_string()));
+    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    response.extensions_mut().insert(rejection);
+    response
+}
+
+/// Authenticates the headers of `request`, and signs the response of `handle_request`.
+pub(super) async fn serve_peer_request<F: Future<Output = Response>>(
+    cluster: Cluster,
+    request: Request,
+    handle_request: impl FnOnce(Request, Arc<PeerRequest>) -> F,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let signature = parts.headers.get(SIGNATURE_HEADER).cloned();
+    let mut rejection = match cluster.authenticate_request(&parts).map(Arc::new) {
+        Ok(peer) => {
+            let response = handle_request(Request::from_parts(parts, body), peer.clone()).await;
+            if response.extensions().get::<PeerRejection>().is_none() {
+                let (parts, body) = response.into_parts();
+                let body = to_bytes(body, usize::MAX).await.expect("a response is in memory");
+                return peer.sign_response(Response::from_parts(parts, body)).await.map(Body::from);
+            }
+            response
+        }
+        Err(rejection) => create_rejection(rejection),
+    };
+    rejection.headers_mut().extend(signature.map(|signature| (REJECTION_HEADER, signature)));
+    rejection
+}
+
+/// Reads and verifies the body of a peer's message, and passes it to `handle_message`.
+pub(super) async fn receive_message<F: Future<Output: IntoResponse>>(
+    peer: &PeerRequest,
+    request: Request,
+    handle_message: impl FnOnce(Request<Bytes>) -> F,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let body = match to_bytes(body, MESSAGE_BYTES_MAX).await {
+        Ok(body) => body,
+        Err(error) => {
+            return ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response();
+        }
+    };
+    if let Err(rejection) = peer.verify_body(&body).await {
+        return create_rejection(rejection);
+    }
+    handle_message(Request::from_parts(parts, body)).await.into_response()
+}

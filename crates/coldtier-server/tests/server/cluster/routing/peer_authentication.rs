@@ -1,0 +1,171 @@
+//! A node trusts only intact messages of the intended process of its own store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use bytes::Bytes;
+use coldtier_cluster::SECRET_HEADER;
+use http::HeaderMap;
+use parking_lot::Mutex;
+
+use crate::cluster::harness::{TestCluster, format_address};
+
+/// Passes all requests to node `index` through `proxy`.
+pub(crate) fn add_proxy<F: Future<Output = Response> + Send + 'static>(
+    cluster: &TestCluster,
+    index: usize,
+    proxy: impl Fn(Request, Next) -> F + Clone + Send + Sync + 'static,
+) {
+    let mut listeners = cluster.environment.listeners.lock();
+    let (router, _) = listeners.get_mut(&format_address(index)).unwrap();
+    *router = router.clone().layer(from_fn(proxy));
+}
+
+/// Returns a cluster without nodes on a copy of the store. Its nodes reach those of `original`.
+fn copy_store(original: &TestCluster) -> TestCluster {
+    let (copy, store) = (TestCluster::new(1), &original.environment.store);
+    for key in store.list_keys() {
+        copy.environment.store.put_object(&key, store.get_object(&key).unwrap());
+    }
+    share_listeners(original, &copy);
+    copy
+}
+
+fn share_listeners(source: &TestCluster, target: &TestCluster) {
+    target.environment.listeners.lock().extend(source.environment.listeners.lock().clone());
+}
+
+/// Changes the first 1000 in `body` to 1001, if `is_armed`.
+async fn flip_bit(body: Body, is_armed: &AtomicBool) -> Body {
+    let mut bytes = to_bytes(body, usize::MAX).await.unwrap().to_vec();
+    if let Some(offset) = bytes.windows(4).position(|window| window == b"1000")
+        && is_armed.swap(false, Ordering::Relaxed)
+    {
+        bytes[offset + 3] ^= 1;
+    }
+    bytes.into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_on_a_copy_of_the_store_forms_a_cluster_of_its_own() {
+    for name_index in [0, 3] {
+        let original = TestCluster::start(3).await;
+        let namespace = original.find_namespace(1);
+        let client = original.create_client(2, &namespace);
+        client.write_value(1).await.unwrap();
+        let (mut copy, map) = (copy_store(&original), original.read_map());
+        client.write_value(2).await.unwrap();
+
+        copy.start_named_node(3, &format_address(name_index));
+        share_listeners(&copy, &original);
+        let copy_client = copy.create_client(3, &namespace);
+        for _ in 0..10 {
+            assert_eq!(copy_client.read_value().await, Ok(1));
+            copy.run_for(Duration::from_millis(300)).await;
+        }
+        copy.wait_until_converged().await;
+        copy_client.write_value(3).await.unwrap();
+        assert_eq!(original.read_map(), map);
+        assert_eq!(client.read_value().await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_echoes_headers_acknowledges_no_write() {
+    let mut cluster = TestCluster::start(3).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    let map = cluster.read_map();
+    let owner = map.find_member(cluster.get_cluster(0).get_incarnation()).unwrap();
+    cluster.run_for(Duration::from_secs(1)).await;
+    assert!(cluster.get_cluster(1).is_available(owner).await);
+    cluster.kill_node(0);
+    let echo_headers = async |headers: HeaderMap| (headers, "{}");
+    let listener = (Router::new().fallback(echo_headers), Default::default());
+    cluster.environment.listeners.lock().insert(format_address(0), listener);
+    assert_eq!(client.write_value(2).await, Err("unknown_outcome".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_do_not_send_the_secret() {
+    let cluster = TestCluster::start(2).await;
+    add_proxy(&cluster, 0, async |request: Request, next: Next| {
+        assert!(!request.headers().contains_key(SECRET_HEADER));
+        next.run(request).await
+    });
+    cluster.create_client(1, &cluster.find_namespace(0)).write_value(1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_request_or_response_is_sent_again() {
+    for is_request_damaged in [true, false] {
+        let cluster = TestCluster::start(2).await;
+        let is_armed = Arc::new(AtomicBool::new(true));
+        let proxy_flag = is_armed.clone();
+        add_proxy(&cluster, 0, move |request: Request, next: Next| {
+            let is_armed = proxy_flag.clone();
+            async move {
+                if is_request_damaged {
+                    let (parts, body) = request.into_parts();
+                    let body = flip_bit(body, &is_armed).await;
+                    return next.run(Request::from_parts(parts, body)).await;
+                }
+                let (parts, body) = next.run(request).await.into_parts();
+                Response::from_parts(parts, flip_bit(body, &is_armed).await)
+            }
+        });
+        let client = cluster.create_client(1, &cluster.find_namespace(0));
+        client.write_value(1000).await.unwrap();
+        assert_eq!(client.read_value().await, Ok(1000));
+        assert!(!is_armed.load(Ordering::Relaxed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_with_a_damaged_path_does_not_return_another_namespace() {
+    let cluster = TestCluster::start(2).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    client.write_value(1).await.unwrap();
+    cluster.create_client(1, "other").write_value(2).await.unwrap();
+    add_proxy(&cluster, 0, async |mut request: Request, next: Next| {
+        if request.uri().path().ends_with("/query") {
+            *request.uri_mut() = "/v2/namespaces/other/query".parse().unwrap();
+        }
+        next.run(request).await
+    });
+    assert_eq!(client.read_value().await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn response_to_an_earlier_request_is_not_relayed() {
+    let cluster = TestCluster::start(2).await;
+    let cache = Arc::new(Mutex::new(None::<http::Response<Bytes>>));
+    add_proxy(&cluster, 0, move |request: Request, next: Next| {
+        let (cache, is_query) = (cache.clone(), request.uri().path().ends_with("/query"));
+        async move {
+            let (parts, body) = next.run(request).await.into_parts();
+            let body = to_bytes(body, usize::MAX).await.unwrap();
+            let mut response = http::Response::from_parts(parts, body);
+            if is_query {
+                response = cache.lock().get_or_insert(response).clone();
+            }
+            response.map(Body::from)
+        }
+    });
+    let namespace = cluster.find_namespace(0);
+    let client = cluster.create_client(1, &namespace);
+    for value in [1, 2] {
+        client.write_value(value).await.unwrap();
+        let query = r#"{"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true}"#;
+        let request = Request::post(format!("/v2/namespaces/{namespace}/query"))
+            .header("x-request-id", "repeated")
+            .body(query.into());
+        assert_eq!(client.send_request(request.unwrap()).await.1["rows"][0]["value"], value);
+    }
+}
