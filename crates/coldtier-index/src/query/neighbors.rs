@@ -15,7 +15,9 @@ use super::row_set::RowSet;
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, Result, VectorQuery};
 use crate::plan::try_join_all;
-use crate::vector::{VectorSearch, search_filtered_vectors, search_vectors};
+use crate::vector::{
+    FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_vectors, search_vectors,
+};
 
 /// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
 const DECODED_TIE_COUNT_MAX: usize = 1024;
@@ -59,17 +61,8 @@ pub(super) async fn find_neighbors(
     count: usize,
     is_exact: bool,
 ) -> Result<Vec<Hit>> {
-    let attribute = context.find_attribute(&query.attribute)?;
-    let search = VectorSearch {
-        attribute_id: attribute.get_definition()?.id,
-        vector: &query.vector,
-        metric: attribute.get_vector_type()?.metric,
-        top_k: count,
-        is_exact,
-    };
-    // Every row has the same cosine distance from the zero vector, and no row is read.
-    let is_zero = query.vector.iter().all(|&element| element == 0.0);
-    if is_zero {
+    let search = VectorSearch { is_exact, ..create_search(context, query, count)? };
+    if is_zero_query(query) {
         hits::request_id_ranks(context);
     }
     let Context { snapshot, reader, .. } = context;
@@ -87,13 +80,63 @@ pub(super) async fn find_neighbors(
                 .await?
         }
     };
+    convert_neighbors(context, query, neighbors, count).await
+}
+
+/// Like [`find_neighbors`], among the live `rows` of each segment.
+pub(super) async fn find_neighbors_among(
+    context: Context<'_>,
+    query: &VectorQuery,
+    rows: &[RowSet],
+    count: usize,
+) -> Result<Vec<Hit>> {
+    let search = create_search(context, query, count)?;
+    let summary = FilterSummary { keys: KeyFilter::Unknown, match_count: None };
+    let matches = Box::pin(async { Ok(rows.iter().cloned().map(RowSet::into_bits).collect()) });
+    let neighbors = search_filtered_vectors(
+        context.snapshot,
+        context.reader,
+        &search,
+        Some((&summary, matches)),
+    )
+    .await?;
+    convert_neighbors(context, query, neighbors, count).await
+}
+
+fn create_search<'a>(
+    context: Context<'_>,
+    query: &'a VectorQuery,
+    top_k: usize,
+) -> Result<VectorSearch<'a>> {
+    let attribute = context.find_attribute(&query.attribute)?;
+    Ok(VectorSearch {
+        attribute_id: attribute.get_definition()?.id,
+        vector: &query.vector,
+        metric: attribute.get_vector_type()?.metric,
+        top_k,
+        is_exact: false,
+    })
+}
+
+/// Every row has the same cosine distance from the zero vector, so its search reads no row.
+fn is_zero_query(query: &VectorQuery) -> bool {
+    query.vector.iter().all(|&element| element == 0.0)
+}
+
+/// Returns the first `count` of `neighbors`, with ties in ascending order of id.
+async fn convert_neighbors(
+    context: Context<'_>,
+    query: &VectorQuery,
+    neighbors: Vec<Neighbor>,
+    count: usize,
+) -> Result<Vec<Hit>> {
     let hits = neighbors.into_iter().map(|neighbor| Hit {
         segment_index: neighbor.segment_index,
         ordinal: neighbor.ordinal,
         score: neighbor.distance,
     });
     let mut hits: Vec<_> = hits.collect();
-    if is_zero || hits.len().saturating_sub(count) > DECODED_TIE_COUNT_MAX {
+    if is_zero_query(query) || hits.len().saturating_sub(count) > DECODED_TIE_COUNT_MAX {
         hits = hits::order_ties_by_id_rank(context, &hits, count).await?;
     }
     let mut hits = sort_neighbors(context, hits).await?;

@@ -6,15 +6,18 @@ use std::task::Poll;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::context::Context;
+use super::context::{AttributeRef, Context};
 use super::filter::Candidates;
 use super::hits::{self, Hit, IdSource};
-use super::neighbors::{find_neighbors, find_staged_neighbors, sort_neighbors};
+use super::neighbors::{
+    find_neighbors, find_neighbors_among, find_staged_neighbors, sort_neighbors,
+};
 use super::score::Scorer;
 use super::sort::sort_rows;
-use super::values::{read_key_tuples, request_small_fields};
+use super::values::{KeyTuple, read_key_tuples, remove_rows_by_key, request_small_fields};
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
-use crate::model::{LimitPerKey, Ranking, Result, RowQuery};
+use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
+use crate::plan::try_join_all;
 
 /// The factor by which `limit.per` raises the candidate count in each iteration.
 const CANDIDATE_GROWTH_FACTOR: usize = 8;
@@ -179,17 +182,78 @@ async fn find_capped_hits(
             if reads_rows { (IdSource::Rows, candidate_count) } else { (IdSource::Index, 0) };
         let candidates =
             find_first_hits(context, query, candidate_count, id_source, 0..prefetch_count).await?;
-        let is_last = candidates.len() < candidate_count || candidate_count == max_candidate_count;
-        let keys = read_key_tuples(context, &attributes, &candidates).await?;
-        let mut counts_by_key = FxHashMap::default();
+        let is_last = candidates.len() < candidate_count;
+        let mut capped = CappedHits {
+            attributes: &attributes,
+            limit_per_key: limit_per_key.limit,
+            count,
+            counts_by_key: FxHashMap::default(),
+            hits: Vec::new(),
+        };
+        capped.add_candidates(context, candidates).await?;
+        if capped.hits.len() == count || is_last {
+            return Ok(capped.hits);
+        }
+        if let Ranking::ApproximateNearest(vector) = &query.ranking
+            && candidate_count == max_candidate_count
+        {
+            return Box::pin(capped.add_further_neighbors(context, vector, query.filter.as_ref()))
+                .await;
+        }
+    }
+}
+
+/// The first `count` candidates that leave at most `limit_per_key` hits for each key of `attributes`.
+struct CappedHits<'a> {
+    attributes: &'a [AttributeRef<'a>],
+    limit_per_key: usize,
+    count: usize,
+    counts_by_key: FxHashMap<KeyTuple, usize>,
+    hits: Vec<Hit>,
+}
+
+impl<'a> CappedHits<'a> {
+    async fn add_candidates(&mut self, context: Context<'a>, candidates: Vec<Hit>) -> Result<()> {
+        let keys = read_key_tuples(context, self.attributes, &candidates).await?;
         let capped = candidates.into_iter().zip(keys).filter_map(|(hit, key)| {
-            let key_count = counts_by_key.entry(key).or_insert(0);
+            let key_count = self.counts_by_key.entry(key).or_insert(0);
             *key_count += 1;
-            (*key_count <= limit_per_key.limit).then_some(hit)
+            (*key_count <= self.limit_per_key).then_some(hit)
         });
-        let hits: Vec<_> = capped.take(count).collect();
-        if hits.len() == count || is_last {
-            return Ok(hits);
+        self.hits.extend(capped.take(self.count - self.hits.len()));
+        Ok(())
+    }
+
+    /// Completes the hits by searches among the other matches whose key is below its limit. Those do
+    /// not depend on `count`, so all pages share one sequence.
+    async fn add_further_neighbors(
+        mut self,
+        context: Context<'a>,
+        vector: &VectorQuery,
+        filter: Option<&Filter>,
+    ) -> Result<Vec<Hit>> {
+        let mut rows = Candidates::read(context, filter).await?.into_matches().await?;
+        loop {
+            self.hits.iter().for_each(|hit| rows[hit.segment_index].remove(hit.ordinal));
+            let is_full = |key: &KeyTuple| self.counts_by_key.get(key) >= Some(&self.limit_per_key);
+            let mut removals = Vec::new();
+            for (segment_index, rows) in rows.iter_mut().enumerate() {
+                removals.push(remove_rows_by_key(
+                    context,
+                    self.attributes,
+                    segment_index,
+                    rows,
+                    is_full,
+                ));
+            }
+            try_join_all(removals).await?;
+            let candidates =
+                find_neighbors_among(context, vector, &rows, RESULT_ROW_COUNT_MAX).await?;
+            let is_last = candidates.len() < RESULT_ROW_COUNT_MAX;
+            self.add_candidates(context, candidates).await?;
+            if self.hits.len() == self.count || is_last {
+                return Ok(self.hits);
+            }
         }
     }
 }

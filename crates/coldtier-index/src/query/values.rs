@@ -2,14 +2,20 @@
 
 use std::cmp::Ordering;
 
+use rustc_hash::FxHashMap;
+
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
+use super::row_set::RowSet;
 use crate::model::{Result, Value};
 use crate::plan::try_join_all;
 use crate::segment::{Field, KeyConversion, Row, encode_key};
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
+
+/// The most distinct tuples that [`remove_rows_by_key`] holds in memory.
+const BATCH_TUPLE_COUNT_MAX: usize = 1 << 16;
 
 /// The order-preserving keys of a row's values. `None`, a missing value, sorts lowest.
 pub(super) type KeyTuple = Vec<Option<Vec<u8>>>;
@@ -56,6 +62,50 @@ pub(super) async fn read_key_tuples<'a>(
         tuples.iter_mut().zip(column).for_each(|(tuple, key)| tuple.push(key));
     }
     Ok(tuples)
+}
+
+/// Removes the `rows` of a segment whose keys of scalar `attributes` satisfy `is_removed`. It reads the
+/// keys of only one row for each tuple of ranks.
+pub(super) async fn remove_rows_by_key<'a>(
+    context: Context<'a>,
+    attributes: &[AttributeRef<'a>],
+    segment_index: usize,
+    rows: &mut RowSet,
+    is_removed: impl Fn(&KeyTuple) -> bool,
+) -> Result<()> {
+    let segment = context.get_segment(segment_index);
+    let mut reads = Vec::new();
+    for attribute in attributes {
+        let column = attribute.open_value_field(segment, context.reader)?.get_column();
+        reads.push(async move { column.read_all().await });
+    }
+    let columns = try_join_all(reads).await?;
+    let all_ordinals = rows.list_rows();
+    let (mut ordinals, mut ranks) = (&all_ordinals[..], Vec::new());
+    while !ordinals.is_empty() {
+        let (mut indexes_by_ranks, mut hits, mut hit_indexes) =
+            (FxHashMap::default(), Vec::new(), Vec::new());
+        for &ordinal in ordinals {
+            ranks.clear();
+            ranks.extend(columns.iter().map(|column| column.get(ordinal)));
+            hit_indexes.push(indexes_by_ranks.get(&ranks).copied().unwrap_or_else(|| {
+                hits.push(Hit { segment_index, ordinal, score: 0.0 });
+                *indexes_by_ranks.entry(ranks.clone()).or_insert(hits.len() as u32 - 1)
+            }));
+            if hits.len() == BATCH_TUPLE_COUNT_MAX {
+                break;
+            }
+        }
+        let keys = read_key_tuples(context, attributes, &hits).await?;
+        let removals = Vec::from_iter(keys.iter().map(&is_removed));
+        for (&ordinal, &hit_index) in ordinals.iter().zip(&hit_indexes) {
+            if removals[hit_index as usize] {
+                rows.remove(ordinal);
+            }
+        }
+        ordinals = &ordinals[hit_indexes.len()..];
+    }
+    Ok(())
 }
 
 async fn read_keys(

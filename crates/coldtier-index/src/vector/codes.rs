@@ -77,6 +77,13 @@ pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
     f32::from_le_bytes(block.scales.as_chunks().0[row_index])
 }
 
+/// Returns the offsets and the scales of `block`.
+#[inline(always)]
+pub(super) fn decode_factors(block: Block<'_>) -> [[f32; BLOCK_ROW_COUNT]; 2] {
+    [block.offsets, block.scales]
+        .map(|bytes| std::array::from_fn(|lane| f32::from_le_bytes(bytes.as_chunks().0[lane])))
+}
+
 /// Returns the length to which each of the signs of `residual` is scaled in an estimate.
 pub(super) fn compute_sign_magnitude(residual: &[f32]) -> f32 {
     let simd = Simd::detect();

@@ -100,11 +100,6 @@ impl ProbeProgress {
         }
     }
 
-    /// Reports whether the nearest clusters had fewer matches than chance explains.
-    pub(super) fn is_opposed(&self) -> bool {
-        self.excluded_count > 0.0
-    }
-
     /// Returns the number of leading rows whose lack of matches chance does not explain.
     pub(super) fn get_excluded_count(&self) -> f32 {
         self.excluded_count

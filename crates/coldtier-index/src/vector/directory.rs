@@ -12,13 +12,19 @@
 use std::ops::Range;
 
 use super::codes::{
-    BlockWriter, LookupTables, ShapedCode, get_block_length, get_scale, iterate_blocks,
+    BlockWriter, LookupTables, ShapedCode, decode_factors, get_block_length, get_scale,
+    iterate_blocks, open_block,
 };
 use super::projection::{CodeSize, project_vector};
 use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
 
 const BOUNDARY_LENGTH: usize = 8;
+
+/// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
+/// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
+/// A search derives the variances of stored clusters from this weight.
+pub(super) const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
 
 /// The length of the positions of a replica block.
 pub(super) const POSITIONS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
@@ -245,6 +251,22 @@ impl<'a> Directory<'a> {
         );
         scores.truncate(self.boundaries.len() - 1);
         scores
+    }
+
+    /// Iterates over the offsets and the scales of each block of centroid codes. An offset is the
+    /// centroid's squared norm plus its penalty.
+    #[inline(always)]
+    pub(super) fn iterate_centroid_factors(
+        &self,
+    ) -> impl Iterator<Item = [[f32; BLOCK_ROW_COUNT]; 2]> {
+        iterate_blocks(self.centroid_blocks, self.size.bit_count).map(decode_factors)
+    }
+
+    /// Returns the offset and the scale of one centroid's code.
+    pub(super) fn get_centroid_factors(&self, cluster_index: u32) -> [f32; 2] {
+        let (index, block_length) = (cluster_index as usize, get_block_length(self.size.bit_count));
+        let block = open_block(&self.centroid_blocks[index / BLOCK_ROW_COUNT * block_length..]);
+        decode_factors(block).map(|factors| factors[index % BLOCK_ROW_COUNT])
     }
 
     /// Returns `factor` times the scale of each centroid's code.

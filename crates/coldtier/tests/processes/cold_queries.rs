@@ -38,9 +38,9 @@ const BUDGETS: [Budget; 3] = [
     Budget {
         row_count: 20_000,
         round_trip_count: 3,
-        request_count: 16,
-        hybrid_request_count: 24,
-        megabytes: 2.0,
+        request_count: 24,
+        hybrid_request_count: 32,
+        megabytes: 3.0,
     },
 ];
 

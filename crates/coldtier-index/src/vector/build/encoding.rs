@@ -11,14 +11,10 @@ use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{
     BlockWriter, ErrorSample, ShapedCode, get_block_length, quantize_to_bytes,
 };
-use crate::vector::directory::encode_cluster;
+use crate::vector::directory::{RANKING_VARIANCE_WEIGHT, encode_cluster};
 use crate::vector::projection::{CodeSize, project_vector};
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::space::add_scaled;
-
-/// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
-/// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
-const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
 
 /// The rows of a smaller column are within a few requests, however many a search reranks.
 const SHAPED_VECTOR_COUNT_MIN: usize = 8192;

@@ -1,11 +1,17 @@
-//! Selects candidates from the codes of all segments together, and reranks them.
+//! Selects candidates from the codes of all segments together, reranks them, and verifies the result.
+//!
+//! The first probe and the first candidates are predictions. A search ends only when the exact
+//! distance of its last neighbor confirms both: no unscored estimate is near that distance, and the
+//! [unread clusters](super::miss_estimate) are expected to hold almost no row within it. Until then,
+//! each round reads more clusters and rows.
 
-use super::candidates::{Candidate, CandidateCollector};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::candidates::{Candidate, CandidateCollector, CollectorLimits};
 use super::column::{Column, MatchingRows};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
-use super::rerank::select_rerank_rows;
-use super::truncation::{EXTRA_DISTANCE_COUNT, are_distances_truncated};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::Result;
 use crate::plan::try_join_all;
@@ -16,44 +22,41 @@ use crate::vector::space::convert_to_squared_distance;
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
 const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
 
-/// The distance between an estimate and its bounds, in standard errors. It yields 1.5 to 2
-/// candidates per neighbor, which miss about 1% of the scanned neighbors.
-const FIRST_PASS_ERROR_COUNT: f32 = 1.2;
+/// An unscored estimate within this many standard errors of the median neighbor's distance, or of the
+/// last neighbor's, starts a further round. Rows at just those distances are then scored with
+/// probabilities of 97% and 84%, whose mean is the worst case.
+const MEDIAN_ERROR_COUNT: f32 = 1.9;
+const LAST_ERROR_COUNT: f32 = 1.0;
 
-/// With this many candidates per neighbor, the rows just beyond the bounds are numerous enough to
-/// hold neighbors, so the bounds are widened.
-const DENSE_CANDIDATE_RATIO: usize = 10;
-const DENSE_ERROR_COUNT: f32 = 1.6;
+/// From this many candidates per neighbor, the least estimates are partly the largest errors. The
+/// predicted distance then rises by this many standard errors, and again with each doubling.
+const DENSE_CANDIDATE_RATIO: usize = 6;
+const DENSE_EXTRA_ERROR_COUNT: f32 = 0.3;
 
-/// With fewer candidates per neighbor, a refuted threshold is a marginal miss, and adds no round.
-const SECOND_PASS_CANDIDATE_RATIO_MIN: usize = 4;
+/// The errors of ten neighbors seldom exceed this multiple of their standard errors by chance.
+const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
 
-/// The second pass keeps 99% of the rows at its threshold, up to about 20,000 candidates.
-const SECOND_PASS_ERROR_COUNT: f32 = 2.3;
-const SECOND_PASS_NEIGHBOR_COUNT: usize = 4096;
+/// The most standard errors that one neighbor contributes to the error factor.
+const ERROR_FACTOR_MAX: f32 = 100.0;
 
-/// The temperature without a neighbor model, relative to the squared distance of the last neighbor.
-const DEFAULT_TEMPERATURE_RATIO: f32 = 0.025;
+/// If the unread clusters are expected to hold more than the first share of the neighbors, the search
+/// reads as many as leave the second. The expectation ignores replicas, and exceeds the true share.
+const MISSED_SHARE_MAX: f32 = 0.08;
+const EXTENDED_MISSED_SHARE: f32 = 0.01;
 
-/// Behind a cutoff on the distance, the neighbors lie in any cluster that reaches it, so a second
-/// pass probes for this multiple of their count. See `journal/filters.md`.
-const TRUNCATED_NEIGHBOR_FACTOR: usize = 32;
-
-/// From this many rows that tie with the last neighbor, further ones may lie in other clusters or
-/// beyond the bounds. Fewer equal vectors share a cluster and an estimate.
-const SCATTERED_TIE_COUNT_MIN: usize = 32;
-
-/// Half as many equal estimates reveal equal vectors before their rows are read. The first pass then
-/// widens their bounds, which completes a tie of up to this many rows without a further round.
-const EQUAL_VECTOR_ERROR_COUNT: f32 = 3.0;
-const PROBED_TIE_COUNT_MAX: usize = 512;
-
-/// A search for further ties probes for this multiple of the rows found so far.
-const TIE_GROWTH_FACTOR: usize = 8;
-const TIE_ERROR_COUNT: f32 = 4.5;
+/// Equal vectors may lie in any cluster, and only their ids order them. So a result in which this
+/// share or this number of the distances repeat gets wider bounds, and a far deeper probe.
+const TIED_SHARE_MIN: f32 = 0.4;
+const TIED_COUNT_MIN: f32 = 32.0;
+const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
+const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
+const TIED_CODES_LENGTH: u64 = 8_000_000;
 
 /// The rounding error of an estimated distance, relative to it and to the query's norm.
-const ROUNDING_ERROR_RATIO: f32 = 1e-5;
+const ROUNDING_ERROR_RATIO: f32 = 1e-6;
+
+/// Estimates of smaller squared distances lose their precision to underflow.
+const ESTIMATED_DISTANCE_MIN: f32 = 1e-30;
 
 /// Reads the codes of a filtered search in the filter's own round, if the root can choose them.
 pub(super) async fn probe_by_bounds<'a>(
@@ -67,7 +70,7 @@ pub(super) async fn probe_by_bounds<'a>(
     let live_mask = (!copy.is_preferred).then(|| column.get_live_mask()).flatten();
     let counts = MatchCounts::Bounded(&copy.bounds, live_mask.as_ref());
     let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-    Probe::read(column, counts, query, neighbor_count, true).await.map(Some)
+    Probe::read(column, counts, query, neighbor_count).await.map(Some)
 }
 
 /// A search whose matches are known.
@@ -76,218 +79,270 @@ pub(super) struct ApproximateSearch<'a> {
     pub(super) search: &'a VectorSearch<'a>,
     /// The normalized query.
     pub(super) query: &'a [f32],
-    pub(super) is_filtered: bool,
 }
 
 /// The probe of each column that has one.
 type Probes<'a> = Vec<Option<Probe<'a>>>;
 
+/// What the rounds so far have found.
+struct Progress {
+    neighbor_count: usize,
+    /// The nearest scored rows and their ties.
+    neighbors: Vec<Neighbor>,
+    /// The estimate and the standard error of those that were candidates.
+    estimates: Vec<(Neighbor, Candidate)>,
+    /// The scored positions of each column.
+    scored: Vec<RoaringBitmap>,
+    has_many_ties: bool,
+    /// The true error of an estimate, relative to its standard error.
+    error_factor: f32,
+}
+
 impl<'a> ApproximateSearch<'a> {
-    /// Returns the nearest rows and their ties, zero vectors excepted. `probes` are the results of
-    /// [`probe_by_bounds`], if there is a filter.
+    /// Returns at least the nearest rows and their ties, zero vectors excepted. `probes` are the
+    /// results of [`probe_by_bounds`], if there is a filter.
     pub(super) async fn find_neighbors(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
-        let Self { rows, search, query, .. } = *self;
+        let Self { rows, search, .. } = *self;
+        let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
         let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
-        if match_count / 2 <= search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN) {
+        if match_count / 2 <= neighbor_count {
             let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
             return score_positions(rows, positions.collect(), search).await;
         }
-        let (mut neighbors, has_equal_vectors) = self.find_nearest(probes).await?;
-        let tie_count_min =
-            if has_equal_vectors { PROBED_TIE_COUNT_MAX } else { SCATTERED_TIE_COUNT_MIN };
-        let mut probed_count = 0;
-        while let Some(first_tie) = neighbors.iter().nth_back(tie_count_min - 1)
-            && neighbors.last().is_some_and(|last| last.distance == first_tie.distance)
-            && 2 * neighbors.len() > probed_count
-        {
-            probed_count = TIE_GROWTH_FACTOR * neighbors.len();
-            let distance = convert_to_squared_distance(search.metric, first_tie.distance).sqrt();
-            let query_norm = Simd::detect().compute_dot_product(query, query).sqrt();
-            let threshold = (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2);
-            let collector = CandidateCollector::new(usize::MAX, TIE_ERROR_COUNT, threshold);
-            neighbors = self.extend_neighbors(neighbors, probed_count, collector).await?;
-        }
-        Ok(neighbors)
-    }
-
-    /// Returns the nearest rows, in one pass or two, and whether many candidates had equal vectors.
-    ///
-    /// The first pass assumes that few rows are about as far as the last neighbor. Where thousands
-    /// are, as behind a filter that excludes all nearer rows, the smallest estimates are merely the
-    /// largest errors. The exact distances then refute its threshold, and give a second pass a true
-    /// one. Ranges of keys cannot express such a filter, but deletions can.
-    async fn find_nearest(&self, probes: Probes<'a>) -> Result<(Vec<Neighbor>, bool)> {
-        let Self { rows, search, .. } = *self;
-        let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-        let are_counts_exact = probes.iter().all(Option::is_none);
-        let probes = self.complete_probes(probes, neighbor_count, true).await?;
-        let oppositions = probes.iter().flatten().map(|probe| probe.opposition);
-        let is_among_deletions = !are_counts_exact
-            && (probes.iter().zip(rows))
-                .any(|(probe, rows)| probe.as_ref().is_some_and(|p| p.is_among_deletions(rows)));
-        let is_opposed =
-            is_among_deletions || oppositions.clone().any(|opposition| opposition.is_opposed);
-        let temperature =
-            oppositions.filter_map(|opposition| opposition.temperature).reduce(f32::max);
-        // Deleting the results of a search leaves a cutoff too.
-        let may_have_cutoff =
-            is_among_deletions || (are_counts_exact && (self.is_filtered || temperature.is_some()));
-
-        let scan_codes = |error_count| {
-            self.scan_probes(
-                &probes,
-                CandidateCollector::new(neighbor_count, error_count, f32::INFINITY),
-            )
+        let mut probes = self.complete_probes(probes, neighbor_count).await?;
+        let mut unscanned = Vec::from_iter(rows.iter().zip(&probes).map(|(rows, probe)| {
+            let scanned_count = probe.as_ref().map(|_| rows.column.index.header.clustered_count);
+            rows.list_scored_positions(scanned_count.unwrap_or(0))
+        }));
+        let mut progress = Progress {
+            neighbor_count,
+            neighbors: Vec::new(),
+            estimates: Vec::new(),
+            scored: vec![RoaringBitmap::new(); rows.len()],
+            has_many_ties: false,
+            error_factor: 1.0,
         };
-        let mut scan = scan_codes(FIRST_PASS_ERROR_COUNT);
-        let candidate_ratio = scan.candidates.len() / neighbor_count;
-        let mut repeated = list_repeated_estimates(&scan.candidates, SCATTERED_TIE_COUNT_MIN / 2);
-        let has_equal_vectors = !repeated.is_empty();
-        if has_equal_vectors {
-            let collector =
-                CandidateCollector::new(neighbor_count, EQUAL_VECTOR_ERROR_COUNT, scan.threshold);
-            repeated = list_repeated_estimates(&self.scan_probes(&probes, collector).candidates, 2);
-        }
-        if candidate_ratio >= DENSE_CANDIDATE_RATIO {
-            scan = scan_codes(DENSE_ERROR_COUNT);
-        }
-        let largest =
-            rows.iter().zip(&probes).max_by_key(|(rows, _)| rows.column.index.get_vector_count());
-        let is_complete =
-            largest.and_then(|(_, probe)| probe.as_ref()).is_some_and(Probe::has_all_matches);
-        scan.candidates = select_rerank_rows(rows, scan.candidates, neighbor_count, is_complete);
-        scan.candidates.extend(repeated);
-        drop(probes);
-        if !may_have_cutoff || has_equal_vectors {
-            return Ok((
-                score_positions(rows, scan.into_positions(), search).await?,
-                has_equal_vectors,
-            ));
-        }
+        loop {
+            let (candidates, threshold) = self.select_candidates(&probes, &progress);
+            let mut distances = Vec::from_iter(self.iterate_squared_distances(&progress));
+            distances.extend(candidates.iter().map(|candidate| candidate.estimate));
+            if progress.detect_ties(distances) {
+                continue;
+            }
+            // The unscanned rows may complete the neighbors.
+            let is_threshold_pending =
+                threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
+            let clusters = match is_threshold_pending {
+                true => vec![Vec::new(); rows.len()],
+                false => self.select_unread_clusters(&probes, &progress, threshold)?,
+            };
+            let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
+            let is_extension_free = (rows.iter().zip(&clusters))
+                .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
+            let extensions = (probes.iter_mut().zip(rows).zip(clusters)).filter_map(
+                |((probe, rows), clusters)| {
+                    Some(probe.as_mut()?.read_clusters(rows.column, clusters))
+                },
+            );
+            let extension = try_join_all(Vec::from_iter(extensions));
+            if is_extended && is_extension_free {
+                extension.await?;
+                continue;
+            }
+            let is_unchanged = candidates.is_empty() && unscanned.iter().all(Vec::is_empty);
+            let positions = unscanned.iter_mut().map(std::mem::take).collect();
+            futures::try_join!(
+                extension,
+                self.score_candidates(&mut progress, candidates, positions)
+            )?;
 
-        let has_many_candidates = candidate_ratio >= SECOND_PASS_CANDIDATE_RATIO_MIN;
-        let threshold = scan.threshold;
-        let extended_search =
-            VectorSearch { top_k: neighbor_count + EXTRA_DISTANCE_COUNT, ..*search };
-        let mut neighbors = score_positions(rows, scan.into_positions(), &extended_search).await?;
-        let squared_distances: Vec<_> = neighbors
-            .iter()
-            .map(|n| convert_to_squared_distance(search.metric, n.distance))
-            .collect();
-        retain_nearest(&mut neighbors, search.top_k);
-        let get_squared_distance =
-            |rank: usize| squared_distances.get(rank).copied().unwrap_or(0.0);
-        // Without an opposing filter, a last neighbor beyond the threshold is chance; half are not.
-        let last_rank = neighbors.len().saturating_sub(1);
-        let tested_rank = if is_opposed { last_rank } else { last_rank / 2 };
-        let is_refuted = has_many_candidates && get_squared_distance(tested_rank) > threshold;
-        let default_temperature = DEFAULT_TEMPERATURE_RATIO * get_squared_distance(last_rank);
-        let temperature = temperature.or(has_many_candidates.then_some(default_temperature));
-        let is_truncated = is_opposed
-            && temperature.is_some_and(|temperature| {
-                are_distances_truncated(&squared_distances, search.top_k, temperature)
-            });
-        if !(is_refuted || is_truncated) {
-            return Ok((neighbors, false));
+            let distances = self.iterate_squared_distances(&progress).collect();
+            let is_verified = !(is_extended || is_threshold_pending)
+                && (is_unchanged || self.compute_distance_bound(&progress) < threshold);
+            if is_verified
+                && !progress.detect_ties(distances)
+                && !self.detect_large_errors(&mut progress)
+            {
+                return Ok(progress.neighbors);
+            }
         }
-
-        let probed_count = if is_refuted {
-            SECOND_PASS_NEIGHBOR_COUNT
-        } else {
-            SECOND_PASS_NEIGHBOR_COUNT.min(neighbor_count * TRUNCATED_NEIGHBOR_FACTOR)
-        };
-        let (probed_count, threshold) =
-            (probed_count.max(neighbor_count), get_squared_distance(last_rank));
-        let collector = CandidateCollector::new(probed_count, SECOND_PASS_ERROR_COUNT, threshold);
-        Ok((self.extend_neighbors(neighbors, probed_count, collector).await?, false))
     }
 
-    /// Returns the nearest of `neighbors` and of what `collector` finds in a probe for `probed_count`.
-    async fn extend_neighbors(
-        &self,
-        mut neighbors: Vec<Neighbor>,
-        probed_count: usize,
-        collector: CandidateCollector,
-    ) -> Result<Vec<Neighbor>> {
-        let probes = self.complete_probes(Vec::new(), probed_count, false).await?;
-        let positions = self.scan_probes(&probes, collector).into_positions();
-        drop(probes);
-        // The collector may reject an earlier row, whose distance is the threshold itself.
-        neighbors.extend(score_positions(self.rows, positions, self.search).await?);
-        retain_nearest(&mut neighbors, usize::MAX);
-        neighbors.dedup();
-        retain_nearest(&mut neighbors, self.search.top_k);
-        Ok(neighbors)
-    }
-
-    /// Probes the columns that have matches, but no element of `probes`.
+    /// Probes the columns that have more than a few matches, but no element of `probes`.
     async fn complete_probes(
         &self,
         mut probes: Probes<'a>,
         neighbor_count: usize,
-        may_drop_clusters: bool,
     ) -> Result<Probes<'a>> {
         probes.resize_with(self.rows.len(), || None);
         let mut reads = Vec::with_capacity(probes.len());
         for (rows, probe) in self.rows.iter().zip(probes) {
             reads.push(async move {
-                if probe.is_some() || rows.count_clustered_matches() == 0 {
+                if probe.is_some()
+                    || rows.count_clustered_matches() == 0
+                    || rows.may_score_directly()
+                {
                     return Ok(probe);
                 }
                 let counts = MatchCounts::Exact(rows);
-                Probe::read(rows.column, counts, self.query, neighbor_count, may_drop_clusters)
-                    .await
-                    .map(Some)
+                Probe::read(rows.column, counts, self.query, neighbor_count).await.map(Some)
             });
         }
         try_join_all(reads).await
     }
 
-    /// Scans all segments against the threshold of one `collector`.
-    fn scan_probes(&self, probes: &Probes<'a>, mut collector: CandidateCollector) -> Scan {
-        let mut unscanned = Vec::with_capacity(probes.len());
-        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
-            let mut positions =
-                rows.list_scored_positions(rows.column.index.header.clustered_count);
-            if let Some(probe) = probe {
-                positions.extend(probe.scan_codes(rows, column_index, &mut collector));
+    fn iterate_squared_distances(&self, progress: &Progress) -> impl Iterator<Item = f32> {
+        let metric = self.search.metric;
+        progress.neighbors.iter().map(move |n| convert_to_squared_distance(metric, n.distance))
+    }
+
+    /// Returns the squared distance of the last neighbor plus its rounding error, or infinity while
+    /// neighbors are missing.
+    fn compute_distance_bound(&self, progress: &Progress) -> f32 {
+        let last = self.iterate_squared_distances(progress).nth(progress.neighbor_count - 1);
+        let distance = last.unwrap_or(f32::INFINITY).sqrt();
+        let query_norm = Simd::detect().compute_dot_product(self.query, self.query).sqrt();
+        (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2) + ESTIMATED_DISTANCE_MIN
+    }
+
+    /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
+    fn select_candidates(&self, probes: &Probes<'a>, progress: &Progress) -> (Vec<Candidate>, f32) {
+        let widen_bound = |error_count: f32| {
+            let extra_count = if progress.has_many_ties { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
+            progress.error_factor * (error_count + extra_count)
+        };
+        let is_first = progress.scored.iter().all(RoaringBitmap::is_empty);
+        let mut limits = if is_first { CollectorLimits::FIRST } else { CollectorLimits::FURTHER };
+        limits.lower_error_count = widen_bound(limits.lower_error_count);
+        let bound = self.compute_distance_bound(progress);
+        let scan_probes = |limits| {
+            let mut collector =
+                CandidateCollector::new(progress.neighbor_count, limits, bound, &progress.scored);
+            for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+                probe.iter().for_each(|probe| probe.scan_codes(rows, column_index, &mut collector));
             }
-            unscanned.push(positions);
+            collector.finish()
+        };
+        let (mut candidates, mut threshold) = scan_probes(limits);
+        let density = candidates.len() / (DENSE_CANDIDATE_RATIO * progress.neighbor_count);
+        if is_first && density > 0 && !progress.has_many_ties {
+            limits.upper_error_count += DENSE_EXTRA_ERROR_COUNT * (2 * density).ilog2() as f32;
+            (candidates, threshold) = scan_probes(limits);
         }
-        let (candidates, threshold) = collector.finish();
-        Scan { unscanned, candidates, threshold }
+        let median = self.iterate_squared_distances(progress).nth(progress.neighbor_count / 2 - 1);
+        let is_excluded = |&Candidate { estimate, error, .. }: &Candidate| {
+            estimate - widen_bound(LAST_ERROR_COUNT) * error > bound
+                && Some(estimate - widen_bound(MEDIAN_ERROR_COUNT) * error) > median
+        };
+        if threshold == bound && candidates.iter().all(is_excluded) {
+            candidates.clear();
+        }
+        (candidates, threshold)
+    }
+
+    /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
+    fn select_unread_clusters(
+        &self,
+        probes: &Probes<'a>,
+        progress: &Progress,
+        distance: f32,
+    ) -> Result<Vec<Vec<u32>>> {
+        let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
+        for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
+            let Some(probe) = probe else { continue };
+            if distance.is_infinite() {
+                selected[column_index] =
+                    probe.list_next_clusters(rows, 2 * probe.get_clusters_length() + 1)?;
+                continue;
+            }
+            if progress.has_many_ties {
+                selected[column_index] = probe.list_next_clusters(rows, TIED_CODES_LENGTH)?;
+            }
+            let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
+            unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));
+        }
+        let factor = if progress.has_many_ties { TIED_MISSED_SHARE_FACTOR } else { 1.0 };
+        let count_unit = factor * progress.neighbor_count as f32;
+        let miss_count: f32 = unread.iter().map(|(_, cluster)| cluster.miss_count).sum();
+        if miss_count > MISSED_SHARE_MAX * count_unit {
+            unread.sort_by(|a, b| a.1.miss_count.total_cmp(&b.1.miss_count));
+            let mut spare_count = EXTENDED_MISSED_SHARE * count_unit;
+            for (column_index, cluster) in unread {
+                spare_count -= cluster.miss_count;
+                if spare_count < 0.0 {
+                    selected[column_index].push(cluster.cluster_index);
+                }
+            }
+        }
+        for clusters in &mut selected {
+            clusters.sort_unstable();
+            clusters.dedup();
+        }
+        Ok(selected)
+    }
+
+    /// Scores `candidates` and the further `positions` of each column.
+    async fn score_candidates(
+        &self,
+        progress: &mut Progress,
+        candidates: Vec<Candidate>,
+        mut positions: Vec<Vec<u32>>,
+    ) -> Result<()> {
+        for candidate in &candidates {
+            positions[candidate.column_index as usize].push(candidate.position);
+            progress.scored[candidate.column_index as usize].insert(candidate.position);
+        }
+        let reads = self.rows.iter().zip(positions).map(|(rows, some)| rows.read_ordinals(some));
+        let mut ordinals = try_join_all(reads).await?;
+        let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
+        let reads = self
+            .rows
+            .iter()
+            .zip(&ordinals)
+            .map(|(rows, some)| rows.score_ordinals(some.clone(), search));
+        progress.neighbors.extend(try_join_all(reads).await?.concat());
+        retain_nearest(&mut progress.neighbors, progress.neighbor_count);
+
+        let nearest = progress.neighbors.iter().take(progress.neighbor_count);
+        let nearest = FxHashMap::from_iter(nearest.map(|n| ((n.segment_index, n.ordinal), *n)));
+        progress.estimates.retain(|(n, _)| nearest.contains_key(&(n.segment_index, n.ordinal)));
+        progress.estimates.extend(candidates.into_iter().rev().filter_map(|candidate| {
+            let column_index = candidate.column_index as usize;
+            let row = (self.rows[column_index].column.segment_index, ordinals[column_index].pop()?);
+            Some((*nearest.get(&row)?, candidate))
+        }));
+        Ok(())
+    }
+
+    /// Compares the estimates of the neighbors with their exact distances, and reports whether that
+    /// has raised the error factor.
+    fn detect_large_errors(&self, progress: &mut Progress) -> bool {
+        let square_error = |(neighbor, candidate): &(Neighbor, Candidate)| {
+            let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
+            let error = candidate.error + ROUNDING_ERROR_RATIO * distance + ESTIMATED_DISTANCE_MIN;
+            ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
+        };
+        let sum: f32 = progress.estimates.iter().map(square_error).sum();
+        let factor = (sum / progress.neighbor_count as f32).sqrt();
+        let is_raised = factor > CHANCE_ERROR_FACTOR_MAX * progress.error_factor;
+        if is_raised {
+            progress.error_factor = factor;
+        }
+        is_raised
     }
 }
 
-/// The rows to score exactly.
-struct Scan {
-    /// The positions of each column that are scored whatever their distance.
-    unscanned: Vec<Vec<u32>>,
-    candidates: Vec<Candidate>,
-    /// The estimated upper bound of the squared distance of the last neighbor.
-    threshold: f32,
-}
-
-impl Scan {
-    fn into_positions(mut self) -> Vec<Vec<u32>> {
-        for candidate in self.candidates {
-            self.unscanned[candidate.column_index as usize].push(candidate.position);
+impl Progress {
+    /// Reports whether the nearest of the exact or estimated `distances` are the first to show many ties.
+    fn detect_ties(&mut self, mut distances: Vec<f32>) -> bool {
+        if self.has_many_ties {
+            return false;
         }
-        for positions in &mut self.unscanned {
-            positions.sort_unstable();
-            positions.dedup();
-        }
-        self.unscanned
+        distances.sort_unstable_by(f32::total_cmp);
+        let last = distances.get(self.neighbor_count - 1).copied().unwrap_or(f32::INFINITY);
+        let ties = distances.windows(2).filter(|pair| pair[0] == pair[1] && pair[0] <= last);
+        let count_min = TIED_COUNT_MIN.min(TIED_SHARE_MIN * self.neighbor_count as f32);
+        self.has_many_ties = ties.count() as f32 >= count_min;
+        self.has_many_ties
     }
-}
-
-/// Returns the `candidates` whose estimate occurs at least `count_min` times.
-fn list_repeated_estimates(candidates: &[Candidate], count_min: usize) -> Vec<Candidate> {
-    if candidates.len() < count_min {
-        return Vec::new();
-    }
-    let mut sorted = candidates.to_vec();
-    sorted.sort_unstable_by_key(|candidate| candidate.estimate.to_bits());
-    let runs = sorted.chunk_by(|a, b| a.estimate == b.estimate);
-    runs.filter(|run| run.len() >= count_min).flatten().copied().collect()
 }

@@ -2,11 +2,28 @@
 
 use std::collections::BinaryHeap;
 
+use roaring::RoaringBitmap;
+
 use crate::vector::directory::pack_key;
 
-/// The most candidates beyond four per neighbor. It bounds the row reads where estimates cannot
-/// tell rows apart, as among equal vectors.
-const EXTRA_CANDIDATE_COUNT_MAX: usize = 4096;
+/// The bounds and the capacity of a [`CandidateCollector`].
+#[derive(Clone, Copy)]
+pub(super) struct CollectorLimits {
+    /// The distances between an estimate and its bounds, in standard errors.
+    pub(super) lower_error_count: f32,
+    pub(super) upper_error_count: f32,
+    /// The most candidates beyond four per neighbor. Dropping others lowers the threshold.
+    extra_count_max: usize,
+}
+
+impl CollectorLimits {
+    /// The first round predicts the last neighbor's distance from the estimates alone.
+    pub(super) const FIRST: Self =
+        Self { lower_error_count: 2.1, upper_error_count: 0.4, extra_count_max: 4096 };
+    /// A further round starts from an exact distance, which only certainly nearer rows lower.
+    pub(super) const FURTHER: Self =
+        Self { lower_error_count: 2.4, upper_error_count: 4.0, extra_count_max: 1 << 17 };
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -19,23 +36,30 @@ pub(super) struct Candidate {
 }
 
 /// Keeps the rows whose lower bound is at most the k-th smallest upper bound.
-pub(super) struct CandidateCollector {
+pub(super) struct CandidateCollector<'a> {
     neighbor_count: usize,
     candidate_count_max: usize,
-    /// The distance between an estimate and its bounds, in standard errors.
-    error_count: f32,
+    limits: CollectorLimits,
+    /// The positions of each column that are no candidates.
+    scored: &'a [RoaringBitmap],
     /// The smallest upper bounds, as bits: they are not negative, so they order alike.
     upper_bounds: BinaryHeap<u32>,
     threshold: f32,
     candidates: Vec<Candidate>,
 }
 
-impl CandidateCollector {
-    pub(super) fn new(neighbor_count: usize, error_count: f32, threshold: f32) -> Self {
+impl<'a> CandidateCollector<'a> {
+    pub(super) fn new(
+        neighbor_count: usize,
+        limits: CollectorLimits,
+        threshold: f32,
+        scored: &'a [RoaringBitmap],
+    ) -> Self {
         Self {
             neighbor_count,
-            candidate_count_max: neighbor_count.min(1 << 28) * 4 + EXTRA_CANDIDATE_COUNT_MAX,
-            error_count,
+            candidate_count_max: neighbor_count * 4 + limits.extra_count_max,
+            limits,
+            scored,
             upper_bounds: BinaryHeap::with_capacity(neighbor_count.min(1024)),
             threshold,
             candidates: Vec::with_capacity(256),
@@ -43,7 +67,7 @@ impl CandidateCollector {
     }
 
     pub(super) fn get_error_count(&self) -> f32 {
-        self.error_count
+        self.limits.lower_error_count
     }
 
     /// Returns the greatest lower bound that a candidate can have.
@@ -52,9 +76,8 @@ impl CandidateCollector {
     }
 
     pub(super) fn add_candidate(&mut self, candidate: Candidate) {
-        let upper_bound = candidate.estimate + self.error_count * candidate.error;
-        self.candidates.push(candidate);
-        if upper_bound < self.threshold {
+        let upper_bound = candidate.estimate + self.limits.upper_error_count * candidate.error;
+        if upper_bound < self.threshold && !self.is_scored(&candidate) {
             let bits = upper_bound.max(f32::MIN_POSITIVE).to_bits();
             if self.upper_bounds.len() < self.neighbor_count {
                 self.upper_bounds.push(bits);
@@ -67,14 +90,29 @@ impl CandidateCollector {
                 self.threshold = self.threshold.min(f32::from_bits(bits));
             }
         }
+        self.add_further_estimate(candidate);
+    }
+
+    /// Like [`Self::add_candidate`], for a row whose upper bound already counts.
+    pub(super) fn add_further_estimate(&mut self, candidate: Candidate) {
+        if !self.is_scored(&candidate) {
+            self.candidates.push(candidate);
+        }
         if self.candidates.len() == 2 * self.candidate_count_max {
             self.trim_candidates();
         }
     }
 
-    /// Returns the candidates and their threshold.
+    fn is_scored(&self, candidate: &Candidate) -> bool {
+        self.scored[candidate.column_index as usize].contains(candidate.position)
+    }
+
+    /// Returns the candidates, each with its least lower bound, and their threshold.
     pub(super) fn finish(mut self) -> (Vec<Candidate>, f32) {
         self.trim_candidates();
+        self.candidates
+            .sort_unstable_by_key(|c| (c.column_index, c.position, pack_key(c.lower_bound, 0)));
+        self.candidates.dedup_by_key(|candidate| (candidate.column_index, candidate.position));
         (self.candidates, self.threshold)
     }
 

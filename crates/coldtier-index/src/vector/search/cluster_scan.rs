@@ -23,6 +23,7 @@ pub(super) const PREFETCH_DISTANCE: usize = 6;
 const SINGLE_CLUSTER_ERROR_COUNT: f32 = 3.0;
 
 pub(super) struct ProbedCluster {
+    pub(super) cluster_index: u32,
     pub(super) positions: Range<u32>,
     pub(super) bytes: Bytes,
 }
@@ -33,7 +34,7 @@ pub(super) fn scan_clusters(
     clusters: &[ProbedCluster],
     rows: &MatchingRows<'_>,
     column_index: u32,
-    collector: &mut CandidateCollector,
+    collector: &mut CandidateCollector<'_>,
 ) {
     let simd = Simd::detect();
     let mut error_count = collector.get_error_count();
@@ -86,21 +87,19 @@ pub(super) fn scan_clusters(
                                 u32::from_le_bytes(all.as_chunks().0[row_index as usize])
                             }
                         };
-                        if has_replicas
-                            && !(rows.is_clustered_match(position) && offered.insert(position))
-                        {
+                        if has_replicas && !rows.is_clustered_match(position) {
                             continue;
                         }
                         let lower_bound = lower_bounds[row_index as usize];
                         let error = unit_error * get_scale(block, row_index as usize);
                         let estimate = lower_bound + error_count * error;
-                        collector.add_candidate(Candidate {
-                            lower_bound,
-                            estimate,
-                            error,
-                            column_index,
-                            position,
-                        });
+                        let candidate =
+                            Candidate { lower_bound, estimate, error, column_index, position };
+                        if has_replicas && !offered.insert(position) {
+                            collector.add_further_estimate(candidate);
+                        } else {
+                            collector.add_candidate(candidate);
+                        }
                     }
                 }
             }
@@ -117,7 +116,7 @@ fn list_matching_blocks<'a>(
     let block_length = get_block_length(size.bit_count);
     let block_count = clusters.iter().map(|c| c.bytes.len() / block_length).sum();
     let mut matching = Vec::with_capacity(block_count);
-    for ProbedCluster { positions, bytes } in clusters {
+    for ProbedCluster { positions, bytes, .. } in clusters {
         let (mut centroid, blocks) = split_cluster(bytes, size.dimension_count);
         let (blocks, replicas) =
             blocks.split_at(positions.len().div_ceil(BLOCK_ROW_COUNT) * block_length);

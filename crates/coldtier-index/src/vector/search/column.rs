@@ -27,8 +27,8 @@ const SELECTIVE_MATCH_COUNT_MAX: f32 = 32.0;
 /// A copy that costs at most this many requests is read even then, in case the matches are more.
 const SELECTIVE_COPY_REQUEST_COUNT_MAX: f32 = 8.0;
 
-/// Behind such a filter, or in a larger segment, up to this many matches may be scored without their codes.
-const DIRECT_MATCH_COUNT_MAX: usize = 256;
+/// Behind such a filter, or in a larger segment, up to this many matches are scored without their codes.
+const DIRECT_MATCH_COUNT_MAX: usize = 128;
 
 /// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
 /// planner raises it for a round of many requests.
@@ -125,6 +125,11 @@ impl<'a> Column<'a> {
         self.index.header.has_ordinals && !self.live.deleted.is_empty()
     }
 
+    /// Reports whether reading any cluster takes no further request.
+    pub(super) fn are_clusters_free(&self) -> bool {
+        self.are_rows_free || self.is_speculative
+    }
+
     fn has_few_codes(&self) -> bool {
         self.index.get_clusters_length() <= SPECULATIVE_CODES_LENGTH_MAX
     }
@@ -138,15 +143,6 @@ impl<'a> Column<'a> {
     pub(super) fn get_request_cost(&self) -> f32 {
         let ratio = self.index.get_codes_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
         REQUEST_COST * ratio.clamp(1.0, COST_FACTOR_MAX)
-    }
-
-    /// Returns about the bytes of the row of `position`. In a further column, no two are near.
-    pub(super) fn estimate_row_range(&self, position: u32) -> Range<u64> {
-        let size = self.live.segment.get_mean_row_size();
-        let spacing =
-            if self.index.header.has_ordinals { self.get_request_cost() as u64 } else { 0 };
-        let start = u64::from(position) * (size + spacing);
-        start..start + size
     }
 
     /// Returns the live positions of a column that awaits no ordinals, unless that is all of them.
@@ -220,16 +216,6 @@ impl MatchingRows<'_> {
         self.mask.as_ref().map_or(positions.len(), |mask| mask.count_bits(positions))
     }
 
-    pub(super) fn count_deleted(&self, positions: Range<u32>) -> usize {
-        let get_ordinal = |position: u32| match &self.ordinals {
-            Some(ordinals) => u32::from_le_bytes(ordinals.as_chunks().0[position as usize]),
-            None => position,
-        };
-        positions
-            .filter(|&position| self.column.live.deleted.contains(get_ordinal(position)))
-            .count()
-    }
-
     pub(super) fn count_clustered_matches(&self) -> usize {
         self.count_matches(0..self.column.index.header.clustered_count)
     }
@@ -252,7 +238,7 @@ impl MatchingRows<'_> {
             && self.count_clustered_matches() <= DIRECT_MATCH_COUNT_MAX
     }
 
-    /// Converts `positions` to ordinals, in ascending order.
+    /// Converts `positions` to ordinals.
     pub(super) async fn read_ordinals(&self, mut positions: Vec<u32>) -> Result<Vec<u32>> {
         if let Some(ordinals) = &self.ordinals {
             let ordinals = ordinals.as_chunks().0;
@@ -264,7 +250,6 @@ impl MatchingRows<'_> {
             let entries = self.column.open_data().read_ranges(&ranges).await?;
             positions = entries.iter().map(|e| u32::from_le_bytes(e.as_chunks().0[0])).collect();
         }
-        positions.sort_unstable();
         Ok(positions)
     }
 
@@ -274,14 +259,24 @@ impl MatchingRows<'_> {
         positions: Vec<u32>,
         search: &VectorSearch<'_>,
     ) -> Result<Vec<Neighbor>> {
-        if positions.is_empty() {
+        self.score_ordinals(self.read_ordinals(positions).await?, search).await
+    }
+
+    /// Like [`Self::score_rows`], for `ordinals`.
+    pub(super) async fn score_ordinals(
+        &self,
+        mut ordinals: Vec<u32>,
+        search: &VectorSearch<'_>,
+    ) -> Result<Vec<Neighbor>> {
+        if ordinals.is_empty() {
             return Ok(Vec::new());
         }
         let Column { segment_index, index, live, reader, .. } = *self.column;
         let vector_type = VectorType { metric: search.metric, ..index.header.vector_type };
         let mut scorer = ExactScorer::new(vector_type, search.vector);
         let mut neighbors = Vec::new();
-        let ordinals = self.read_ordinals(positions).await?;
+        ordinals.sort_unstable();
+        ordinals.dedup();
         for batch in live.segment.split_scan(&ordinals) {
             retain_nearest(&mut neighbors, search.top_k);
             neighbors.reserve(batch.len());

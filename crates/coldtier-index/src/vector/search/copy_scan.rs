@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::candidates::{Candidate, CandidateCollector};
 use super::cluster_scan::PREFETCH_DISTANCE;
 use super::column::MatchingRows;
+use super::miss_estimate::combine_errors;
 use super::prepared::PreparedQuery;
 use crate::vector::codes::{get_scale, open_block};
 use crate::vector::ordered_copy::{LOCATIONS_LENGTH, get_copy_block_length};
@@ -19,15 +20,14 @@ pub(super) fn scan_copy(
     extents: &[Bytes],
     rows: &MatchingRows<'_>,
     column_index: u32,
-    collector: &mut CandidateCollector,
+    collector: &mut CandidateCollector<'_>,
 ) {
     let (simd, header) = (Simd::detect(), &rows.column.index.header);
     let PreparedQuery { tables, cluster_scores, squared_norm, .. } = query;
     let directory = query.get_directory();
     let variance_factor = query.error_factor.unwrap_or(1.0).powi(2);
     let compute_unit_error = |distance: f32| tables.compute_unit_error(variance_factor * distance);
-    let centroid_unit_error = compute_unit_error(*squared_norm);
-    let centroid_errors: Vec<_> = directory.list_scales(centroid_unit_error);
+    let centroid_errors: Vec<_> = directory.list_scales(query.compute_unit_score_error());
     let coefficients = tables.get_coefficients(*squared_norm, 0.0);
     let error_count = collector.get_error_count();
     let last_cluster = cluster_scores.len() - 1;
@@ -67,7 +67,7 @@ pub(super) fn scan_copy(
                     let distance = (squared_norm + scores[lane]).abs();
                     let error = get_scale(block, lane) * compute_unit_error(distance);
                     estimates[lane] += scores[lane];
-                    errors[lane] = (error * error + score_errors[lane] * score_errors[lane]).sqrt();
+                    errors[lane] = combine_errors(error, score_errors[lane]);
                     lower_bounds[lane] = estimates[lane] - error_count * errors[lane];
                 }
                 let threshold = collector.get_threshold();

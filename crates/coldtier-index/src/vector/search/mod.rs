@@ -4,7 +4,8 @@
 //! |---|---|
 //! | first | the filter's bytes, and directories that are not in the root |
 //! | next, or first if the root suffices to choose them | the codes |
-//! | last | the rows whose estimates, within their error, may be among the nearest |
+//! | next | the rows whose estimates, within their error, may be among the nearest |
+//! | further, if the [verification](approximate) fails | more codes and rows |
 
 mod approximate;
 mod candidates;
@@ -15,11 +16,10 @@ mod copy_scan;
 mod extents;
 mod mask;
 mod match_counts;
+mod miss_estimate;
 mod prepared;
 mod probe;
-mod rerank;
 mod selection;
-mod truncation;
 
 use std::task::Poll;
 
@@ -108,10 +108,7 @@ pub(crate) async fn search_filtered_vectors(
 
     let is_zero = query_class == VectorClass::Zero;
     let mut neighbors = if is_approximate {
-        let is_filtered = summary.is_some();
-        ApproximateSearch { rows: &rows, search, query: &query, is_filtered }
-            .find_neighbors(probes)
-            .await?
+        ApproximateSearch { rows: &rows, search, query: &query }.find_neighbors(probes).await?
     } else if is_zero {
         Vec::new()
     } else {

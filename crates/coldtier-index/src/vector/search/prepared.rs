@@ -48,6 +48,11 @@ impl<'a> PreparedQuery<'a> {
         })
     }
 
+    /// Returns the standard error of a cluster's score, divided by the scale of its centroid's code.
+    pub(super) fn compute_unit_score_error(&self) -> f32 {
+        self.tables.compute_unit_error(self.error_factor.unwrap_or(1.0).powi(2) * self.squared_norm)
+    }
+
     pub(super) fn get_directory(&self) -> Directory<'_> {
         self.index.open_directory(&self.directory)
     }

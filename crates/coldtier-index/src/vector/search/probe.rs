@@ -1,43 +1,39 @@
 //! Chooses and reads the codes of one segment: from its clusters or from its ordered copy.
 
-use std::ops::Range;
-
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 
 use super::candidates::CandidateCollector;
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::{Column, MatchingRows};
 use super::copy_scan::scan_copy;
 use super::match_counts::MatchCounts;
+use super::miss_estimate::{ClusterStatistics, UnreadCluster};
 use super::prepared::PreparedQuery;
-use super::selection::{Opposition, select_clusters};
+use super::selection::select_clusters;
 use crate::model::Result;
+use crate::vector::directory::ClusterRanking;
 
 /// What a query has read from a segment.
 pub(super) struct Probe<'a> {
     query: PreparedQuery<'a>,
     source: Source,
-    pub(super) opposition: Opposition,
 }
 
 enum Source {
-    /// Nearest first.
+    /// The nearest is the first.
     Clusters(Vec<ProbedCluster>),
     /// Runs of copy blocks, which hold every match.
     Copy(Vec<Bytes>),
-    /// Positions whose matches are scored without their codes, which saves a round.
-    Rows(Vec<Range<u32>>),
 }
 
 impl<'a> Probe<'a> {
-    /// Reads the codes of the `neighbor_count` matches nearest to the normalized `query`. With
-    /// `may_drop_clusters`, it omits the clusters whose read cost exceeds their benefit.
+    /// Reads the codes that probably include the `neighbor_count` matches nearest to the normalized `query`.
     pub(super) async fn read(
         column: &Column<'a>,
         counts: MatchCounts<'_>,
         query: &[f32],
         neighbor_count: usize,
-        may_drop_clusters: bool,
     ) -> Result<Self> {
         let data = column.open_data();
         if let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_preferred) {
@@ -45,65 +41,115 @@ impl<'a> Probe<'a> {
                 PreparedQuery::read(column, query),
                 data.read_preliminary_ranges(&copy.ranges)
             )?;
-            return Ok(Self { query, source: Source::Copy(extents), opposition: Opposition::NONE });
+            return Ok(Self { query, source: Source::Copy(extents) });
         }
         let query = PreparedQuery::read(column, query).await?;
-        let selection = select_clusters(column, &query, counts, neighbor_count, may_drop_clusters)?;
-        let mut opposition = selection.opposition;
-        let source = if selection.are_rows_cheaper {
-            Source::Rows(selection.clusters.into_iter().map(|cluster| cluster.positions).collect())
-        } else if let Some(copy) = &column.copy
+        let selection = select_clusters(column, &query, counts, neighbor_count)?;
+        if let Some(copy) = &column.copy
             && !column.is_speculative
             && copy.cost <= selection.compute_cost(column)
         {
-            opposition = Opposition::NONE;
-            Source::Copy(data.read_preliminary_ranges(&copy.ranges).await?)
-        } else {
-            let (positions, ranges): (Vec<_>, Vec<_>) =
-                selection.clusters.into_iter().map(|c| (c.positions, c.range.bytes)).unzip();
-            let clusters = positions.into_iter().zip(data.read_preliminary_ranges(&ranges).await?);
-            Source::Clusters(
-                clusters.map(|(positions, bytes)| ProbedCluster { positions, bytes }).collect(),
-            )
-        };
-        Ok(Self { query, source, opposition })
-    }
-
-    pub(super) fn has_all_matches(&self) -> bool {
-        matches!(self.source, Source::Copy(_))
-    }
-
-    /// Reports whether most rows of the cluster nearest to the query are deleted.
-    pub(super) fn is_among_deletions(&self, rows: &MatchingRows<'_>) -> bool {
-        let header = &rows.column.index.header;
-        if rows.column.are_rows_free || rows.column.get_live_share() == 1.0 {
-            return false;
+            let extents = data.read_preliminary_ranges(&copy.ranges).await?;
+            return Ok(Self { query, source: Source::Copy(extents) });
         }
-        let nearest = (0..).zip(&self.query.cluster_scores).min_by(|a, b| a.1.total_cmp(b.1));
-        let positions = nearest.and_then(|(index, _)| {
-            let directory = self.query.get_directory();
-            directory.get_positions(index, header.clustered_count, header.block_count).ok()
-        });
-        positions
-            .is_some_and(|positions| 2 * rows.count_deleted(positions.clone()) > positions.len())
+        let mut probe = Self { query, source: Source::Clusters(Vec::new()) };
+        let indexes = selection.clusters.iter().map(|cluster| cluster.cluster_index).collect();
+        probe.read_clusters(column, indexes).await?;
+        Ok(probe)
     }
 
-    /// Offers the near matches to `collector`, and returns those that have no estimate.
+    /// Adds the unread clusters `cluster_indexes`.
+    pub(super) async fn read_clusters(
+        &mut self,
+        column: &Column<'_>,
+        cluster_indexes: Vec<u32>,
+    ) -> Result<()> {
+        let Source::Clusters(clusters) = &mut self.source else { return Ok(()) };
+        let (index, directory) = (column.index, self.query.get_directory());
+        let locate_cluster = |&cluster_index: &u32| {
+            let positions = directory.get_positions(
+                cluster_index,
+                index.header.clustered_count,
+                index.header.block_count,
+            )?;
+            Ok((positions, directory.get_byte_range(cluster_index, index.data_offset)))
+        };
+        let (positions, ranges): (Vec<_>, Vec<_>) =
+            cluster_indexes.iter().map(locate_cluster).collect::<Result<_>>()?;
+        let contents = column.open_data().read_preliminary_ranges(&ranges).await?;
+        for ((cluster_index, positions), bytes) in
+            cluster_indexes.into_iter().zip(positions).zip(contents)
+        {
+            clusters.push(ProbedCluster { cluster_index, positions, bytes });
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the clusters that were read.
+    pub(super) fn get_clusters_length(&self) -> u64 {
+        let Source::Clusters(clusters) = &self.source else { return 0 };
+        clusters.iter().map(|cluster| cluster.bytes.len() as u64).sum()
+    }
+
+    /// Lists the unread ones among the nearest clusters with matches, up to a total of `length` bytes.
+    pub(super) fn list_next_clusters(
+        &self,
+        rows: &MatchingRows<'_>,
+        length: u64,
+    ) -> Result<Vec<u32>> {
+        let Source::Clusters(clusters) = &self.source else { return Ok(Vec::new()) };
+        let (header, directory) = (&rows.column.index.header, self.query.get_directory());
+        let probed = FixedBitSet::from_iter(clusters.iter().map(|c| c.cluster_index as usize));
+        let (mut indexes, mut total_length) = (Vec::new(), 0);
+        for (index, _) in ClusterRanking::new(&self.query.cluster_scores) {
+            if total_length >= length {
+                break;
+            }
+            let positions =
+                directory.get_positions(index, header.clustered_count, header.block_count)?;
+            if rows.count_matches(positions) > 0 {
+                let bytes = directory.get_byte_range(index, 0);
+                total_length += bytes.end - bytes.start;
+                indexes.extend((!probed.contains(index as usize)).then_some(index));
+            }
+        }
+        Ok(indexes)
+    }
+
+    /// Lists the unread clusters that may have a match within the squared `distance`.
+    pub(super) fn list_unread_clusters(
+        &self,
+        rows: &MatchingRows<'_>,
+        distance: f32,
+    ) -> Result<Vec<UnreadCluster>> {
+        match &self.source {
+            Source::Clusters(clusters)
+                if (1..rows.column.index.header.cluster_count as usize)
+                    .contains(&clusters.len()) =>
+            {
+                ClusterStatistics::measure(&self.query, clusters, rows).list_unread_clusters(
+                    &self.query,
+                    clusters,
+                    rows,
+                    distance,
+                )
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// Offers the near matches to `collector`.
     pub(super) fn scan_codes(
         &self,
         rows: &MatchingRows<'_>,
         column_index: u32,
-        collector: &mut CandidateCollector,
-    ) -> Vec<u32> {
+        collector: &mut CandidateCollector<'_>,
+    ) {
         match &self.source {
             Source::Clusters(clusters) => {
                 scan_clusters(&self.query, clusters, rows, column_index, collector)
             }
             Source::Copy(extents) => scan_copy(&self.query, extents, rows, column_index, collector),
-            Source::Rows(all) => {
-                return all.iter().flat_map(|p| rows.list_positions(p.clone())).collect();
-            }
         }
-        Vec::new()
     }
 }

@@ -10,7 +10,7 @@ use super::match_counts::MatchCounts;
 use super::prepared::PreparedQuery;
 use crate::model::Result;
 use crate::vector::depth::ProbeProgress;
-use crate::vector::directory::{ClusterRanking, Directory};
+use crate::vector::directory::{ClusterRanking, Directory, pack_key};
 use crate::vector::index::Header;
 use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel, compute_decay};
 
@@ -35,9 +35,6 @@ const CAPPED_COST_SHARE: f32 = 0.27;
 const CAPPED_COST_MIN: f32 = 4e6;
 const CAPPED_MISSED_SHARE_MAX: f32 = 0.12;
 
-/// The missed share for matches that are scored without their codes, which is always reached.
-const DIRECT_MISSED_SHARE: f32 = 0.02;
-
 /// Behind a filter that removes most near rows, scores predict the neighbors less well. The missed
 /// and unranked shares then fall by up to this factor, and the temperature almost doubles.
 const OPPOSED_SHARE_FACTOR_MIN: f32 = 0.15;
@@ -54,21 +51,25 @@ const UNRANKED_SHARE_MAX: f32 = 0.1;
 /// predicts. It was fitted without a filter, which on separated topics says little about the others.
 const REQUIRED_MATCHES_PER_NEIGHBOR: f32 = 10.0;
 
-/// This many more are kept for each match that the leading clusters lack. They cover a cutoff on the
-/// distance that removes too few matches for [`truncation`](super::truncation) to detect it.
+/// This many more are kept for each match that the leading clusters lack.
 const EXTRA_MATCHES_PER_MISSING_MATCH: f32 = 20.0;
 
-/// The requests that the codes of a few scattered matches take, with their surplus candidates and
-/// a few for the round that they add.
-const SPARSE_CODES_REQUEST_COUNT: usize = 40;
+/// The least number of clusters, from which the verification measures their spread.
+const CLUSTER_COUNT_MIN: usize = 8;
+
+/// This factor deepens a probe, so that its verification less often adds a round.
+const TEMPERATURE_MARGIN: f32 = 1.15;
+
+/// The number of results of [`find_enclosing_clusters`].
+const ENCLOSING_CLUSTER_COUNT: usize = 4;
+
+/// A centroid's squared norm seldom exceeds this multiple of what the scale of its code implies.
+const CENTROID_NORM_MARGIN: f32 = 1.1;
 
 /// The selected clusters of a segment.
 pub(super) struct Selection {
     /// Nearest first.
     pub(super) clusters: Vec<RankedCluster>,
-    /// Whether their matches are so few that their rows cost less than a round for codes.
-    pub(super) are_rows_cheaper: bool,
-    pub(super) opposition: Opposition,
 }
 
 impl Selection {
@@ -80,23 +81,11 @@ impl Selection {
     }
 }
 
-/// The evidence that a filter excludes rows near the query in particular.
-#[derive(Clone, Copy)]
-pub(super) struct Opposition {
-    pub(super) is_opposed: bool,
-    /// The temperature of the neighbor model, if that selected the clusters, and if they lack
-    /// enough matches for a cutoff on the distance to matter.
-    pub(super) temperature: Option<f32>,
-}
-
-impl Opposition {
-    pub(super) const NONE: Self = Self { is_opposed: false, temperature: None };
-}
-
 /// A cluster that may have a match.
 pub(super) struct RankedCluster {
-    pub(super) positions: Range<u32>,
-    pub(super) range: WeightedRange,
+    pub(super) cluster_index: u32,
+    positions: Range<u32>,
+    range: WeightedRange,
 }
 
 /// Selects the clusters that hold the `neighbor_count` matches nearest to `query`.
@@ -105,7 +94,6 @@ pub(super) fn select_clusters(
     query: &PreparedQuery<'_>,
     counts: MatchCounts<'_>,
     neighbor_count: usize,
-    may_drop_clusters: bool,
 ) -> Result<Selection> {
     let header = &column.index.header;
     let (match_count, row_count) = (counts.count_all(column), header.clustered_count);
@@ -119,22 +107,46 @@ pub(super) fn select_clusters(
         match_count,
         progress: ProbeProgress::new(depths, neighbor_count, match_count / row_count as f32),
     };
-    let is_modeled = may_drop_clusters && !(column.are_rows_free || column.is_speculative);
+    let is_modeled = !column.are_clusters_free();
     let model = is_modeled.then(|| select_model(header, query, counts, match_count)).flatten();
     let temperature = model.map(|model| {
         let matches_per_neighbor = match_count / neighbor_count as f32;
         model.compute_temperature(query.squared_norm.sqrt(), matches_per_neighbor, row_count)
     });
     let mut selection = match temperature {
-        Some(temperature) => selector.select_by_model(temperature)?,
-        None => selector.select_by_depth()?,
-    };
-    let lacks_matches = selector.count_missing_matches() >= (neighbor_count / 2) as f32;
-    selection.opposition = Opposition {
-        is_opposed: selector.progress.is_opposed(),
-        temperature: temperature.filter(|_| lacks_matches),
-    };
+        Some(temperature) => selector.select_by_model(TEMPERATURE_MARGIN * temperature),
+        None => selector.select_by_depth(),
+    }?;
+    for cluster_index in find_enclosing_clusters(query) {
+        let positions =
+            selector.directory.get_positions(cluster_index, row_count, header.block_count)?;
+        if counts.count_cluster(cluster_index, positions.clone())[1] > 0.0
+            && selection.clusters.iter().all(|cluster| cluster.cluster_index != cluster_index)
+        {
+            selection.clusters.push(selector.create_cluster(cluster_index, positions));
+        }
+    }
     Ok(selection)
+}
+
+/// Returns the clusters that are nearest to the query in units of their own radius. The few rows of a
+/// rare topic share such a diffuse cluster with others, and any number of tight ones may outrank it.
+fn find_enclosing_clusters(query: &PreparedQuery<'_>) -> impl Iterator<Item = u32> {
+    let norm_ratio = CENTROID_NORM_MARGIN * query.rotated.len() as f32 / std::f32::consts::TAU;
+    let (directory, count) = (query.get_directory(), ENCLOSING_CLUSTER_COUNT);
+    let factors = directory
+        .iterate_centroid_factors()
+        .flat_map(|[offsets, scales]| offsets.into_iter().zip(scales));
+    let create_key = |((score, (offset, scale)), cluster_index): ((&f32, (f32, f32)), u32)| {
+        let penalty = offset - norm_ratio * scale * scale;
+        (penalty > 0.0).then(|| pack_key((query.squared_norm + score) / penalty, cluster_index))
+    };
+    let mut keys =
+        Vec::from_iter(query.cluster_scores.iter().zip(factors).zip(0..).filter_map(create_key));
+    if keys.len() > count {
+        keys.select_nth_unstable(count);
+    }
+    keys.into_iter().take(count).map(|key| key as u32)
 }
 
 /// Returns the neighbor model for `match_count` matches. A cluster is read only for its own matches,
@@ -175,16 +187,11 @@ impl ClusterSelector<'_> {
         (self.progress.get_excluded_count() / row_count as f32 * self.match_count).floor()
     }
 
-    fn may_score_directly(&self) -> bool {
-        matches!(self.counts, MatchCounts::Exact(rows) if rows.may_score_directly())
-    }
-
     /// Returns the next cluster that may have a match, with its score and its numbers of certain and
     /// of possible matches.
     #[inline(always)]
     fn take_cluster(&mut self) -> Result<Option<(RankedCluster, f32, [f32; 2])>> {
-        let (index, directory) = (self.column.index, &self.directory);
-        let header = &index.header;
+        let (header, directory) = (&self.column.index.header, &self.directory);
         for (cluster_index, score) in &mut self.ranking {
             let positions = directory.get_positions(
                 cluster_index,
@@ -195,17 +202,21 @@ impl ClusterSelector<'_> {
                 self.counts.count_cluster(cluster_index, positions.clone());
             self.progress.add_cluster(positions.len(), certain_count);
             if possible_count > 0.0 {
-                let bytes = directory.get_byte_range(cluster_index, index.data_offset);
-                let range = WeightedRange { bytes, weight: f32::INFINITY };
-                let factor = 1.0 + directory.weigh_replicas(cluster_index) / positions.len() as f32;
-                return Ok(Some((
-                    RankedCluster { positions, range },
-                    score,
-                    counts.map(|count| count * factor),
-                )));
+                return Ok(Some((self.create_cluster(cluster_index, positions), score, counts)));
             }
         }
         Ok(None)
+    }
+
+    /// Returns a cluster that may not be dropped.
+    #[inline(always)]
+    fn create_cluster(&self, cluster_index: u32, positions: Range<u32>) -> RankedCluster {
+        let bytes = self.directory.get_byte_range(cluster_index, self.column.index.data_offset);
+        RankedCluster {
+            cluster_index,
+            positions,
+            range: WeightedRange { bytes, weight: f32::INFINITY },
+        }
     }
 
     /// Takes clusters until their rows reach the calibrated depth.
@@ -213,12 +224,11 @@ impl ClusterSelector<'_> {
         let mut clusters = Vec::with_capacity(256);
         while let Some((cluster, ..)) = self.take_cluster()? {
             clusters.push(cluster);
-            if self.progress.is_deep_enough() {
+            if clusters.len() >= CLUSTER_COUNT_MIN && self.progress.is_deep_enough() {
                 break;
             }
         }
-        let are_rows_cheaper = self.may_score_directly();
-        Ok(Selection { clusters, are_rows_cheaper, opposition: Opposition::NONE })
+        Ok(Selection { clusters })
     }
 
     /// Takes the clusters that are cheapest to read among those that hold nearly all of the neighbors
@@ -241,7 +251,9 @@ impl ClusterSelector<'_> {
                 pivot_score = score;
             }
             let odds = compute_decay((score - pivot_score) / (temperature * (2.0 - share_factor)));
-            let chance = odds / (1.0 + odds);
+            let replica_ratio = self.directory.weigh_replicas(cluster.cluster_index)
+                / cluster.positions.len() as f32;
+            let chance = (1.0 + replica_ratio) * odds / (1.0 + odds);
             if found_count < required_count {
                 // Half of the mean density is within the variation of a directory.
                 let density = self.progress.compute_relative_density();
@@ -252,7 +264,9 @@ impl ClusterSelector<'_> {
                 let missing_count = self.count_missing_matches();
                 extra_count =
                     EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2.0 * neighbor_count);
-            } else if found_count >= required_count + extra_count {
+            } else if found_count >= required_count + extra_count
+                && clusters.len() >= CLUSTER_COUNT_MIN
+            {
                 let unranked_weight = total_count * odds;
                 if unranked_weight <= UNRANKED_SHARE_MAX * share_factor * total_weight {
                     break;
@@ -264,19 +278,6 @@ impl ClusterSelector<'_> {
             clusters.push(cluster);
         }
 
-        let opposition = Opposition::NONE;
-        if self.may_score_directly() {
-            let mut spare_weight = DIRECT_MISSED_SHARE * share_factor * total_weight;
-            let last_rank = clusters.iter().rposition(|cluster| {
-                spare_weight -= cluster.range.weight;
-                spare_weight < 0.0
-            });
-            let kept_count = last_rank.map_or(0, |rank| rank + 1);
-            if kept_count.saturating_sub(neighbor_count as usize) <= SPARSE_CODES_REQUEST_COUNT {
-                clusters.truncate(kept_count);
-                return Ok(Selection { clusters, are_rows_cheaper: true, opposition });
-            }
-        }
         let length = (self.column.index.get_codes_length() as f32)
             .max(PRICED_ROW_LENGTH_MIN * row_count as f32);
         let benefit = NEIGHBORS_BENEFIT_RATIO
@@ -297,7 +298,7 @@ impl ClusterSelector<'_> {
             cost_max: scale * cost_max,
         };
         drop_costly_clusters(&mut clusters, prices);
-        Ok(Selection { clusters, are_rows_cheaper: false, opposition })
+        Ok(Selection { clusters })
     }
 }
 

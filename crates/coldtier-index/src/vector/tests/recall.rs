@@ -12,17 +12,6 @@ fn assert_recall<F: Fn(usize) -> bool>(
     top_k: usize,
     create_filter: impl Fn(&VectorSearch<'_>) -> Option<F>,
 ) {
-    let recall = measure_recall(label, fixture, queries, top_k, create_filter);
-    assert!(recall >= 0.95, "{label}, top_k {top_k}: recall {recall}");
-}
-
-fn measure_recall<F: Fn(usize) -> bool>(
-    label: &str,
-    fixture: &Fixture,
-    queries: &[Vec<f32>],
-    top_k: usize,
-    create_filter: impl Fn(&VectorSearch<'_>) -> Option<F>,
-) -> f64 {
     let (mut found_count, mut expected_count) = (0, 0);
     let mut is_live = vec![true; fixture.vectors.len()];
     for (live, rows) in fixture.snapshot.segments.iter().zip(&fixture.rows) {
@@ -40,7 +29,8 @@ fn measure_recall<F: Fn(usize) -> bool>(
         found_count += expected.iter().filter(|row| rows.contains(row)).count();
         expected_count += expected.len();
     }
-    found_count as f64 / expected_count as f64
+    let recall = found_count as f64 / expected_count as f64;
+    assert!(recall >= 0.95, "{label}, top_k {top_k}: recall {recall}");
 }
 
 fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>], top_k: usize) {
@@ -211,13 +201,20 @@ fn few_near_matches_do_not_displace_the_far_ones() {
     let fixture = Fixture::build(EuclideanSquared, widen(vectors));
     let queries: Vec<_> = widen(queries);
     // One in `period` of the rows from `cutoff_rank` on matches.
-    let cutoffs = [(200, 1), (1000, 1), (19_800, 1), (700, 10), (10_000, 10), (10_000, 100)];
+    let cutoffs =
+        [(200, 1), (1000, 1), (19_800, 1), (400, 10), (700, 10), (10_000, 10), (10_000, 100)];
     for (cutoff_rank, period) in cutoffs {
-        let near_cases =
-            [(10, 0, 1), (10, 1, 1), (10, 3, 1), (10, 7, cutoff_rank / 7), (100, 30, 1)];
+        let near_cases = [
+            (10, 0, 1),
+            (10, 1, 1),
+            (10, 3, 1),
+            (10, 3, cutoff_rank / 3),
+            (10, 7, cutoff_rank / 7),
+            (100, 30, 1),
+        ];
         for (top_k, near_count, near_period) in near_cases {
             let label = format!("{near_count} near, one in {period} from rank {cutoff_rank}");
-            let recall = measure_recall(&label, &fixture, &queries, top_k, |search| {
+            assert_recall(&label, &fixture, &queries, top_k, |search| {
                 let search = VectorSearch { vector: &search.vector[..12], ..*search };
                 let ranked = reference.rank_rows(&search, |_| true);
                 let near = ranked.iter().step_by(near_period).take(near_count);
@@ -225,9 +222,6 @@ fn few_near_matches_do_not_displace_the_far_ones() {
                 let matches: RoaringBitmap = matches.map(|&row| row as u32).collect();
                 Some(move |row| matches.contains(row as u32))
             });
-            // This cutoff leaves too few short gaps to be detected; see `journal/filters.md`.
-            let recall_min = if (cutoff_rank, near_count) == (700, 7) { 0.9 } else { 0.95 };
-            assert!(recall >= recall_min, "{label}, top_k {top_k}: recall {recall}");
         }
     }
 }

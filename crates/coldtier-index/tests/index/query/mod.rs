@@ -10,4 +10,6 @@ mod properties;
 mod reference;
 mod rounds;
 mod semantics;
+mod vector_distributions;
+mod vector_recall;
 mod widened_types;

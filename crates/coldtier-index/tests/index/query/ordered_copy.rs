@@ -54,7 +54,7 @@ fn create_namespace(size_max: u64) -> Namespace {
 
 /// Asserts the recall and the rounds behind `filter`, and the share of all codes that it reads.
 fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) {
-    let (mut found_count, mut byte_count) = (0, 0);
+    let (mut found_count, mut byte_count, mut round_count) = (0, 0, 0);
     for seed in 0..QUERY_COUNT {
         let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
         let vector = VectorQuery { attribute: "vector".into(), vector };
@@ -65,10 +65,13 @@ fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64)
         assert!(rows.is_sorted_by(|a, b| a.score < b.score), "{filter:?}");
         found_count += expected.iter().filter(|row| rows.contains(row)).count();
         let rounds = namespace.run_request(&create_request(vec![query])).1;
-        assert_eq!(rounds.len(), 2, "{filter:?}");
+        assert!((2..=3).contains(&rounds.len()), "{filter:?}: {} rounds", rounds.len());
+        round_count += rounds.len() as u64;
         byte_count +=
             rounds[0].values().flatten().map(|range| range.end - range.start).sum::<u64>();
     }
+    // The verification adds a round to at most a tenth of the queries.
+    assert!(round_count <= 2 * QUERY_COUNT + QUERY_COUNT / 10, "{filter:?}: {round_count} rounds");
     let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
     let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
     assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");

@@ -1,12 +1,14 @@
 //! Pages and ties of approximate vector rankings.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use coldtier_index::model::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::fixture::*;
+use super::vector_distributions::*;
 
 fn generate_vector(seed: u64) -> Vec<f32> {
     let mut random = SmallRng::seed_from_u64(seed);
@@ -87,6 +89,93 @@ fn any_number_of_vector_ties_is_ordered_by_id() {
         let expected: Vec<_> = (0..30).map(|index| Id::Uint(index * id_step)).collect();
         for query in queries {
             assert_eq!(list_paged_ids(&namespace, &create_vector_query(query), 3), expected);
+        }
+    }
+}
+
+/// Returns a segment for each of `id_ranges`, whose rows have the values of `get_values`.
+fn create_wide_namespace(
+    dimension_count: usize,
+    id_ranges: impl IntoIterator<Item = Range<u64>>,
+    get_values: impl Fn(u64) -> (Vec<f32>, i64),
+) -> Namespace {
+    let schema = create_vector_schema(dimension_count, DistanceMetric::CosineDistance);
+    let mut namespace = Namespace::new(schema.clone());
+    for ids in id_ranges {
+        let documents = Vec::from_iter(ids.map(|id| {
+            let (vector, size) = get_values(id);
+            let values =
+                vec![("vector", Value::Vector(Vector::F32(vector))), ("size", Value::Int(size))];
+            create_document(&schema, Id::Uint(id), values)
+        }));
+        namespace.add_segment(&documents, &[], false);
+    }
+    namespace
+}
+
+/// Returns a vector in one of three separate topics.
+fn generate_topical_vector(seed: u64, dimension_count: usize) -> Vec<f32> {
+    let [mut center, mut noise] = [seed % 3, 3 + seed].map(SmallRng::seed_from_u64);
+    (0..dimension_count).map(|_| center.random::<f32>() - noise.random::<f32>()).collect()
+}
+
+#[test]
+fn vector_page_is_full_while_matches_remain() {
+    let get_values =
+        |id| (generate_topical_vector(id, 768), if id % 3 == 0 { 0 } else { id as i64 });
+    let namespace = create_wide_namespace(768, Some(0..12_000), get_values);
+    let mut random = SmallRng::seed_from_u64(0);
+    for seed in 12_000..12_060 {
+        let ids = BTreeSet::from_iter((0..25).map(|_| random.random_range(0..12_000)));
+        let filter =
+            create_filter("id", Predicate::In(ids.iter().copied().map(Value::Uint).collect()));
+        let query = RowQuery { filter: Some(filter), ..create_vector_query(get_values(seed).0) };
+        assert_eq!(list_paged_ids(&namespace, &query, 1).len(), 10);
+        let mut paged_ids = list_paged_ids(&namespace, &query, 3);
+        paged_ids.sort();
+        assert_eq!(paged_ids, Vec::from_iter(ids.into_iter().map(Id::Uint)));
+    }
+    for limit in [4001, 4500, 5900] {
+        let query = RowQuery { limit, ..create_vector_query(get_values(12_000).0) };
+        assert_eq!(list_paged_ids(&namespace, &query, 1).len(), limit);
+    }
+}
+
+#[test]
+fn limit_per_key_continues_beyond_the_deepest_search() {
+    // The first two topics have one key each, and the third has five.
+    let get_key = |id: u64| if id % 3 < 2 { id % 3 } else { 2 + id % 5 };
+    let get_values = |id: u64| {
+        let mut vector = generate_vector(id);
+        vector[..2].copy_from_slice(&[[20.0, 0.0], [0.0, 20.0], [-20.0, 0.0]][id as usize % 3]);
+        (vector, get_key(id) as i64)
+    };
+    let namespace = create_wide_namespace(DIMENSION_COUNT, [0..30_000, 30_000..33_000], get_values);
+    let vector = VectorQuery { attribute: "vector".into(), vector: get_values(33_000).0 };
+    let below_six = create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(6)));
+    for (filter, expected_count) in [(Filter::And(Vec::new()), 14), (below_six, 12)] {
+        let limit_per_key = Some(LimitPerKey { attributes: vec!["size".into()], limit: 2 });
+        let [expected, ids] = [Ranking::ExactNearest, Ranking::ApproximateNearest].map(|rank| {
+            let query = create_query(rank(vector.clone()), Some(filter.clone()));
+            let query = RowQuery { limit: 5, limit_per_key: limit_per_key.clone(), ..query };
+            list_paged_ids(&namespace, &query, 4)
+        });
+        assert_eq!((ids.len(), ids), (expected_count, expected));
+    }
+}
+
+#[test]
+fn equal_vectors_in_any_cluster_or_segment_are_ordered_by_id() {
+    let generator = VectorGenerator::new(Distribution::LogNormalNorms, 30_000, 384);
+    for (distinct_count, first_segment_size) in [(300, 29_999), (10_000, 20_000)] {
+        let get_values = |id| (generator.generate_row((id % distinct_count) as usize), 0);
+        let id_ranges = [0..first_segment_size, first_segment_size..30_000];
+        let namespace = create_wide_namespace(384, id_ranges, get_values);
+        for index in 0..400 {
+            let query = create_vector_query(generator.generate_query(QueryKind::Unrelated, index));
+            let ids = list_paged_ids(&namespace, &query, 1);
+            let lacks_lower_id = |id: &Id| matches!(*id, Id::Uint(id) if id >= distinct_count && !ids.contains(&Id::Uint(id - distinct_count)));
+            assert!(!ids.iter().any(lacks_lower_id), "modulo {distinct_count}: {ids:?}");
         }
     }
 }

@@ -31,6 +31,17 @@ fn add_attributes(query: RowQuery) -> RowQuery {
     RowQuery { projection: Projection::Include(vec!["path".into(), "text".into()]), ..query }
 }
 
+/// Many rows have the same distance from a query of integers, and such ties take a further round.
+fn generate_untied_ranking(generator: &mut Generator) -> Ranking {
+    let mut query = generator.generate_vector_query();
+    query
+        .vector
+        .iter_mut()
+        .zip(100u8..)
+        .for_each(|(value, index)| *value += f32::from(index).recip());
+    Ranking::ApproximateNearest(query)
+}
+
 fn list_filters() -> Vec<Option<Filter>> {
     let conjunction = Filter::And(vec![
         create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(2))),
@@ -83,7 +94,7 @@ fn keyword_and_filter_queries_take_one_round_for_ids_and_two_for_attributes() {
 fn vector_and_hybrid_queries_take_two_rounds() {
     let mut generator = create_generator(2);
     for filter in list_filters() {
-        let nearest = Ranking::ApproximateNearest(generator.generate_vector_query());
+        let nearest = generate_untied_ranking(&mut generator);
         let mut vector_query = create_query(nearest, filter.clone());
         assert_round_count(&create_request(vec![vector_query.clone()]), 2);
         vector_query.computed_attributes =
@@ -115,7 +126,7 @@ fn fusion_skips_the_keyword_rows_that_it_must_discard() {
         .map(|token| create_filter("text", Predicate::ContainsAnyToken(create_text_query(token))));
     for filter in filters.into_iter().map(Some).chain([None]) {
         for (keyword_weight, expected_count) in [(1.0, 5), (0.5, 0), (0.95, 3), (2.0, 10)] {
-            let nearest = Ranking::ApproximateNearest(generator.generate_vector_query());
+            let nearest = generate_untied_ranking(&mut generator);
             let queries = [nearest, Ranking::Score(create_bm25("w1 w2 w3 w50"))]
                 .map(|ranking| add_attributes(create_query(ranking, filter.clone())));
             let vector_count = count_row_reads(&create_request(queries[..1].to_vec()));
@@ -130,7 +141,7 @@ fn fusion_skips_the_keyword_rows_that_it_must_discard() {
 
 #[test]
 fn vector_query_with_a_limit_per_key_takes_two_rounds_when_keys_are_diverse() {
-    let nearest = Ranking::ApproximateNearest(create_generator(5).generate_vector_query());
+    let nearest = generate_untied_ranking(&mut create_generator(5));
     let limit_per_key = Some(LimitPerKey { attributes: vec!["path".into()], limit: 1 });
     let query = RowQuery { limit_per_key, ..add_attributes(create_query(nearest, None)) };
     assert_round_count(&create_request(vec![query]), 2);

@@ -1,0 +1,209 @@
+//! Recall@10 against brute force, over seeded distributions that break the assumptions of the index.
+
+use coldtier_index::model::DistanceMetric::{CosineDistance, EuclideanSquared};
+use coldtier_index::model::*;
+use coldtier_index::query::find_matches;
+use coldtier_index::segment::FormatVersion;
+use rayon::prelude::*;
+
+use super::fixture::*;
+use super::vector_distributions::*;
+
+const QUERY_COUNT: usize = 40;
+const RECALL_MIN: f64 = 0.95;
+
+/// The size and the format of a namespace.
+#[derive(Clone, Copy, Debug)]
+struct Layout {
+    /// Each segment has a range of ids.
+    segment_sizes: &'static [usize],
+    dimension_count: usize,
+    version: FormatVersion,
+}
+
+/// A label, a filter, and the same condition on an id.
+type FilterCase = (&'static str, Option<Filter>, Box<dyn Fn(usize) -> bool + Sync>);
+
+fn list_filter_cases(row_count: usize) -> Vec<FilterCase> {
+    let select_category = |label, category: usize| -> FilterCase {
+        let predicate = Predicate::Compare(Comparison::Eq, Value::Int(category as i64));
+        (label, Some(create_filter("size", predicate)), Box::new(move |id| id % 10 == category))
+    };
+    let select_scattered = |label, count: usize| -> FilterCase {
+        let predicate = Predicate::Compare(Comparison::Lt, Value::Float(count as f64));
+        let is_match = move |id| shuffle_id(id, row_count) < count;
+        (label, Some(create_filter("weight", predicate)), Box::new(is_match))
+    };
+    let list_ids = |label, period: usize| -> FilterCase {
+        let ids = (0..row_count as u64).step_by(period).map(Value::Uint).collect();
+        (label, Some(create_filter("id", Predicate::In(ids))), Box::new(move |id| id % period == 0))
+    };
+    let other_categories = select_category("", 0).1.map(|filter| Filter::Not(filter.into()));
+    vec![
+        ("no filter", None, Box::new(|_| true)),
+        select_category("category 0", 0),
+        select_category("category 1", 1),
+        ("all but category 0", other_categories, Box::new(|id| id % 10 != 0)),
+        select_scattered("a third of the rows", row_count / 3),
+        select_scattered("250 rows", 250),
+        list_ids("about 70 ids", (row_count / 70) | 1),
+    ]
+}
+
+fn shuffle_id(id: usize, row_count: usize) -> usize {
+    id * 7919 % row_count
+}
+
+fn create_namespace(layout: Layout, metric: DistanceMetric, vectors: &[Vec<f32>]) -> Namespace {
+    let mut namespace = Namespace::new(create_vector_schema(layout.dimension_count, metric));
+    namespace.version = layout.version;
+    let mut rows = vectors.iter().enumerate();
+    for &size in layout.segment_sizes {
+        let documents = Vec::from_iter(rows.by_ref().take(size).map(|(id, vector)| {
+            let values = vec![
+                ("vector", Value::Vector(Vector::F32(vector.clone()))),
+                ("size", Value::Int(id as i64 % 10)),
+                ("weight", Value::Float(shuffle_id(id, vectors.len()) as f64)),
+            ];
+            create_document(&namespace.snapshot.schema, Id::Uint(id as u64), values)
+        }));
+        namespace.add_segment(&documents, &[], false);
+    }
+    namespace.documents = Vec::new();
+    namespace
+}
+
+fn delete_ids(namespace: &mut Namespace, ids: impl Iterator<Item = usize>) {
+    let ids = ids.map(|id| Value::Uint(id as u64)).collect();
+    let (snapshot, filter) = (&namespace.snapshot, &create_filter("id", Predicate::In(ids)));
+    let find = |reader| async move { find_matches(snapshot, &reader, filter).await };
+    let matches = namespace.run_plan(find).0.unwrap();
+    for (live, ordinals) in namespace.snapshot.segments.iter_mut().zip(&matches) {
+        *live = live.without_rows(ordinals);
+    }
+}
+
+/// A query, and the distance and id of every row, nearest first.
+type RankedQuery = (Vec<f32>, Vec<(f64, usize)>);
+
+fn rank_vectors(metric: DistanceMetric, vectors: &[Vec<f32>], query: Vec<f32>) -> RankedQuery {
+    let query_norm = sum_terms(&query, &query, |x, y| x * y).sqrt();
+    let compute_distance = |vector: &Vec<f32>| match metric {
+        EuclideanSquared => sum_terms(&query, vector, |x, y| (x - y) * (x - y)),
+        CosineDistance => {
+            let norm = sum_terms(vector, vector, |x, y| x * y).sqrt();
+            1.0 - sum_terms(&query, vector, |x, y| x * y) / (query_norm * norm)
+        }
+    };
+    let mut ranking = Vec::from_iter(vectors.iter().map(compute_distance).zip(0..));
+    ranking.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+    (query, ranking)
+}
+
+/// Returns the share of the results that are as near as the tenth match, within `f32` rounding.
+fn measure_recall(
+    namespace: &Namespace,
+    metric: DistanceMetric,
+    queries: &[RankedQuery],
+    filter: &Option<Filter>,
+    is_match: impl Fn(usize) -> bool + Sync,
+) -> f64 {
+    let count_found = |(vector, ranking): &RankedQuery| {
+        let query = VectorQuery { attribute: "vector".into(), vector: vector.clone() };
+        let query = create_query(Ranking::ApproximateNearest(query), filter.clone());
+        let rows = namespace.query_rows(query).unwrap();
+        assert_eq!(rows.len(), 10);
+        let matches = ranking.iter().filter(|(_, id)| is_match(*id));
+        let last_distance = matches.clone().nth(9).unwrap().0;
+        let tolerance = 3e-7 * if metric == CosineDistance { 1.0 } else { last_distance };
+        let nearest = matches.take_while(|(distance, _)| *distance <= last_distance + tolerance);
+        nearest.filter(|(_, id)| rows.iter().any(|row| row.id == Id::Uint(*id as u64))).count()
+    };
+    queries.par_iter().map(count_found).sum::<usize>() as f64 / (10 * queries.len()) as f64
+}
+
+/// Returns the classes of queries and filters whose recall is below [`RECALL_MIN`].
+fn list_failures(
+    layout: Layout,
+    distribution: Distribution,
+    metric: DistanceMetric,
+) -> Vec<String> {
+    let row_count = layout.segment_sizes.iter().sum();
+    let generator = VectorGenerator::new(distribution, row_count, layout.dimension_count);
+    let vectors: Vec<_> =
+        (0..row_count).into_par_iter().map(|id| generator.generate_row(id)).collect();
+    let mut namespace = create_namespace(layout, metric, &vectors);
+    let (original, mut failures) = (namespace.snapshot.clone(), Vec::new());
+    for kind in QUERY_KINDS {
+        let rank = |index| rank_vectors(metric, &vectors, generator.generate_query(kind, index));
+        let queries: Vec<_> = (0..QUERY_COUNT).into_par_iter().map(rank).collect();
+        namespace.snapshot = original.clone();
+        for deleted_count in [0, row_count / QUERY_COUNT / 4] {
+            let mut is_live = vec![true; row_count];
+            let nearest = queries.iter().flat_map(|(_, ranking)| &ranking[..deleted_count]);
+            delete_ids(&mut namespace, nearest.map(|row| row.1).inspect(|&id| is_live[id] = false));
+            let case_count = if deleted_count == 0 { usize::MAX } else { 1 };
+            for (label, filter, is_match) in list_filter_cases(row_count).iter().take(case_count) {
+                let is_live_match = |id: usize| is_live[id] && is_match(id);
+                let recall = measure_recall(&namespace, metric, &queries, filter, is_live_match);
+                if recall < RECALL_MIN {
+                    failures.push(format!(
+                        "{distribution:?}, {metric:?}, {kind:?} queries, {label}, \
+                         {deleted_count} nearest rows deleted: recall {recall}"
+                    ));
+                }
+            }
+        }
+    }
+    failures
+}
+
+fn assert_recall(layout: Layout, distributions: &[Distribution]) {
+    let mut failures = Vec::new();
+    for &distribution in distributions {
+        for &metric in distribution.list_metrics() {
+            failures.extend(list_failures(layout, distribution, metric));
+        }
+    }
+    assert!(failures.is_empty(), "{layout:?}:\n{}", failures.join("\n"));
+}
+
+fn create_layout(segment_sizes: &'static [usize], dimension_count: usize) -> Layout {
+    Layout { segment_sizes, dimension_count, version: FormatVersion::LATEST }
+}
+
+#[test]
+fn recall_holds_in_a_namespace_that_is_read_whole() {
+    assert_recall(create_layout(&[2500, 400], 128), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_in_a_segment_without_calibration() {
+    assert_recall(create_layout(&[2000], 768), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_with_wide_unshaped_codes() {
+    assert_recall(create_layout(&[5500], 1600), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_with_shaped_and_replicated_codes() {
+    assert_recall(create_layout(&[24_000], 384), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_with_projected_codes_at_production_size() {
+    assert_recall(create_layout(&[125_000], 768), &[Distribution::Drift]);
+}
+
+#[test]
+fn recall_holds_in_three_dimensions() {
+    assert_recall(create_layout(&[50_000], 3), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_in_several_segments_of_format_version_1() {
+    let layout = create_layout(&[12_000, 6000, 1900, 100], 64);
+    assert_recall(Layout { version: FormatVersion::V1, ..layout }, &DISTRIBUTIONS);
+}
