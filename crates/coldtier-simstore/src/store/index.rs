@@ -1,8 +1,9 @@
 //! The ordered map from `bucket/key` to records, and the group commit that changes it.
 
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use parking_lot::{RwLock, RwLockWriteGuard};
 use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use rustc_hash::FxHashSet;
 use tokio::sync::{mpsc, oneshot};
@@ -36,7 +37,9 @@ pub(super) type MutationResult = Result<Option<Record>, StoreError>;
 pub(super) type QueuedMutation = (Mutation, oneshot::Sender<MutationResult>);
 
 pub(super) struct Index {
-    database: Database,
+    path: PathBuf,
+    /// `None` between a failure and the next access.
+    database: RwLock<Option<Database>>,
     /// Declared after `database`, so its receiver resolves once the file lock is released.
     _close_signal: oneshot::Sender<()>,
 }
@@ -47,16 +50,41 @@ impl Index {
         path: &Path,
         close_signal: oneshot::Sender<()>,
     ) -> Result<(Self, u64), StoreError> {
-        let index = Self { database: Database::create(path)?, _close_signal: close_signal };
-        let transaction = index.begin_write()?;
+        let database = Database::create(path)?;
+        let transaction = Self::begin_write(&database)?;
         transaction.open_table(OBJECTS)?;
         let start_count = add_to_counter(&transaction, START_COUNT, 1)?;
         transaction.commit()?;
-        Ok((index, start_count))
+        let database = RwLock::new(Some(database));
+        Ok((Self { path: path.to_owned(), database, _close_signal: close_signal }, start_count))
+    }
+
+    /// Calls `access`. After an I/O error, redb refuses every transaction until it is opened again.
+    fn access_database<T>(
+        &self,
+        access: impl FnOnce(&Database) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut database = self.database.read();
+        if database.is_none() {
+            drop(database);
+            let mut exclusive = self.database.write();
+            if exclusive.is_none() {
+                *exclusive = Some(Database::open(&self.path)?);
+            }
+            database = RwLockWriteGuard::downgrade(exclusive);
+        }
+        let result = access(database.as_ref().expect("the database was just opened"));
+        drop(database);
+        if matches!(result, Err(StoreError::Index(_))) {
+            *self.database.write() = None;
+        }
+        result
     }
 
     pub(super) fn get_record(&self, path: &str) -> Result<Option<Record>, StoreError> {
-        find_record(&self.database.begin_read()?.open_table(OBJECTS)?, path)
+        self.access_database(|database| {
+            find_record(&database.begin_read()?.open_table(OBJECTS)?, path)
+        })
     }
 
     /// Visits the records from `start` on, in byte order of their paths, in one snapshot.
@@ -65,22 +93,26 @@ impl Index {
         start: &[u8],
         mut visit: impl FnMut(&str, Record) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
-        let table = self.database.begin_read()?.open_table(OBJECTS)?;
-        for entry in table.range(start..)? {
-            let (path, record) = entry?;
-            let record = postcard::from_bytes(record.value())?;
-            if visit(&String::from_utf8_lossy(path.value()), record).is_break() {
-                break;
+        self.access_database(|database| {
+            let table = database.begin_read()?.open_table(OBJECTS)?;
+            for entry in table.range(start..)? {
+                let (path, record) = entry?;
+                let record = postcard::from_bytes(record.value())?;
+                if visit(&String::from_utf8_lossy(path.value()), record).is_break() {
+                    break;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Returns the number of objects and their total length.
     pub(super) fn get_totals(&self) -> Result<(u64, u64), StoreError> {
-        let transaction = self.database.begin_read()?;
-        let stored_bytes = get_counter(&transaction.open_table(COUNTERS)?, STORED_BYTES)?;
-        Ok((transaction.open_table(OBJECTS)?.len()?, stored_bytes))
+        self.access_database(|database| {
+            let transaction = database.begin_read()?;
+            let stored_bytes = get_counter(&transaction.open_table(COUNTERS)?, STORED_BYTES)?;
+            Ok((transaction.open_table(OBJECTS)?.len()?, stored_bytes))
+        })
     }
 
     /// Commits whatever is queued as one synced transaction, until the queue closes.
@@ -88,7 +120,7 @@ impl Index {
         let mut batch = Vec::new();
         while queue.blocking_recv_many(&mut batch, BATCH_LENGTH_MAX) > 0 {
             let (mutations, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-            match self.commit_batch(&mutations) {
+            match self.access_database(|database| Self::commit_batch(database, &mutations)) {
                 Ok(results) => senders.into_iter().zip(results).for_each(|(sender, result)| {
                     sender.send(result).ok();
                 }),
@@ -98,8 +130,11 @@ impl Index {
         }
     }
 
-    fn commit_batch(&self, mutations: &[Mutation]) -> Result<Vec<MutationResult>, StoreError> {
-        let transaction = self.begin_write()?;
+    fn commit_batch(
+        database: &Database,
+        mutations: &[Mutation],
+    ) -> Result<Vec<MutationResult>, StoreError> {
+        let transaction = Self::begin_write(database)?;
         let mut table = transaction.open_table(OBJECTS)?;
         let mut changed_paths = FxHashSet::default();
         let mut length_change = 0;
@@ -125,8 +160,8 @@ impl Index {
         Ok(results)
     }
 
-    fn begin_write(&self) -> Result<redb::WriteTransaction, StoreError> {
-        let mut transaction = self.database.begin_write()?;
+    fn begin_write(database: &Database) -> Result<redb::WriteTransaction, StoreError> {
+        let mut transaction = database.begin_write()?;
         // Without this, a start after a crash reads the whole index.
         transaction.set_quick_repair(true);
         Ok(transaction)
@@ -176,4 +211,36 @@ fn add_to_counter(
     let value = get_counter(&table, name)?.saturating_add_signed(change);
     table.insert(name, value)?;
     Ok(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::mem::ManuallyDrop;
+    use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+
+    use super::*;
+
+    #[test]
+    fn commits_resume_after_an_io_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("index.redb");
+        let (index, _) = Index::open(&path, oneshot::channel().0).unwrap();
+        let open_file =
+            |is_writable| File::options().read(true).write(is_writable).open(&path).unwrap();
+        let file = open_file(true);
+        // SAFETY: the descriptor is used only while the database keeps it open, and is not closed here.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(file.as_raw_fd()) });
+        *index.database.write() = None;
+        *index.database.write() = Some(
+            Database::builder()
+                .create_with_backend(redb::backends::FileBackend::new(file))
+                .unwrap(),
+        );
+        rustix::io::dup2(open_file(false), &mut descriptor).unwrap();
+
+        let commit_batch = || index.access_database(|database| Index::commit_batch(database, &[]));
+        assert!(commit_batch().is_err());
+        commit_batch().unwrap();
+    }
 }
