@@ -36,20 +36,16 @@ pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>>
             .map_err(|error| ApiError::from(error).add_context("cursor"))?;
     }
     let mut names = Vec::new();
-    let mut next_cursor = None;
+    // One name beyond the page shows that another page follows.
     for prefix in scope.get_grant()?.intersect_prefix(&prefix) {
-        if names.len() == page_size {
-            next_cursor = names.last().cloned();
-        }
-        if next_cursor.is_some() {
+        if names.len() > page_size {
             break;
         }
-        let engine = &scope.api.engine;
-        let page =
-            engine.list_namespaces(prefix, cursor.as_deref(), page_size - names.len()).await?;
-        names.extend(page.names);
-        next_cursor = page.next_cursor;
+        let (engine, name_count) = (&scope.api.engine, page_size + 1 - names.len());
+        names.extend(engine.list_namespaces(prefix, cursor.as_deref(), name_count).await?.names);
     }
+    let next_cursor = (names.len() > page_size).then(|| names[page_size - 1].clone());
+    names.truncate(page_size);
     let namespaces: Vec<_> = names.iter().map(|name| json!({"id": name})).collect();
     let mut body = json!({"namespaces": namespaces});
     if let Some(next_cursor) = next_cursor {

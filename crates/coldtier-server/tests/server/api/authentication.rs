@@ -27,6 +27,7 @@ pub(super) async fn start_node() -> (TestNode, NamedTempFile) {
             ("root", &[""], &["read", "write", "admin"]),
             ("acme", &["shared-", "acme-", "acme-1"], &["read", "write"]),
             ("acme-reader", &["acme-"], &["read"]),
+            ("two-prefixes", &["acme-", "unused-"], &["read"]),
             ("acme-writer", &["acme-"], &["write"]),
         ],
     );
@@ -118,6 +119,16 @@ async fn lists_only_permitted_namespaces() {
         assert_eq!(collect_ids(&page["namespaces"]), expected_names, "{parameters}");
         assert_eq!(page["next_cursor"], expected_cursor, "{parameters}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_last_page_has_no_cursor() {
+    let (node, _file) = start_node().await;
+    let reply = send_with_key(&node, "two-prefixes", "GET /v1/namespaces?page_size=2", json!({}));
+    assert_eq!(
+        reply.await.expect_json(),
+        json!({"namespaces": [{"id": "acme-1"}, {"id": "acme-2"}]})
+    );
 }
 
 #[tokio::test(start_paused = true)]
