@@ -59,6 +59,8 @@ pub trait BodySink: Send + Sync {
     fn start_body(&self, body_length: u64, object_length: u64);
     /// Consumes the next bytes of the body.
     fn write_part(&self, part: &[u8]);
+    /// Records that the connection has taken more of the body of the request.
+    fn record_sent_part(&self) {}
 }
 
 impl fmt::Debug for dyn BodySink {

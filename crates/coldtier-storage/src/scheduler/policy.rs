@@ -56,7 +56,7 @@ pub(super) fn is_answer(error: &BackendError) -> bool {
     !matches!(error, BackendError::NotSent(_) | BackendError::Unknown(_))
 }
 
-/// Returns how long an attempt may receive nothing. It grows with `unanswered_count`, so a slow store
+/// Returns how long an attempt may transfer nothing. It grows with `unanswered_count`, so a slow store
 /// still answers.
 pub(super) fn compute_timeout(operation: &Operation, unanswered_count: u32) -> Duration {
     let base = match operation {

@@ -102,7 +102,7 @@ impl Transfer {
         }
     }
 
-    /// Completes when this attempt has received nothing for `duration`.
+    /// Completes when this attempt has sent and received nothing for `duration`.
     pub(super) async fn wait_for_stall(&self, duration: Duration) {
         wait_for_expiry(&self.progress.runtime, || *self.received_at.lock() + duration).await;
     }
@@ -138,6 +138,10 @@ impl Transfer {
 }
 
 impl BodySink for Transfer {
+    fn record_sent_part(&self) {
+        *self.received_at.lock() = self.progress.runtime.now();
+    }
+
     fn start_body(&self, body_length: u64, object_length: u64) {
         let mut body = self.body.lock();
         body.started_at = Some(self.record_arrival());

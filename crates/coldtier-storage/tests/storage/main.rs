@@ -13,6 +13,7 @@ mod loader;
 mod mock_server;
 mod model_store;
 mod outage;
+mod s3_connections;
 mod s3_faults;
 mod s3_responses;
 mod scheduler;

@@ -31,6 +31,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Bounds the hedged TCP handshakes, and so the SYNs, to a bucket that does not answer them.
 const PENDING_CONNECT_COUNT_MAX: usize = 3;
+/// The kernel would otherwise buffer megabytes of an upload, and hide its progress on a slow link.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
 pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
 pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
@@ -44,6 +47,11 @@ pub(super) fn create_connector(
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    #[cfg(target_os = "linux")]
+    let tcp = tcp.map_response(|stream: TokioIo<TcpStream>| {
+        socket2::SockRef::from(stream.inner()).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
+        stream
+    });
     let mut tcp = Connector::new(tcp.map_err(BoxError::from));
     if is_hedged {
         tcp = add_hedging(tcp);

@@ -2,11 +2,14 @@
 
 mod connector;
 mod credentials;
+mod pool;
+mod request_body;
 mod response;
 mod spares;
 mod transport;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -28,7 +31,9 @@ use tower::BoxError;
 use self::connector::create_connector;
 pub use self::credentials::S3Credentials;
 use self::credentials::create_provider;
-use self::spares::add_spares;
+use self::pool::ConnectionPool;
+use self::request_body::REQUEST_SINK;
+use self::spares::{SpareSlots, add_spares};
 use self::transport::{Transport, convert_error};
 use super::{
     BULK_BODY_LENGTH_MIN, Backend, BackendError, BodySink, ETag, ObjectEntry, Operation,
@@ -98,8 +103,9 @@ impl S3Backend {
             .with_disable_bulk_delete(true)
             // The library would resend a conditional write that may have applied.
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
-        let create_client = |connector| {
-            let transport = Transport::new(connector, config.max_idle_connections);
+        let create_client = |(connector, spares)| {
+            let pool = ConnectionPool::new(connector, spares, config.max_idle_connections);
+            let transport = Transport(Arc::new(pool));
             builder.clone().with_http_connector(transport).build()
         };
         Ok(Self {
@@ -109,8 +115,8 @@ impl S3Backend {
                 &uri,
                 config.spare_connection_count,
             ))?,
-            lease_client: create_client(unhedged_connector)?,
-            bulk_client: create_client(connector)?,
+            lease_client: create_client((unhedged_connector, SpareSlots::default()))?,
+            bulk_client: create_client((connector, SpareSlots::default()))?,
             prefix: prefix.parts().map(|part| format!("{}/", part.as_ref())).collect(),
         })
     }
@@ -151,6 +157,12 @@ impl S3Backend {
 #[async_trait]
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
+        REQUEST_SINK.scope(request.sink.clone(), self.send_request(request)).await
+    }
+}
+
+impl S3Backend {
+    async fn send_request(&self, request: Request) -> Result<Response, BackendError> {
         let Request { key, operation, class, sink } = request;
         let client = match &operation {
             _ if class == RequestClass::Lease => &self.lease_client,

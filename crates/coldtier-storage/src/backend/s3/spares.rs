@@ -31,6 +31,17 @@ struct Spare {
     waker: Waker,
 }
 
+/// The open connections that a connector holds.
+#[derive(Default)]
+pub(super) struct SpareSlots(Arc<[Arc<Slot>]>);
+
+impl SpareSlots {
+    /// Closes the connections, which are then replaced.
+    pub(super) fn discard_connections(&self) {
+        self.0.iter().filter_map(|slot| slot.lock().take()).for_each(|spare| spare.waker.wake());
+    }
+}
+
 /// Wraps `connector` in one that holds `spare_count` open connections, and replaces each in the
 /// background when a request takes it or the store closes it. `spare_connector` opens those.
 pub(super) fn add_spares(
@@ -38,13 +49,14 @@ pub(super) fn add_spares(
     spare_connector: Connector,
     endpoint: &Uri,
     spare_count: usize,
-) -> Connector {
+) -> (Connector, SpareSlots) {
     let slots: Arc<[Arc<Slot>]> = (0..spare_count).map(|_| Arc::default()).collect();
     let spare_connector = Arc::new(SerialConnector::new(spare_connector));
     for slot in slots.iter() {
         tokio::spawn(refill_slot(Arc::downgrade(slot), spare_connector.clone(), endpoint.clone()));
     }
-    Connector::new(service_fn(move |endpoint| {
+    let spares = SpareSlots(slots.clone());
+    let connector = Connector::new(service_fn(move |endpoint| {
         let (slots, connector) = (slots.clone(), connector.clone());
         async move {
             let Some(spare) = slots.iter().find_map(|slot| slot.lock().take()) else {
@@ -53,7 +65,8 @@ pub(super) fn add_spares(
             spare.waker.wake();
             Ok(spare.connection)
         }
-    }))
+    }));
+    (connector, spares)
 }
 
 async fn refill_slot(slot: Weak<Slot>, connector: Arc<SerialConnector>, endpoint: Uri) {
@@ -134,7 +147,7 @@ mod tests {
                 connection
             });
         let connector = Connector::new(connector);
-        let connector = add_spares(connector.clone(), connector, &endpoint, 1);
+        let connector = add_spares(connector.clone(), connector, &endpoint, 1).0;
 
         drop(accept_connection().await);
         let mut second = accept_connection().await;

@@ -5,45 +5,26 @@
 //! recovered from the source chain of its error.
 
 use std::error::Error;
-use std::time::Duration;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use http::{HeaderValue, StatusCode};
 use http_body_util::BodyExt;
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
-    HttpResponse, HttpResponseBody, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
 };
 
-use super::connector::Connector;
+use super::pool::ConnectionPool;
 use super::response::{ExpectedBody, classify_status};
 use crate::{BackendError, RequestClass};
 
 /// Lets a store's request log tell query reads from prefetch. S3 ignores it.
 const PRIORITY_HEADER: &str = "x-coldtier-priority";
-/// An idle connection keeps its read buffer, which the library would let grow to 408 KiB.
-const CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
-/// Frees the connections of a past burst on stores that never close one.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// A pool of connections. It resends only requests of which it has written no byte.
 #[derive(Clone, Debug)]
-pub(super) struct Transport(Client<Connector, HttpRequestBody>);
-
-impl Transport {
-    pub(super) fn new(connector: Connector, max_idle_connections: usize) -> Self {
-        let client = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(max_idle_connections)
-            .http1_max_buf_size(CONNECTION_BUFFER_LENGTH)
-            .build(connector);
-        Self(client)
-    }
-}
+pub(super) struct Transport(pub(super) Arc<ConnectionPool>);
 
 impl HttpConnector for Transport {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -63,10 +44,11 @@ impl HttpService for Transport {
             request.headers_mut().insert(PRIORITY_HEADER, HeaderValue::from_static(priority));
         }
         let expected_body = ExpectedBody::from_request(&request);
-        let response = self.0.request(request).await.map_err(|error| match error.is_connect() {
-            true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
-            false => wrap_error(error),
-        })?;
+        let response =
+            self.0.send_request(request).await.map_err(|error| match error.is_connect() {
+                true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
+                false => wrap_error(error),
+            })?;
         let status = response.status();
         let response = response.map(|body| HttpResponseBody::new(body.map_err(wrap_error)));
         if expected_body == ExpectedBody::Object
