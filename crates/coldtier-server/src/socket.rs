@@ -165,6 +165,25 @@ mod tests {
 
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn close_is_visible_behind_unread_bytes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        client.write_all(b"POST /").await.unwrap();
+        stream.readable().await.unwrap();
+        let socket = Socket::new(stream, ConnectionCounter::default());
+        let connection = socket.observe_connection(false);
+        assert!(connection.is_open());
+        drop(client);
+        let is_closed = (0..3000).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            !connection.is_open()
+        });
+        assert!(is_closed);
+    }
+
     #[tokio::test]
     async fn large_body_is_copied_in_bounded_steps() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
