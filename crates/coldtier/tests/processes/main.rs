@@ -1,5 +1,7 @@
 //! Tests of the `coldtier` binary as real processes with real sockets and disks.
 
+#[cfg(target_os = "linux")]
+mod abandoned_writes;
 mod backups;
 mod bench;
 mod cache_disk;

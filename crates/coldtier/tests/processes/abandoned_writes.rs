@@ -1,0 +1,90 @@
+//! A write that arrives after its client has left, although no close has reached the node.
+
+use std::time::Duration;
+
+use reqwest::RequestBuilder;
+use serde_json::{Value, json};
+use socket2::{SockFilter, SockRef};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::secure_cluster::{ADMIN_KEY, SecureCluster};
+use crate::support::{create_http_client, reserve_core, start_cluster};
+
+/// Makes a request on an open connection as late as a retransmitted one.
+const IDLE_TIME: Duration = Duration::from_millis(300);
+
+const WRITE_PATH: &str = "/v2/namespaces/abandoned";
+
+/// Relays one connection to `node_url`. Returns its own URL, and its socket to the node.
+async fn start_relay(node_url: &str) -> (String, std::net::TcpStream) {
+    let (scheme, address) = node_url.split_once("://").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+    let socket = TcpStream::connect(address).await.unwrap().into_std().unwrap();
+    let mut upstream = TcpStream::from_std(socket.try_clone().unwrap()).unwrap();
+    tokio::spawn(async move {
+        copy_bidirectional(&mut listener.accept().await?.0, &mut upstream).await
+    });
+    (url, socket)
+}
+
+async fn write_value(request: RequestBuilder, value: &str) -> reqwest::Result<Value> {
+    let request = request.json(&json!({"upsert_rows": [{"id": 1, "text": value}]}));
+    request.send().await?.error_for_status()?.json().await
+}
+
+/// `post` builds a request for a URL. Without `is_link_cut`, the relay still acknowledges packets.
+async fn assert_late_write_is_not_applied(
+    node_url: &str,
+    post: impl Fn(String) -> RequestBuilder,
+    is_link_cut: bool,
+) {
+    const BPF_RETURN: u16 = 6;
+    let (relay_url, socket) = start_relay(node_url).await;
+    for _ in 0..2 {
+        write_value(post(format!("{relay_url}{WRITE_PATH}")), "initial").await.unwrap();
+        sleep(IDLE_TIME).await;
+    }
+    write_value(post(format!("{node_url}{WRITE_PATH}")), "newer").await.unwrap();
+
+    if is_link_cut {
+        SockRef::from(&socket).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    }
+    let timeout = Duration::from_secs(if is_link_cut { 1 } else { 60 });
+    let _ = write_value(post(format!("{relay_url}{WRITE_PATH}")).timeout(timeout), "late").await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["text"]});
+    let response = post(format!("{node_url}{WRITE_PATH}/query")).json(&query).send().await;
+    let response: Value = response.unwrap().json().await.unwrap();
+    assert_eq!(response["rows"][0]["text"], "newer", "the late write was applied");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_write_across_a_cut_link_is_not_applied() {
+    let _reservation = reserve_core().await;
+    let (cluster, http) = (start_cluster(1, "instant").await, create_http_client());
+    assert_late_write_is_not_applied(&cluster.get_node_urls()[0], |url| http.post(url), true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_write_is_not_applied_with_tls_or_through_a_forwarder() {
+    let _reservation = reserve_core().await;
+    let cluster = SecureCluster::start().await;
+    cluster.write_row("abandoned", "initial").await;
+    let (http, _) = cluster.build_request(0, "GET /").build_split();
+    for node_url in &cluster.urls {
+        let post = |url| http.post(url).bearer_auth(ADMIN_KEY);
+        assert_late_write_is_not_applied(node_url, post, true).await;
+    }
+}
+
+/// No node can tell this request from a new one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the late write was applied")]
+async fn write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one() {
+    let _reservation = reserve_core().await;
+    let (cluster, http) = (start_cluster(1, "instant").await, create_http_client());
+    assert_late_write_is_not_applied(&cluster.get_node_urls()[0], |url| http.post(url), false)
+        .await;
+}
