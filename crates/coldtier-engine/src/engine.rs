@@ -5,6 +5,7 @@ use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 
 use crate::commit::WriteOrder;
 use crate::compaction::Compactor;
+use crate::fencing::SwapIdGenerator;
 use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
 use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
@@ -22,6 +23,7 @@ pub struct Engine {
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
     pub(crate) snapshot_pins: SnapshotPins,
+    pub(crate) swap_ids: SwapIdGenerator,
     pub(crate) write_order: WriteOrder,
 }
 
@@ -42,6 +44,7 @@ impl Engine {
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
             snapshot_pins: SnapshotPins::default(),
+            swap_ids: SwapIdGenerator::new(&runtime),
             write_order: WriteOrder::default(),
             config,
             runtime,

@@ -13,7 +13,7 @@ use crate::namespace::{CachedHead, Namespace};
 use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
 
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
-const CLOCK_RATE_MIN: f64 = 0.9;
+pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
 
 /// Overlapping reads of one head start at least this far apart. Without a lease, each query of a
 /// burst would otherwise transfer the whole head. See `journal/failover.md`.
@@ -34,13 +34,18 @@ pub(crate) struct LoadedHead {
 }
 
 impl Engine {
-    /// Returns a head that includes every write acknowledged before this call.
+    /// Returns a head that includes every write acknowledged before this call. It serves as the base
+    /// of a swap, but may lack an unacknowledged write that a strong read has shown.
     pub(crate) async fn load_current_head(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
-        Ok(self.load_head(namespace, Consistency::default(), context).await?.stored)
+        let get_activation = || self.get_leased_activation(namespace);
+        Ok(self
+            .load_leased_head(namespace, get_activation, Consistency::default(), context)
+            .await?
+            .stored)
     }
 
     /// Under a lease, only this node acknowledges writes, and it installs their head first. So a head
@@ -50,10 +55,19 @@ impl Engine {
         activated_at.filter(|_| !self.config.validate_reads && !namespace.is_head_in_doubt())
     }
 
+    /// Like [`Self::get_leased_activation`], if the cached head also has every unacknowledged write
+    /// that a strong read has shown.
+    fn get_fenced_activation(&self, namespace: &Namespace) -> Option<Instant> {
+        self.get_leased_activation(namespace).filter(|&activated_at| {
+            !self.has_overdue_swap(namespace)
+                && self.is_fenced(&namespace.get_cached_head().stored, activated_at)
+        })
+    }
+
     /// Like [`Self::confirm_head`], but returns `None` instead of reading storage.
     pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
         let namespace = self.registry.open_namespace(name);
-        let activated_at = self.get_leased_activation(&namespace)?;
+        let activated_at = self.get_fenced_activation(&namespace)?;
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
         (confirmed_at? > activated_at).then_some(stored.head.log.sequence)
     }
@@ -64,15 +78,33 @@ impl Engine {
         cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence
     }
 
-    /// Returns a head that satisfies `consistency` for a request that arrived before this call.
+    /// Returns a head that satisfies `consistency` for a request that arrived before this call. A
+    /// strong read must call [`Self::wait_until_visible`] before it answers.
     pub(crate) async fn load_head(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         consistency: Consistency,
         context: &RequestContext,
     ) -> Result<LoadedHead> {
+        let get_activation = || {
+            self.get_fenced_activation(namespace).or_else(|| {
+                self.start_fence(namespace);
+                consistency.max_staleness.and(self.get_leased_activation(namespace))
+            })
+        };
+        self.load_leased_head(namespace, get_activation, consistency, context).await
+    }
+
+    /// Like [`Self::load_head`], where a head that was confirmed after `get_activation()` is current.
+    async fn load_leased_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        get_activation: impl FnOnce() -> Option<Instant>,
+        consistency: Consistency,
+        context: &RequestContext,
+    ) -> Result<LoadedHead> {
         let arrived_at = self.runtime.now();
-        let activated_at = self.get_leased_activation(namespace);
+        let activated_at = get_activation();
         let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
         let is_recent = |confirmed_at: Instant| {
             consistency.max_staleness.is_some_and(|staleness| {
@@ -96,7 +128,7 @@ impl Engine {
             .is_some_and(|minimum| stored.head.log.sequence >= minimum);
         let mut loaded = match confirmed_at {
             // Renewing the confirmation lets eventual reads outlast the lease.
-            Some(time) if is_current(time) => LoadedHead {
+            Some(time) if activated_at.is_some() && is_current(time) => LoadedHead {
                 stored: namespace.install_head(stored, arrived_at),
                 round_trip_count: 0,
             },
@@ -253,7 +285,13 @@ impl Engine {
         if sequence < known_sequence {
             return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
         }
-        Ok(StoredHead::new(head, etag, bytes.len() as u64))
+        Ok(Arc::new(StoredHead {
+            head,
+            etag: Some(etag),
+            encoded_length: bytes.len() as u64,
+            fetched_at: Some(self.runtime.now()),
+            ..StoredHead::default()
+        }))
     }
 
     /// Reports whether `error` came from a segment that was collected after `stored` was replaced.

@@ -9,6 +9,7 @@ mod compaction;
 mod config;
 mod engine;
 mod error;
+mod fencing;
 mod freshness;
 mod head;
 mod lifecycle;

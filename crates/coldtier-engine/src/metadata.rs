@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::compaction::policy;
 use crate::head::{HeadSegment, StoredHead};
 use crate::maintenance::trim::estimate_trimmable_bytes;
-use crate::{Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
+use crate::{Consistency, Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
 
 impl Engine {
     /// Describes the current state of namespace `name`.
@@ -49,7 +49,10 @@ impl Engine {
         name: &NamespaceName,
     ) -> Result<Arc<StoredHead>> {
         let namespace = self.registry.open_namespace(name);
-        self.load_current_head(&namespace, &self.create_query_context(name)).await
+        let context = self.create_query_context(name);
+        let stored = self.load_head(&namespace, Consistency::default(), &context).await?.stored;
+        self.wait_until_visible(&namespace, &stored).await;
+        Ok(stored)
     }
 }
 

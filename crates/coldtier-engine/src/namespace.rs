@@ -36,6 +36,9 @@ pub(crate) struct Namespace {
     invalidation_count: AtomicU64,
     /// The sequence that this node's latest swap with an unknown outcome produces, or 0.
     unknown_sequence: AtomicU64,
+    pub(crate) swap_state: Mutex<SwapState>,
+    /// Held by the task that fences earlier tenures.
+    pub(crate) fence_lock: Arc<tokio::sync::Mutex<()>>,
     /// Orders the namespaces of a handover.
     pub(crate) query_rate: Mutex<MovingRate<300>>,
     /// The latest read of the head, while it is in flight.
@@ -58,6 +61,16 @@ pub(crate) struct Namespace {
     total_bytes: Arc<AtomicU64>,
 }
 
+/// The latest swap since a namespace entered the registry.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum SwapState {
+    #[default]
+    NotSent,
+    Sent(Instant),
+    /// Its head is cached, it was rejected, or its unknown outcome is recorded.
+    Finished,
+}
+
 /// The newest known head.
 #[derive(Clone, Default)]
 pub(crate) struct CachedHead {
@@ -75,6 +88,8 @@ impl Namespace {
             cached: Mutex::default(),
             invalidation_count: AtomicU64::new(0),
             unknown_sequence: AtomicU64::new(0),
+            swap_state: Mutex::default(),
+            fence_lock: Arc::default(),
             query_rate: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
@@ -122,11 +137,6 @@ impl Namespace {
     /// Records a swap to `sequence` with an unknown outcome. Returns whether it is the first.
     pub(crate) fn record_unknown_swap(&self, sequence: u64) -> bool {
         self.unknown_sequence.fetch_max(sequence, Ordering::SeqCst) < sequence
-    }
-
-    pub(crate) fn forget_unknown_swap(&self, sequence: u64) {
-        let ordering = Ordering::SeqCst;
-        let _ = self.unknown_sequence.compare_exchange(sequence, 0, ordering, ordering);
     }
 
     /// Makes the next request read the whole head. The head stays only to reject older ones.

@@ -206,7 +206,7 @@ pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) ->
     world.enforce_check(world.checker.lock().check_read(
         target.namespace_index,
         &read,
-        sent_at,
+        sent_at..world.executor.get_time(),
         &reply,
     ));
     Some(reply)

@@ -30,6 +30,8 @@ pub enum ViolationKind {
     MissingObject,
     /// A response missed a write that its consistency level includes.
     StaleRead,
+    /// A strong query missed a write that an earlier strong query had shown.
+    NonMonotonicRead,
     /// A response differs from the contents at its `snapshot_version`.
     WrongResult,
     /// A query succeeded too long after storage became unreachable.

@@ -297,6 +297,17 @@ impl Engine {
         Ok(())
     }
 
+    /// Remembers that this node has replaced `base` with `head`, so that the version of a merge does
+    /// not count as an untracked write.
+    pub(super) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {
+        let order = self.write_order.namespaces.lock().get(name).and_then(Weak::upgrade);
+        if let Some(mut state) = order.as_ref().map(|order| order.state.lock())
+            && state.snapshot_version == base.log.snapshot_version
+        {
+            state.snapshot_version = head.log.snapshot_version;
+        }
+    }
+
     /// Remembers that a group has applied the write at `position`, as part of `snapshot_version`.
     pub(super) fn record_applied_write(&self, position: &WritePosition, snapshot_version: u64) {
         let byte_count = {

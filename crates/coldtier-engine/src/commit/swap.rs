@@ -9,8 +9,8 @@ use futures::future::{OptionFuture, join};
 
 use super::{CommitError, HeadRewrite};
 use crate::head::{Head, StoredHead};
-use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::namespace::{Namespace, SwapState};
+use crate::{Engine, EngineError, NamespaceName, OwnershipError, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -38,12 +38,21 @@ impl Engine {
         let confirm_marker = || self.confirm_new_marker(&namespace.name, context);
         let confirmation =
             OptionFuture::from((is_creation && base.etag.is_some()).then(confirm_marker));
+        // The pages of a vector query fit together only on one index.
+        if head.has_new_vector_index(&base.head) {
+            head.log.snapshot_version = base.head.log.snapshot_version + 1;
+        }
+        *namespace.swap_state.lock() = SwapState::Sent(self.runtime.now());
         let (result, confirmation) =
             join(self.send_swap(namespace, base, head, context), confirmation).await;
         if matches!(result, Err(EngineError::UnknownOutcome(_)))
             && namespace.record_unknown_swap(head.log.sequence)
         {
             self.runtime.spawn(self.clone().fence_swap(namespace.clone(), head.log.sequence));
+        }
+        *namespace.swap_state.lock() = SwapState::Finished;
+        if matches!(result, Ok(SwapResult::Committed)) {
+            self.record_committed_version(&namespace.name, &base.head, head);
         }
         if has_first_marker && matches!(result, Ok(SwapResult::Committed)) {
             if is_creation {
@@ -77,14 +86,14 @@ impl Engine {
 
     /// Swaps the head until it has reached `sequence`, so that the swap with an unknown outcome has
     /// applied or never will. Meanwhile `namespace` is pinned, and with it the record of that swap.
+    /// After a move, the next owner fences it.
     async fn fence_swap(self: Arc<Self>, namespace: Arc<Namespace>, sequence: u64) {
         while namespace.get_cached_head().stored.head.log.sequence < sequence {
             match self.commit(&namespace, Arc::new(HeadRewrite), None).await {
-                Err(CommitError::Failed(error)) if !error.is_transient() => break,
+                Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => break,
                 _ => self.runtime.sleep(self.runtime.add_jitter(FENCE_RETRY_DELAY)).await,
             }
         }
-        namespace.forget_unknown_swap(sequence);
     }
 
     async fn send_swap(
@@ -94,7 +103,7 @@ impl Engine {
         head: &mut Head,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        let swap_id = self.runtime.generate_u64();
+        let swap_id = self.generate_swap_id(namespace);
         head.log.record_swap(swap_id, self.config.swap_id_count_max);
         let (key, body) =
             (namespace.get_head_key(), head.encode(self.ownership.get_write_version()));
@@ -127,7 +136,10 @@ impl Engine {
                         ));
                     }
                 },
-                Err(error) if !is_in_doubt && !error.is_transient() => return Err(error),
+                Err(error) if !is_in_doubt && !error.is_transient() => {
+                    namespace.invalidate_head();
+                    return Err(error);
+                }
                 Err(error) => {
                     // A 412 also follows an applied attempt if a proxy has repeated it.
                     is_in_doubt = true;

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
+use coldtier_runtime::Instant;
 use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
@@ -33,14 +34,14 @@ pub(crate) struct Head {
 pub(crate) struct Log {
     /// Raised by every swap, so that an ETag never repeats.
     pub(crate) sequence: u64,
-    /// Raised by every swap that carries a client's write.
+    /// Raised by every swap that carries a client's write, or replaces a vector index.
     pub(crate) snapshot_version: u64,
     /// No commit adds a segment object of a lower generation. Raised by the sweep and by a branch
     /// operation.
     pub(crate) upload_generation: u64,
     /// Names the listing marker. Raised by a deletion, and by the sweep of a tombstone.
     pub(crate) incarnation: u64,
-    /// The random ids of the latest swaps. The last one produced `sequence`.
+    /// The unique ids of the latest swaps. The last one produced `sequence`.
     swap_ids: VecDeque<u64>,
     /// In ascending order of expiry.
     receipts: VecDeque<Receipt>,
@@ -99,13 +100,15 @@ pub(crate) struct StoredHead {
     /// `None` if there is no head object.
     pub(crate) etag: Option<ETag>,
     pub(crate) encoded_length: u64,
+    /// When this node received it from storage. `None` if it wrote it, or got it from a peer.
+    pub(crate) fetched_at: Option<Instant>,
     /// The cache's handles of the segments, from the first query on.
     pub(crate) objects: OnceLock<Arc<SegmentObjects>>,
 }
 
 impl StoredHead {
     pub(crate) fn new(head: Head, etag: ETag, encoded_length: u64) -> Arc<Self> {
-        Arc::new(Self { head, etag: Some(etag), encoded_length, objects: OnceLock::new() })
+        Arc::new(Self { head, etag: Some(etag), encoded_length, ..Self::default() })
     }
 }
 
@@ -117,6 +120,15 @@ impl Head {
     /// Returns the segments; none in a tombstone.
     pub(crate) fn get_segments(&self) -> &[HeadSegment] {
         self.contents.as_ref().map_or(&[], |contents| &contents.segments)
+    }
+
+    /// Reports whether an approximate search of the same rows may differ from one in `base`.
+    pub(crate) fn has_new_vector_index(&self, base: &Self) -> bool {
+        let get_id = |segment: &HeadSegment| segment.id;
+        self.contents.as_ref().is_some_and(|contents| {
+            contents.schema.iter_vector_columns().next().is_some()
+                && contents.segments.iter().map(get_id).ne(base.get_segments().iter().map(get_id))
+        })
     }
 
     /// Returns the time that a copy or a rewrite of all segments may take: 1 s for each MB.
@@ -167,6 +179,11 @@ impl Log {
     pub(crate) fn get_swap_id(&self, sequence: u64) -> Option<u64> {
         let age = usize::try_from(self.sequence.checked_sub(sequence)?).ok()?;
         self.swap_ids.iter().rev().nth(age).copied()
+    }
+
+    /// Returns the ids of the latest swaps, the newest first.
+    pub(crate) fn list_swap_ids(&self) -> impl Iterator<Item = u64> {
+        self.swap_ids.iter().rev().copied()
     }
 
     pub(crate) fn find_receipt(&self, key: u128, now_ms: i64) -> Option<Receipt> {

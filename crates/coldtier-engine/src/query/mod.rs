@@ -25,6 +25,12 @@ impl Engine {
         request: QueryRequest,
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
+        let minimum = consistency.min_snapshot_version;
+        if let Some(version) = consistency.pinned_version.filter(|&version| version < minimum) {
+            return Err(EngineError::InvalidRequest(format!(
+                "min_snapshot_version {minimum} is above the pinned snapshot_version {version}"
+            )));
+        }
         let namespace = self.registry.open_namespace(name);
         let context = self.create_query_context(name);
         namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
@@ -38,8 +44,20 @@ impl Engine {
         let mut storage_round_trips = 0;
         loop {
             let mut loaded = self.load_head(&namespace, consistency, &context).await?;
-            if let Some(version) = consistency.pinned_version {
+            if let Some(version) = consistency.pinned_version
+                && loaded.stored.head.contents.is_some()
+            {
                 loaded.stored = self.renew_pin(name, version, loaded.stored)?;
+            }
+            let wait_until_visible = || async {
+                let sequence = Some(loaded.stored.head.log.sequence);
+                if consistency.max_staleness.is_none() && consistency.confirmed_sequence < sequence
+                {
+                    self.wait_until_visible(&namespace, &loaded.stored).await;
+                }
+            };
+            if loaded.stored.head.contents.is_none() {
+                wait_until_visible().await;
             }
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
@@ -51,6 +69,7 @@ impl Engine {
                 async move { query::execute_query(&snapshot, &reader, &request).await }
             };
             let result = executor.run_restartable_plan(create_future).await;
+            wait_until_visible().await;
             storage_round_trips += loaded.round_trip_count + executor.round_trip_count;
 
             let error = match result {
@@ -67,23 +86,37 @@ impl Engine {
                 }
                 Err(error) => error,
             };
-            if matches!(error, EngineError::Index(IndexError::IndexNotReady { .. })) {
+            if let EngineError::Index(IndexError::IndexNotReady { .. }) = &error {
                 self.resume_maintenance(name);
+                let current = namespace.get_cached_head().stored;
+                if let Some(version) = consistency.pinned_version
+                    && current.head.log.sequence > loaded.stored.head.log.sequence
+                {
+                    if current.head.log.snapshot_version != version {
+                        return Err(EngineError::SnapshotExpired(version));
+                    }
+                    self.snapshot_pins.insert_pin(name, current, self.runtime.now());
+                    continue;
+                }
             }
             if !self.reload_if_collected(&namespace, &loaded.stored, &error, &context).await? {
                 return Err(error);
             }
             if let Some(version) = consistency.pinned_version {
                 self.snapshot_pins.remove_pin(name, version);
+                if namespace.get_cached_head().stored.head.log.snapshot_version != version {
+                    return Err(EngineError::SnapshotExpired(version));
+                }
             }
             storage_round_trips += 1;
         }
     }
 
-    /// Reads the head and starts prefetching the segments.
+    /// Reads the head, and starts to fence it and to prefetch the segments.
     pub async fn warm_cache(self: &Arc<Self>, name: &NamespaceName) -> Result<()> {
         let stored = self.get_current_head(name).await?;
         self.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
+        self.start_fence(&self.registry.open_namespace(name));
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
 use crate::head::{ObjectName, StoredHead};
-use crate::{Engine, EngineError, NamespaceMetadata, NamespaceName, Result};
+use crate::{Engine, EngineError, NamespaceMetadata, NamespaceName, OwnershipError, Result};
 
 /// A pin expires this long after its last use.
 const PIN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -53,7 +53,7 @@ impl SnapshotPins {
         Some(pin.stored.clone())
     }
 
-    fn insert_pin(&self, name: &NamespaceName, stored: Arc<StoredHead>, now: Instant) {
+    pub(super) fn insert_pin(&self, name: &NamespaceName, stored: Arc<StoredHead>, now: Instant) {
         let version = stored.head.log.snapshot_version;
         let mut pins = self.0.lock();
         pins.retain(|pin| !pin.has_snapshot(name, version) && pin.expires_at > now);
@@ -94,10 +94,19 @@ impl Engine {
     /// Pins and describes the current snapshot of namespace `name`. Queries select it with
     /// [`Consistency::pinned_version`](crate::Consistency::pinned_version).
     pub async fn pin_snapshot(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        self.check_pin_ownership(name)?;
         let stored = self.get_current_head(name).await?;
-        let metadata = self.describe_head(name, &stored)?;
-        self.snapshot_pins.insert_pin(name, stored, self.runtime.now());
-        Ok(metadata)
+        self.renew_pin(name, stored.head.log.snapshot_version, stored.clone())?;
+        self.describe_head(name, &stored)
+    }
+
+    /// Fails unless this node is the one that holds the pins of namespace `name`.
+    fn check_pin_ownership(&self, name: &NamespaceName) -> Result<()> {
+        let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
+        match self.ownership.get_confirmed_period(name.compute_slot()) {
+            Some(_) => Ok(()),
+            None => Err(OwnershipError::Unavailable(message.into()).into()),
+        }
     }
 
     /// Returns a head of snapshot `version`, and renews its pin. While the `current` head has that
@@ -110,11 +119,13 @@ impl Engine {
     ) -> Result<Arc<StoredHead>> {
         current.head.get_contents(name)?;
         let (now, incarnation) = (self.runtime.now(), current.head.log.incarnation);
-        let stored = Some(current)
-            .filter(|current| current.head.log.snapshot_version == version)
-            .or_else(|| self.snapshot_pins.find_head(name, version, now))
-            .filter(|stored| stored.head.log.incarnation == incarnation)
-            .ok_or(EngineError::SnapshotExpired(version))?;
+        let stored = (self.snapshot_pins.find_head(name, version, now))
+            .or(Some(current).filter(|current| current.head.log.snapshot_version == version))
+            .filter(|stored| stored.head.log.incarnation == incarnation);
+        let Some(stored) = stored else {
+            self.check_pin_ownership(name)?;
+            return Err(EngineError::SnapshotExpired(version));
+        };
         self.snapshot_pins.insert_pin(name, stored.clone(), now);
         Ok(stored)
     }

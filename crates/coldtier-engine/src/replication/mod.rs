@@ -18,7 +18,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::head::{Head, HeadSegment, StoredHead};
-use crate::namespace::Namespace;
+use crate::namespace::{Namespace, SwapState};
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
@@ -122,7 +122,8 @@ impl Engine {
     }
 
     /// Returns the update from `known` to a head that includes every write acknowledged so far under
-    /// the tenure that this node activated at `activated_at`, or under an earlier one.
+    /// the tenure that this node activated at `activated_at`, or under an earlier one. Returns `None`
+    /// if a strong read may have shown a later swap of these tenures.
     pub fn export_tenure_head(
         &self,
         name: &NamespaceName,
@@ -130,10 +131,14 @@ impl Engine {
         activated_at: Instant,
     ) -> Option<HeadUpdate> {
         let namespace = self.registry.open_namespace(name);
-        let is_in_doubt = namespace.is_head_in_doubt();
+        // The record of an unknown outcome may have been evicted since the tenure ended.
+        let has_swapped = *namespace.swap_state.lock() != SwapState::NotSent;
+        let is_in_doubt = !has_swapped || self.has_overdue_swap(&namespace);
         let cached = namespace.get_cached_head();
-        (cached.confirmed_at? > activated_at && !is_in_doubt)
-            .then(|| self.create_update(name, &cached.stored, known))
+        (cached.confirmed_at? > activated_at
+            && !is_in_doubt
+            && self.is_fenced(&cached.stored, activated_at))
+        .then(|| self.create_update(name, &cached.stored, known))
     }
 
     fn create_update(
@@ -197,11 +202,14 @@ impl HeadRequest<'_> {
     /// Returns whether [`Engine::export_tenure_head`] on the previous owner is necessary and
     /// sufficient for a strong read under the tenure that this node activates at `activates_at`.
     ///
-    /// The previous owner does not know this node's writes. There are none while the cached head
-    /// dates from before the activation, since each commit confirms it.
+    /// The previous owner does not know this node's writes. There are none until its first swap,
+    /// which fences the head.
     pub fn can_inherit(&self, activates_at: Instant) -> bool {
-        let confirmed_at = self.namespace.get_cached_head().confirmed_at;
-        confirmed_at.is_some_and(|instant| instant < activates_at)
+        let has_overdue_swap = self.engine.has_overdue_swap(&self.namespace);
+        let cached = self.namespace.get_cached_head();
+        cached.confirmed_at.is_some()
+            && !has_overdue_swap
+            && !self.engine.is_fenced(&cached.stored, activates_at)
             && !self.engine.config.validate_reads
     }
 

@@ -1,5 +1,7 @@
 //! When a cached head may answer a query.
 
+mod monotonic_reads;
+
 use std::time::Duration;
 
 use coldtier_engine::{Consistency, EngineConfig, EngineError};
@@ -20,13 +22,14 @@ async fn owner_answers_and_idles_without_storage_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn burst_of_cold_queries_shares_one_head_read() {
+async fn burst_of_cold_queries_shares_head_reads() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..10)).await.unwrap();
     let node = node.fail_over().await;
     node.store.take_requests();
     join_all((0..20).map(|_| node.assert_ids(0..10))).await;
-    assert_eq!(node.store.take_requests().len(), 1);
+    // The first read precedes the other queries, and a late swap could follow it.
+    assert_eq!(node.store.take_requests().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]

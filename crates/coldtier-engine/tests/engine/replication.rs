@@ -39,7 +39,7 @@ async fn delayed_update_does_not_replace_a_newer_head() {
 #[tokio::test(start_paused = true)]
 async fn previous_owner_exports_only_a_head_of_its_tenure() {
     let node = TestNode::start_owner().await;
-    let activated_at = node.runtime.now();
+    let activated_at = node.get_activation_time();
     sleep_seconds(1).await;
     node.write_rows(create_upsert(0..1)).await.unwrap();
     let known = HeadVersion::default();
@@ -55,7 +55,8 @@ async fn new_owner_inherits_only_until_its_first_commit() {
     second.engine.preload_namespace(&second.name).await.unwrap();
     sleep_seconds(1).await;
     first.revoke_lease();
-    let (activates_at, second) = (second.runtime.now(), second.activate().await);
+    let second = second.activate().await;
+    let activates_at = second.get_activation_time();
     let can_inherit = || second.engine.create_head_request(&second.name).can_inherit(activates_at);
     assert!(can_inherit());
     second.write_rows(create_upsert(0..2)).await.unwrap();

@@ -1,6 +1,7 @@
 //! Queries of a pinned snapshot.
 
 use coldtier_engine::{Consistency, EngineError};
+use coldtier_index::model::*;
 
 use crate::harness::*;
 
@@ -73,4 +74,61 @@ async fn the_least_recently_used_pin_is_evicted() {
         }
     }
     assert_expired(&node, Consistency { pinned_version: Some(versions[0]), ..used }).await;
+}
+
+/// Starts an owner with three segment objects, which it merges after 5 s.
+async fn start_unsettled_owner() -> TestNode {
+    let node = TestNode::start_owner().await;
+    for start in [0, 300, 600] {
+        node.write_rows(create_upsert(start..start + 300)).await.unwrap();
+    }
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_has_one_vector_index() {
+    let node = start_unsettled_owner().await;
+    let before = node.engine.pin_snapshot(&node.name).await.unwrap();
+    sleep_seconds(10).await;
+    let after = node.engine.pin_snapshot(&node.name).await.unwrap();
+    assert_eq!((before.segments.len(), after.segments.len()), (3, 1));
+
+    node.engine.drop_caches().await;
+    node.store.take_requests();
+    let pinned_version = Some(before.snapshot_version);
+    node.query_ids(Consistency { pinned_version, ..Consistency::default() }).await.unwrap();
+    let requests = node.store.take_requests();
+    for name in before.segments.iter().flat_map(|segment| &segment.name) {
+        assert!(requests.iter().any(|request| request.key.ends_with(name)), "{name} was not read");
+    }
+    assert!(after.snapshot_version > before.snapshot_version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_below_min_snapshot_version_is_refused() {
+    let (node, pinned) = start_with_pin().await;
+    let version = node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
+    node.query_ids(Consistency { min_snapshot_version: version - 1, ..pinned }).await.unwrap();
+    let result = node.query_ids(Consistency { min_snapshot_version: version, ..pinned }).await;
+    assert!(matches!(result, Err(EngineError::InvalidRequest(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_does_not_wait_for_an_index_that_it_will_never_have() {
+    let (node, _) = start_with_pin().await;
+    let full_text = Some(Some(FullTextChange::default()));
+    let schema = [("path".into(), AttributeChange { full_text, ..Default::default() })].into();
+    node.write_rows(WriteRequest { schema, ..Default::default() }).await.unwrap();
+    let pinned_version = Some(node.engine.pin_snapshot(&node.name).await.unwrap().snapshot_version);
+    let pinned = Consistency { pinned_version, ..Consistency::default() };
+    let text = TextQuery { input: TextInput::Text("src".into()), last_as_prefix: false };
+    let query = create_query(Ranking::Score(Score::Bm25("path".into(), text)), None, &[]);
+    let result = node.query_rows(query.clone(), pinned).await;
+    assert!(matches!(result, Err(EngineError::Index(IndexError::IndexNotReady { .. }))));
+
+    node.write_rows(create_upsert(300..301)).await.unwrap();
+    sleep_seconds(10).await;
+    let result = node.query_rows(query, pinned).await;
+    assert!(matches!(result, Err(EngineError::SnapshotExpired { .. })), "{result:?}");
+    assert_eq!(node.query_ids(pinned).await.unwrap().len(), 300);
 }

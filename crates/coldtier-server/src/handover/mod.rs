@@ -205,8 +205,8 @@ impl Routing {
         }
     }
 
-    /// A lease covers only heads that were read after its activation. Reading them at once saves
-    /// each namespace's next query that round trip, and finds segments written since the preload.
+    /// A lease covers only heads that were fenced after its activation. Fencing them at once saves
+    /// each namespace's next queries a round trip, and finds segments written since the preload.
     async fn revalidate_on_activation(&self, mut names: Vec<NamespaceName>) {
         while !names.is_empty() {
             let key_slots: Vec<_> = names.iter().map(NamespaceName::compute_slot).collect();
@@ -216,7 +216,10 @@ impl Routing {
             };
             let leased_names: Vec<_> = names.extract_if(.., is_leased).collect();
             self.runtime.sleep(CLOCK_RESOLUTION).await;
-            let revalidate = |name| async move { drop(self.engine.warm_cache(&name).await) };
+            let revalidate = |name| async move {
+                drop(self.engine.warm_cache(&name).await);
+                self.engine.fence_namespace(&name).await;
+            };
             stream::iter(leased_names).for_each_concurrent(NAMESPACE_CONCURRENCY, revalidate).await;
         }
     }

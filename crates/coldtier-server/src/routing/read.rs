@@ -1,4 +1,5 @@
-//! Routes reads. Every node answers a read correctly, so the choice affects only its speed.
+//! Routes reads. Every node answers a read correctly, so the choice affects only its speed. Only the
+//! owner holds pins, so another node answers a request that needs one with a 503.
 //!
 //! A read tries a list of [`Target`]s in order. It leaves a node that has failed, but never one that
 //! is only slow. See `journal/failover.md`.
@@ -43,6 +44,9 @@ const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The longest wait for a newer map: three storage round trips.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// A request that needs the owner's pins is repeated for this long, which covers a failover.
+const PIN_RETRY_PERIOD: Duration = Duration::from_secs(5);
+
 /// A node that may answer a read. If none of them does, this node answers.
 #[derive(Clone, Copy)]
 enum Target {
@@ -81,6 +85,11 @@ pub(crate) fn create_resumed_read_queue() -> Arc<FairQueue> {
     FairQueue::new("forwarding", RESUMED_READ_COUNT_MAX, RESUMED_READ_COUNT_MAX)
 }
 
+fn uses_pin(request: &NamespaceRequest) -> bool {
+    use NamespaceOperation::{PinSnapshot, QuerySnapshot};
+    matches!(request.parts.extensions.get(), Some(Route::Namespace(_, PinSnapshot | QuerySnapshot)))
+}
+
 impl Routing {
     /// Answers a client's read, or a peer's if it was `received` with a header.
     pub(super) async fn route_read(
@@ -89,7 +98,22 @@ impl Routing {
         received: Option<ForwardHeader>,
     ) -> Response {
         let deadline = request.get_ticket().get_deadline();
-        let result = self.runtime.run_until(deadline, self.start_read(&request, received)).await;
+        let retry_deadline = self.runtime.now() + PIN_RETRY_PERIOD;
+        let read = async {
+            loop {
+                let response = self.start_read(&request, received).await;
+                let should_retry = response.status() == StatusCode::SERVICE_UNAVAILABLE
+                    && received.is_none()
+                    && uses_pin(&request)
+                    && self.is_storage_reachable()
+                    && self.runtime.now() < retry_deadline;
+                if !should_retry {
+                    return response;
+                }
+                self.runtime.sleep(STALL_CHECK_INTERVAL).await;
+            }
+        };
+        let result = self.runtime.run_until(deadline, read).await;
         let message = "the query did not finish before its deadline";
         let mut response =
             result.map_err(|_| ApiError::new(ErrorKind::Unavailable, message)).into_response();
@@ -97,6 +121,11 @@ impl Routing {
             response.headers_mut().remove(SERVERS_HEADER);
         }
         response
+    }
+
+    /// A node that reaches storage renews its lease long before half of it has passed.
+    fn is_storage_reachable(&self) -> bool {
+        self.cluster.get_lease_age() < LEASE_DURATION / 2
     }
 
     async fn start_read(
@@ -206,6 +235,7 @@ impl<'a> Read<'a> {
         }
         match (is_sender_behind, header.is_relayed) {
             (true, true) if !self.is_owner() => None,
+            (_, false) if header.is_fallback && uses_pin(self.request) => Some(&[Owner]),
             (false, _) if header.is_relayed || header.is_fallback => Some(&[LocalReplica]),
             _ => Some(&[LocalReplica, Owner, Successor]),
         }
@@ -289,9 +319,7 @@ impl<'a> Read<'a> {
                 self.overload_response = Some(response);
             }
             // If storage is unreachable from here too, another attempt would only delay the error.
-            // A node that reaches storage renews its lease long before half of it has passed.
-            StatusCode::SERVICE_UNAVAILABLE
-                if routing.cluster.get_lease_age() < LEASE_DURATION / 2 && !is_fallback => {}
+            StatusCode::SERVICE_UNAVAILABLE if routing.is_storage_reachable() && !is_fallback => {}
             _ => {
                 routing.replicas.directory.read_header(&request.name, response.headers(), now);
                 return Attempt::Answered(response);

@@ -41,6 +41,8 @@ struct NamespaceHistory {
     snapshots: Vec<Snapshot>,
     /// The time and the `snapshot_version` of each acknowledgement.
     acknowledgements: Vec<(Time, u64)>,
+    /// The time of each answer that raised the highest version shown by a strong query.
+    shown_versions: Vec<(Time, u64)>,
     /// The latest time at which a committed write was first sent.
     newest_write_sent_at: Time,
 }
@@ -57,6 +59,7 @@ impl Checker {
             head: HeadSummary::default(),
             snapshots: vec![Snapshot { contents: None, was_absent: true }],
             acknowledgements: Vec::new(),
+            shown_versions: Vec::new(),
             newest_write_sent_at: Time::ZERO,
         };
         Self {

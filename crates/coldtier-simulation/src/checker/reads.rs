@@ -1,5 +1,6 @@
 //! Checks the freshness and the exactness of query responses.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use coldtier_engine::STALENESS_MAX;
@@ -13,8 +14,41 @@ use crate::violation::{Check, ViolationKind};
 const STRONG_OUTAGE_TOLERANCE: Duration = Duration::from_millis(2100);
 
 impl Checker {
-    /// Checks the `reply` to a `read` that was sent at `sent_at`.
+    /// Checks the `reply` to a `read` that was in flight during `period`.
     pub(crate) fn check_read(
+        &mut self,
+        namespace_index: usize,
+        read: &Read,
+        period: Range<Time>,
+        reply: &Reply,
+    ) -> Check {
+        self.check_read_result(namespace_index, read, period.start, reply)?;
+        if read.max_staleness.is_some() {
+            return Ok(());
+        }
+        let history = &mut self.namespaces[namespace_index];
+        let earlier = history.shown_versions.iter().rfind(|&&(time, _)| time < period.start);
+        let shown = earlier.map_or(0, |&(_, version)| version);
+        let version = match reply {
+            Reply::Success(body) => Some(body.snapshot_version).filter(|&version| version >= shown),
+            // A 404 states no version, so it counts as the oldest one that explains it.
+            Reply::Error(error) if error.code == "not_found" => (shown..)
+                .zip(&history.snapshots[shown as usize..])
+                .find_map(|(version, snapshot)| snapshot.contents.is_none().then_some(version)),
+            Reply::Error(_) => return Ok(()),
+        };
+        let Some(version) = version else {
+            return ViolationKind::NonMonotonicRead.fail(format!(
+                "{read:?} got {reply:?} after a strong query showed version {shown}"
+            ));
+        };
+        if history.shown_versions.last().is_none_or(|&(_, highest)| highest < version) {
+            history.shown_versions.push((period.end, version));
+        }
+        Ok(())
+    }
+
+    fn check_read_result(
         &self,
         namespace_index: usize,
         read: &Read,

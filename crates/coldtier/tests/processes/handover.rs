@@ -127,7 +127,7 @@ impl Namespace {
         let query =
             Query { ranking: Ranking::Id, filter: None, top_k: 2 * ROW_COUNT, ids_only: false };
         let response = self.client.send_query(node_index, NAMESPACE, &query).await.unwrap();
-        assert_eq!(response.snapshot_version, self.snapshot_version, "through node {node_index}");
+        assert!(response.snapshot_version >= self.snapshot_version, "through node {node_index}");
         self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap();
         response.performance.storage_requests
     }

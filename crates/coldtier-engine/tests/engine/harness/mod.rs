@@ -9,7 +9,7 @@ use std::time::Duration;
 use coldtier_engine::*;
 use coldtier_index::model::{Query, QueryRequest, QueryResult, ResultRow, RowQuery, WriteRequest};
 use coldtier_index::segment::FormatVersion;
-use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_runtime::{Instant, Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, DiskCacheConfig, Storage, StorageConfig};
 
 use self::ownership::TestOwnership;
@@ -94,6 +94,10 @@ impl TestNode {
         *self.ownership.activated_at.lock() = Some(self.runtime.now());
         tokio::time::sleep(Duration::from_millis(1)).await;
         self
+    }
+
+    pub(crate) fn get_activation_time(&self) -> Instant {
+        self.ownership.activated_at.lock().unwrap()
     }
 
     pub(crate) fn revoke_lease(&self) {

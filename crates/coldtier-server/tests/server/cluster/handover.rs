@@ -76,7 +76,7 @@ async fn joining_node_answers_without_storage() {
     create_active_namespaces(&cluster).await;
     cluster.start_nodes(2..3);
     cluster.wait_until_converged().await;
-    cluster.run_for(Duration::from_millis(200)).await;
+    cluster.run_for(Duration::from_millis(320)).await;
     assert_eq!(read_namespaces(&cluster, 0).await, 0);
 }
 

@@ -17,5 +17,6 @@ mod routing;
 mod scale;
 mod scratch;
 mod sdk_retries;
+mod snapshot_pins;
 mod upgrade;
 mod write_order;

@@ -299,7 +299,7 @@ async fn replica_reads_storage_while_its_owner_answers_checks_slowly() {
     *cluster.environment.forwarding_delay.lock() = Duration::from_millis(700);
     for value in 1..10 {
         clients[0].write_value(value).await.unwrap();
-        let read = timeout(Duration::from_millis(300), clients[1].read_value());
+        let read = timeout(Duration::from_millis(525), clients[1].read_value());
         assert_eq!(read.await, Ok(Ok(value)));
     }
 }

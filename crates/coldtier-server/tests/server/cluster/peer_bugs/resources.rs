@@ -85,7 +85,11 @@ async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
         let (mut cluster, client) = layout.start_cluster().await;
         client.send_write(build_upsert([1])).await.unwrap();
         layout.prepare_queries(&mut cluster).await;
-        assert_eq!(client.list_ids().await, [1]);
+        // The second query of a tenure fences the head.
+        for _ in 0..2 {
+            assert_eq!(client.list_ids().await, [1]);
+        }
+        sleep(Duration::from_secs(1)).await;
         let map_epoch = cluster.read_map().get_epoch();
         cluster.take_requested_keys();
         for index in 0..1000 {

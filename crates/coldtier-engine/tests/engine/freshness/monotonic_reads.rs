@@ -1,0 +1,127 @@
+//! A write that one strong query has shown is in every later one, acknowledged or not.
+
+use std::time::Duration;
+
+use coldtier_engine::{Consistency, EngineError, HeadVersion};
+use coldtier_storage::keys::get_head_key;
+use futures::future::join;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Makes `owner` send a swap with row 1 that applies after 900 ms, and returns its successor.
+async fn fail_over_with_late_swap(owner: &TestNode) -> TestNode {
+    owner.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_millis(900)));
+    let writer = owner.clone();
+    tokio::spawn(async move { writer.write_rows(create_upsert(1..2)).await });
+    while !owner.store.swap_faults.lock().is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    owner.fail_over().await
+}
+
+/// Queries a node that reads storage, and then `owner`.
+async fn assert_monotonic_reads(owner: &TestNode) {
+    let earlier_ids = owner.start_peer(create_config()).query_ids(Consistency::default()).await;
+    let later_ids = owner.query_ids(Consistency::default()).await;
+    let (earlier_ids, later_ids) = (earlier_ids.unwrap(), later_ids.unwrap());
+    assert!(later_ids.starts_with(&earlier_ids), "{later_ids:?} followed {earlier_ids:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_owner_sees_or_fences_the_late_swap_of_its_predecessor() {
+    for query_count in 1..4 {
+        let first = TestNode::start_owner().await;
+        first.write_rows(create_upsert(0..1)).await.unwrap();
+        let second = fail_over_with_late_swap(&first).await;
+        for _ in 0..query_count {
+            second.assert_ids(0..1).await;
+        }
+        sleep_seconds(10).await;
+        let confirmed_sequence = second.engine.confirm_leased_head(&second.name);
+        assert_monotonic_reads(&second).await;
+        assert_eq!(confirmed_sequence.is_some(), query_count > 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_owner_sees_the_late_creation_of_a_namespace() {
+    let second = fail_over_with_late_swap(&TestNode::start_owner().await).await;
+    for _ in 0..3 {
+        let result = second.query_ids(Consistency::default()).await;
+        assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+    }
+    sleep_seconds(10).await;
+    assert_monotonic_reads(&second).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_reused_namespace_is_fenced_and_only_once_in_a_tenure() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..1)).await.unwrap();
+    let second = first.fail_over().await;
+    second.store.take_requests();
+    for expected_put_count in [0, 1] {
+        second.assert_ids(0..1).await;
+        sleep_seconds(1).await;
+        assert_eq!(second.store.take_put_count(), expected_put_count);
+    }
+    sleep_seconds(10).await;
+    second.engine.drop_caches().await;
+    for expected_request_count in [1, 0] {
+        second.assert_ids(0..1).await;
+        sleep_seconds(1).await;
+        assert_eq!(second.store.take_requests().len(), expected_request_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_with_a_delayed_response_stays_visible() {
+    for delay_ms in [150, 400, 2000] {
+        let owner = TestNode::start_owner().await;
+        owner.write_rows(create_upsert(0..1)).await.unwrap();
+        let fault = SwapFault::DroppedResponse(Duration::from_millis(delay_ms));
+        owner.store.swap_faults.lock().push_back(fault);
+        let query_during_swap = async {
+            sleep(Duration::from_millis(10)).await;
+            assert_monotonic_reads(&owner).await;
+        };
+        join(owner.write_rows(create_upsert(1..2)), query_during_swap).await.0.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_reads_do_not_end_the_doubt_after_an_unknown_outcome() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..1)).await.unwrap();
+    owner.store.swap_faults.lock().push_back(SwapFault::DroppedResponse(Duration::ZERO));
+    let key = get_head_key(owner.name.as_str());
+    owner.store.set_handler(move |_, request| {
+        let corrupt_store = coldtier_storage::MemoryBackend::default();
+        corrupt_store.put_object(&key, vec![0; 100].into());
+        corrupt_store.apply_request(request)
+    });
+    let result = owner.write_rows(create_upsert(1..2)).await;
+    assert!(matches!(result, Err(EngineError::UnknownOutcome(_))), "{result:?}");
+    sleep_seconds(3).await;
+    owner.store.set_handler(|objects, request| objects.apply_request(request));
+    owner.assert_ids(0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn previous_owner_exports_no_head_that_a_late_swap_may_replace() {
+    let first = TestNode::start_owner().await;
+    let can_export = |node: &TestNode, activated_at| {
+        node.engine.export_tenure_head(&node.name, &HeadVersion::default(), activated_at).is_some()
+    };
+    let activated_at = first.get_activation_time();
+    first.write_rows(create_upsert(0..1)).await.unwrap();
+    assert!(can_export(&first, activated_at));
+    first.store.swap_faults.lock().extend([SwapFault::LateArrival(Duration::from_secs(60)); 200]);
+    first.write_rows(create_upsert(1..2)).await.unwrap_err();
+    let second = first.fail_over().await;
+    sleep_seconds(40).await;
+    assert!(!can_export(&first, activated_at));
+    second.assert_ids(0..1).await;
+    assert!(!can_export(&second, second.get_activation_time()));
+}

@@ -1,0 +1,13 @@
+# A live pin answered 410 during a short pause of its owner
+
+**Found by** the independent test of histories.
+
+**Cause.** Pin requests fell back to the slot's successor like any read. That node reported its own lack of the pin, or created a pin that the owner lacked.
+
+**Fix.** Only the owner pins a snapshot or reports an expiry. Another node relays the request to the owner, and otherwise answers 503 unless it has the version. The
+node that the client called repeats the request for 5 s.
+
+**Cost.** After a failure of the owner, `pin_snapshot` and queries of a replaced version wait for the eviction.
+
+**Tests.** `pin_outlasts_a_short_pause_of_its_owner`, `pin_expires_only_once_its_namespace_has_moved`. The first one at first passed without the fix,
+because both of its requests fell back to the same node.
