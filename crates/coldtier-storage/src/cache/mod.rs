@@ -2,6 +2,7 @@
 //!
 //! Keys are never reused, so cached bytes are never stale. The design is in `journal/cache.md`.
 
+mod copy_budget;
 mod disk;
 mod extent_map;
 mod fetch;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 
+use self::copy_budget::CopyBudget;
 use self::disk::DiskCache;
 pub use self::loader::LoadPolicy;
 use self::loader::{Loader, ResidentSet};
@@ -96,6 +98,7 @@ struct Tiers {
     disk: Option<Arc<DiskCache>>,
     objects: ObjectRegistry,
     loader: Loader,
+    copy_budget: CopyBudget,
 }
 
 /// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
@@ -137,6 +140,7 @@ impl BlockCache {
             disk: disk.map(Arc::new),
             objects: ObjectRegistry::default(),
             loader: Loader::new(residents),
+            copy_budget: CopyBudget::new(),
         };
         Self { tiers: Arc::new(tiers) }
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 use futures::future::{Ready, join_all, ready};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use tokio::sync::SemaphorePermit;
 
 use super::extent_map::sum_lengths;
 use super::multipart::{MultipartUpload, execute_write};
@@ -48,6 +49,8 @@ struct Upload<'a> {
     destination: CachedObject,
     token: FillToken,
     cache_fill: CacheFill,
+    /// The length of the source of a copy, whose parts count against the node's budget.
+    copied_length: Option<u64>,
     /// The highest end offset of the parts so far.
     length: AtomicU64,
     context: &'a RequestContext,
@@ -125,8 +128,18 @@ impl BlockCache {
     ) -> Result<(), StorageError> {
         let destination = self.open(key, 0);
         let token = FillToken::new(&destination.object);
-        let create_upload =
-            |cache_fill| Upload { destination, token, cache_fill, length: 0.into(), context };
+        let copied_length = match &source {
+            Source::Stored(source) => Some(source.object.get_length()),
+            Source::Local(_) => None,
+        };
+        let create_upload = |cache_fill| Upload {
+            destination,
+            token,
+            cache_fill,
+            copied_length,
+            length: 0.into(),
+            context,
+        };
         let result = match source {
             Source::Local(UploadSource::Bytes(bytes)) => {
                 let whole = Block { start: 0, bytes };
@@ -197,6 +210,14 @@ impl Upload<'_> {
         &self.destination.object.key
     }
 
+    /// Waits for the memory of a part of a copy, which has `length` bytes.
+    async fn reserve_part(&self, length: u64) -> Result<Option<SemaphorePermit<'_>>, StorageError> {
+        if self.copied_length.is_none() {
+            return Ok(None);
+        }
+        self.destination.reserve_copied_part(length, self.context).await.map(Some)
+    }
+
     /// Uploads `length` bytes, of which `read_part` returns any range.
     async fn write_ranges<F: Future<Output = PartResult> + Send>(
         &self,
@@ -208,6 +229,7 @@ impl Upload<'_> {
             return self.write_in_parts(stream::iter(ranges).map(read_part).boxed()).await;
         }
         let blocks = read_part(0..length);
+        let _permit = self.reserve_part(length).await?;
         let body = self.prepare_part(blocks.await?).await;
         let operation = Operation::Put { body, condition: PutCondition::Always };
         execute_write(&self.destination.tiers.storage, self.get_key(), operation, self.context)
@@ -246,11 +268,17 @@ impl Upload<'_> {
             parts.map(|part| async { Ok::<_, StorageError>(self.prepare_part(part.await?).await) });
         match parse_stripe_length(self.get_key()) {
             Some(stripe_length) => {
+                let _permit = match self.copied_length {
+                    Some(_) => Some(self.destination.reserve_striped_copy(self.context).await?),
+                    None => None,
+                };
                 let bodies = bodies.buffered(PREPARED_PARTS_MAX).boxed();
                 write_stripes(uploads, stripe_length, bodies).await?;
             }
             None => {
+                let part_length = compute_part_length(self.copied_length.unwrap_or(0));
                 let writes = bodies.enumerate().map(|(index, body)| async move {
+                    let _permit = self.reserve_part(part_length).await?;
                     uploads[0].write_part(index, body.await?).await
                 });
                 // A slow part does not hold up later ones.
