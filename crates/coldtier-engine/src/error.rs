@@ -43,7 +43,10 @@ pub enum EngineError {
     #[error(transparent)]
     Overloaded(#[from] coldtier_runtime::Overloaded),
     /// The write's deadline passed before it could be committed.
-    #[error("the write was not committed before its deadline")]
+    #[error(
+        "the write was not committed before its deadline; if it reads or changes many rows, split \
+         it or set patch_by_filter_allow_partial"
+    )]
     DeadlineExceeded,
     /// This node may not commit the write.
     #[error(transparent)]
@@ -74,6 +77,12 @@ pub enum EngineError {
     /// A storage request failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+impl From<coldtier_runtime::DeadlineExceeded> for EngineError {
+    fn from(_: coldtier_runtime::DeadlineExceeded) -> Self {
+        Self::DeadlineExceeded
+    }
 }
 
 impl EngineError {

@@ -1,9 +1,10 @@
 //! Turns documents into a segment that a commit can add: inline if it fits the tail, else uploaded.
 
-use std::sync::Arc;
+use std::io::{self, Write};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use coldtier_index::model::{Document, IndexError, Schema};
+use coldtier_index::model::IndexError;
 use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::{BuiltSegment, FormatVersion, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
@@ -13,24 +14,34 @@ use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::{Engine, Result};
 
-/// A build of more rows takes over 5 ms, which no query should wait for.
-const FOREGROUND_ROW_COUNT_MAX: usize = 128;
-
-/// Estimates the header of a stored value, and its share of the id.
-const VALUE_OVERHEAD_BYTES: usize = 24;
+/// A larger merge or patch stages its rows in scratch files, and uploads its output while it builds.
+pub(crate) const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
 
 const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
 
 /// The indexes of very short values can exceed the estimated length of a segment several times.
 const LENGTH_MARGIN_FACTOR: u64 = 3;
 
-/// Returns the pool that builds a write of `row_count` rows.
-pub(crate) fn select_build_pool(row_count: usize) -> BlockingClass {
-    if row_count <= FOREGROUND_ROW_COUNT_MAX {
-        BlockingClass::Foreground
-    } else {
-        BlockingClass::Bulk
+/// Ends a build at its next output once `caller` has been dropped.
+struct CancellableWriter<W> {
+    inner: W,
+    caller: Weak<()>,
+}
+
+impl<W: Write> Write for CancellableWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        check_caller(&self.caller).map_err(io::Error::other)?;
+        self.inner.write(bytes)
     }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
+
+/// Fails if nobody waits for the result of [`Engine::run_build`].
+fn check_caller(caller: &Weak<()>) -> Result<(), IndexError> {
+    if caller.strong_count() == 0 { Err(IndexError::Cancelled) } else { Ok(()) }
 }
 
 /// A built segment that has no location yet.
@@ -48,25 +59,10 @@ pub(crate) struct NewSegment {
 }
 
 impl SegmentOutput {
-    /// Builds a segment of `documents` in memory.
-    pub(crate) fn build(
-        schema: Arc<Schema>,
-        version: FormatVersion,
-        documents: Vec<Document>,
-        uncompressed_bytes_max: u64,
-    ) -> Result<Self, IndexError> {
-        let values = documents.iter().flat_map(|document| &document.attributes);
-        let byte_count = values.map(|(_, value)| value.get_logical_size() + VALUE_OVERHEAD_BYTES);
-        let mut builder = SegmentBuilder::with_capacity(schema, version, byte_count.sum());
-        builder.skip_compression_up_to(uncompressed_bytes_max);
-        documents.into_iter().try_for_each(|document| builder.add(&document))?;
-        Self::finish(builder)
-    }
-
-    /// Finishes `builder` in memory.
-    pub(crate) fn finish(builder: SegmentBuilder) -> Result<Self, IndexError> {
+    /// Finishes `builder` in memory. `caller` is from [`Engine::run_build`].
+    pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
         let mut data = Vec::with_capacity(builder.estimate_data_length());
-        let built = builder.finish(&mut data)?;
+        let built = builder.finish(&mut CancellableWriter { inner: &mut data, caller })?;
         Ok(Self { built, data: data.into() })
     }
 }
@@ -79,24 +75,27 @@ impl NewSegment {
 }
 
 impl Engine {
-    /// Builds and stores a segment of `documents`, unless there are none.
-    pub(crate) async fn write_documents(
+    /// Runs `build` on `pool`, with a reference that expires when this future is dropped.
+    pub(crate) async fn run_build<T: Send + 'static>(
+        &self,
+        pool: BlockingClass,
+        build: impl FnOnce(Weak<()>) -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<T, IndexError> {
+        let guard = Arc::new(());
+        let caller = Arc::downgrade(&guard);
+        self.runtime.run_blocking(pool, || check_caller(&caller).and_then(|()| build(caller))).await
+    }
+
+    /// Finishes `builder` on `pool`, and then stores it like [`Self::store_segment`].
+    pub(crate) async fn build_segment_in_memory(
         &self,
         namespace: &Namespace,
-        schema: Arc<Schema>,
-        documents: Vec<Document>,
+        builder: SegmentBuilder,
+        pool: BlockingClass,
         context: &RequestContext,
-    ) -> Result<Option<NewSegment>> {
-        if documents.is_empty() {
-            return Ok(None);
-        }
-        let pool = select_build_pool(documents.len());
-        let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
-        let version = self.ownership.get_write_version();
-        let build =
-            move || SegmentOutput::build(schema, version, documents, uncompressed_bytes_max);
-        let output = self.runtime.run_blocking(pool, build).await?;
-        Ok(Some(self.store_segment(namespace, output, context).await?))
+    ) -> Result<NewSegment> {
+        let output = self.run_build(pool, |caller| SegmentOutput::finish(builder, caller)).await?;
+        self.store_segment(namespace, output, context).await
     }
 
     /// Returns the size up to which a new segment stays uncompressed: a small part of
@@ -143,14 +142,14 @@ impl Engine {
         let name = self.select_layout(self.create_segment_name(namespace), estimated_length);
         let key = ObjectName::Segment(name).get_key(&namespace.name);
         let (mut writer, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
-        let build = move || {
-            let built = builder.finish(&mut writer)?;
+        let build = move |caller| {
+            let built = builder.finish(&mut CancellableWriter { inner: &mut writer, caller })?;
             writer.finish()?;
             Ok::<_, IndexError>(built)
         };
         let upload = self.block_cache.upload(&key, UploadSource::Pipe(reader), context);
         // A failure of either side makes the other fail too.
-        match futures::join!(self.runtime.run_blocking(pool, build), upload) {
+        match futures::join!(self.run_build(pool, build), upload) {
             (Ok(built), Ok(())) => NewSegment::open(name, built, DataLocation::Object(name)),
             (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
             (_, Err(error)) => Err(error.into()),

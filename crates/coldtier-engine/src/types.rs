@@ -93,12 +93,14 @@ impl Idempotency {
 pub struct RequestAttempt {
     pub(crate) request_hash: u64,
     pub(crate) retry_count: u32,
+    pub(crate) body_size: usize,
 }
 
 impl RequestAttempt {
     /// Describes the attempt with the decompressed `request_body` that follows `retry_count` others.
     pub fn new(request_body: &[u8], retry_count: u32) -> Self {
-        Self { request_hash: xxhash_rust::xxh3::xxh3_64(request_body), retry_count }
+        let request_hash = xxhash_rust::xxh3::xxh3_64(request_body);
+        Self { request_hash, retry_count, body_size: request_body.len() }
     }
 }
 

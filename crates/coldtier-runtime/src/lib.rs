@@ -54,8 +54,8 @@ pub enum BlockingClass {
     /// The flush of a tail, which file saves soon wait for. It yields to queries, but does not queue
     /// behind bulk writes or merges.
     Flush,
-    /// The foreground functions of heavy tenants, at low priority and on more threads than
-    /// there are cores.
+    /// The foreground functions of heavy tenants and the scans of writes, at low priority and on
+    /// more threads than there are cores.
     Throttled,
     /// Computation at low operating-system priority, such as compaction.
     Background,
@@ -203,7 +203,7 @@ impl Runtime {
     }
 
     /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside
-    /// [`Ticket::run_handler`], a foreground function waits for its tenant's turn.
+    /// [`Ticket::run_handler`], a foreground or throttled function waits for its tenant's turn.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         class: BlockingClass,
@@ -211,6 +211,7 @@ impl Runtime {
     ) -> T {
         match (Ticket::get_current(), class) {
             (Some(ticket), BlockingClass::Foreground) => ticket.run_function(function).await,
+            (Some(ticket), BlockingClass::Throttled) => ticket.run_write_scan(function).await,
             (Some(ticket), BlockingClass::Bulk) => {
                 self.run_on_pool(class, move || ticket.measure_function(function)).await
             }

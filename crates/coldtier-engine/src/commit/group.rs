@@ -9,18 +9,23 @@ use futures::future::join_all;
 
 use super::swap::SwapResult;
 use super::{
-    CommitError, CommitResult, CommitScope, Committed, PendingCommit, WriteStage, receipt,
+    Claimant, CommitError, CommitResult, CommitScope, Committed, Mutation, PendingCommit,
+    WriteStage, receipt,
 };
 use crate::engine::create_context;
 use crate::head::{Head, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, Result, WriteOutcome};
+use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
-const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+pub(super) const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 
 /// A group that has been applied for this long defers its other mutations to the next one.
 const APPLY_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// A slow write is interrupted and deferred this long before the deadline of one that its group has
+/// already applied, if it has run for as long.
+const SWAP_TIME_RESERVE: Duration = Duration::from_secs(2);
 
 /// Small writes are applied on a request thread, which runs other tasks at this interval.
 const YIELD_INTERVAL: Duration = Duration::from_millis(2);
@@ -126,8 +131,14 @@ impl Engine {
         let mut head = base.head.clone();
         receipt::remove_expired_writes(&mut head.log, scope.now_ms);
         let mut outcomes = Vec::with_capacity(group.len());
-        for pending in group.iter() {
-            let outcome = apply_pending(scope, pending, &base, &mut head).await;
+        let mut earliest_deadline = None::<Instant>;
+        for pending in group.iter_mut() {
+            let deadline = pending.deadline;
+            let apply = apply_within_limits(scope, pending, &base, &mut head, earliest_deadline);
+            let Some(outcome) = apply.await else { break };
+            if outcome.is_ok() {
+                earliest_deadline = Some(earliest_deadline.map_or(deadline, |d| d.min(deadline)));
+            }
             if let Err(CommitError::Failed(error)) = &outcome
                 && self.reload_if_collected(namespace, &base, error, context).await?
             {
@@ -155,6 +166,9 @@ impl Engine {
                 Ok(()) => {}
             }
             head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
+            // The lease of a tenure that has ended could expire during the swap. A refusal before
+            // it lets the next owner commit the group's writes.
+            self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
             permit.wait_for_lease(context.deadline).await?;
             let now = self.runtime.now();
             if group[..outcomes.len()].iter().all(|pending| pending.check_admission(now).is_err()) {
@@ -179,13 +193,57 @@ impl Engine {
     }
 }
 
+/// Applies `pending`. A client's mutation runs under its ticket, and ends at its deadline, when its
+/// client leaves and when the namespace moves. Returns `None` if it was interrupted so that the
+/// group can swap before `earliest_deadline`, that of the mutations which precede it.
+async fn apply_within_limits(
+    scope: &CommitScope<'_>,
+    pending: &mut PendingCommit,
+    base: &StoredHead,
+    head: &mut Head,
+    earliest_deadline: Option<Instant>,
+) -> Option<CommitResult<WriteOutcome>> {
+    let CommitScope { engine, namespace, .. } = *scope;
+    let PendingCommit { mutation, options, deadline, ticket, claim, reply, .. } = pending;
+    let Some(options) = options else { return Some(mutation.apply(scope, head).await) };
+    if !Claimant::Group.acquire_claim(claim) {
+        return Some(Err(EngineError::DeadlineExceeded.into()));
+    }
+    let context = &create_context(&namespace.name, RequestClass::Foreground, *deadline);
+    let scope = &CommitScope { context, ..*scope };
+    let apply = async {
+        let apply = apply_pending(scope, &**mutation, options, base, head);
+        let Some(ticket) = ticket else { return apply.await };
+        scopeguard::defer!(ticket.release_memory());
+        ticket.run_delegated_work(apply).await
+    };
+    let wait_until_swap_is_due = async {
+        let remaining = earliest_deadline? - engine.runtime.now();
+        let delay = remaining.saturating_sub(SWAP_TIME_RESERVE).max(SWAP_TIME_RESERVE);
+        engine.runtime.sleep(delay).await;
+        Some(())
+    };
+    tokio::select! {
+        biased;
+        result = engine.runtime.run_until(*deadline, apply) => {
+            Some(result.unwrap_or_else(|error| Err(error.into())))
+        }
+        () = reply.closed() => Some(Err(EngineError::DeadlineExceeded.into())),
+        () = engine.wait_until_moved(namespace) => {
+            // `NotOwner` would invite the caller to resend an inadmissible write.
+            Some(Err(options.guard.check_write().err().unwrap_or(OwnershipError::NotOwner).into()))
+        }
+        Some(()) = wait_until_swap_is_due => None,
+    }
+}
+
 async fn apply_pending(
     scope: &CommitScope<'_>,
-    pending: &PendingCommit,
+    mutation: &dyn Mutation,
+    options: &WriteOptions,
     base: &StoredHead,
     head: &mut Head,
 ) -> CommitResult<WriteOutcome> {
-    let Some(options) = &pending.options else { return pending.mutation.apply(scope, head).await };
     let mut outcome = match receipt::find_receipt(&head.log, options, scope.now_ms) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
@@ -193,7 +251,7 @@ async fn apply_pending(
             options.position.iter().try_for_each(|p| p.check_order(scope, &base.head))?;
             let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
             let scope = &CommitScope { is_ambiguous_retry, ..*scope };
-            let mut outcome = pending.mutation.apply(scope, head).await?;
+            let mut outcome = mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {

@@ -3,20 +3,22 @@
 
 mod footprint;
 mod group;
+mod head_memory;
 pub(crate) mod order;
 mod queue;
 mod receipt;
 mod swap;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
 pub(crate) use self::footprint::Footprint;
+use self::group::SWAP_TIMEOUT_MIN;
 pub(crate) use self::order::WriteOrder;
 use self::order::{WritePosition, WriteStage};
 pub(crate) use self::queue::CommitQueue;
@@ -28,11 +30,15 @@ use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 /// The time in which a mutation without a client must commit.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A slow write checks at this interval that its namespace has not moved.
+const TENURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A change to a head.
 #[async_trait]
 pub(crate) trait Mutation: Send + Sync + 'static {
     /// Changes `head`, or fails and leaves it unchanged. It is applied again to a newer head after
-    /// each rejected swap.
+    /// each rejected swap. The future of a client's mutation may be dropped, so it must not wait
+    /// after its first change of `head`.
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome>;
 }
 
@@ -101,6 +107,22 @@ pub(crate) struct Committed {
     pub(crate) head: Arc<Head>,
 }
 
+/// The side that first takes a queued mutation.
+#[derive(Clone, Copy, PartialEq)]
+enum Claimant {
+    /// A swap may commit the mutation.
+    Group,
+    /// The mutation is withdrawn, and no group applies it.
+    Caller,
+}
+
+impl Claimant {
+    /// Reports whether this side has, or now gets, `claim`.
+    fn acquire_claim(self, claim: &OnceLock<Self>) -> bool {
+        *claim.get_or_init(|| self) == self
+    }
+}
+
 /// A mutation that waits for its swap.
 pub(crate) struct PendingCommit {
     mutation: Arc<dyn Mutation>,
@@ -108,6 +130,9 @@ pub(crate) struct PendingCommit {
     options: Option<WriteOptions>,
     queued_at: Instant,
     deadline: Instant,
+    /// The request that is charged for the application.
+    ticket: Option<Arc<Ticket>>,
+    claim: Arc<OnceLock<Claimant>>,
     reply: oneshot::Sender<CommitResult<Committed>>,
 }
 
@@ -124,7 +149,8 @@ impl PendingCommit {
 }
 
 impl Engine {
-    /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied.
+    /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied. A
+    /// client's mutation ends by its deadline, or [`SWAP_TIMEOUT_MIN`] later if a swap may carry it.
     pub(crate) async fn commit(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -150,13 +176,36 @@ impl Engine {
     ) -> CommitResult<Committed> {
         let queued_at = self.runtime.now();
         let deadline = options.as_ref().map_or(queued_at + MAINTENANCE_TIMEOUT, |o| o.deadline);
-        let (reply, receiver) = oneshot::channel();
-        let pending = PendingCommit { mutation, options, queued_at, deadline, reply };
+        let (reply, mut receiver) = oneshot::channel();
+        let (has_client, claim) = (options.is_some(), Arc::new(OnceLock::new()));
+        let ticket = Ticket::get_current().filter(|_| has_client);
+        let pending = PendingCommit {
+            mutation,
+            options,
+            queued_at,
+            deadline,
+            ticket,
+            claim: claim.clone(),
+            reply,
+        };
         if namespace.commit_queue.lock().push_commit(pending) {
             self.start_commit_task(namespace.clone());
         }
         let create_error = |_| EngineError::UnknownOutcome("the commit task stopped".into());
-        receiver.await.map_err(create_error)?
+        if !has_client {
+            return receiver.await.map_err(create_error)?;
+        }
+        if let Ok(result) = self.runtime.run_until(deadline, &mut receiver).await {
+            return result.map_err(create_error)?;
+        }
+        if Claimant::Caller.acquire_claim(&claim) {
+            return Err(EngineError::DeadlineExceeded.into());
+        }
+        // A definite error would make the caller delete segments that the swap may publish.
+        match self.runtime.run_until(deadline + SWAP_TIMEOUT_MIN, receiver).await {
+            Ok(result) => result.map_err(create_error)?,
+            Err(_) => Err(EngineError::UnknownOutcome("its swap has not ended".into()).into()),
+        }
     }
 
     /// Commits groups until the queue is empty. No cancelled caller can abandon a swap.
@@ -209,7 +258,7 @@ impl Engine {
     ) -> Result<Option<WriteOutcome>> {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
-        let stored = self.load_current_head(namespace, context).await?;
+        let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
         let now_ms = self.runtime.get_unix_time_ms();
         let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
             options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
@@ -242,10 +291,24 @@ impl Engine {
         loop {
             let head_changed = namespace.head_changed.notified();
             let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
-            if !matches!(result, Err(CommitError::Backpressure))
-                || self.runtime.run_until(options.deadline, head_changed).await.is_err()
-            {
+            if !matches!(result, Err(CommitError::Backpressure)) {
                 return result;
+            }
+            tokio::select! {
+                biased;
+                () = head_changed => {}
+                () = self.wait_until_moved(namespace) => {}
+                () = self.runtime.sleep_until(options.deadline) => return result,
+            }
+        }
+    }
+
+    /// Completes soon after this node's tenure of `namespace` has ended.
+    pub(crate) async fn wait_until_moved(&self, namespace: &Namespace) {
+        loop {
+            self.runtime.sleep(TENURE_CHECK_INTERVAL).await;
+            if self.ownership.get_confirmed_period(namespace.slot).is_none() {
+                return;
             }
         }
     }

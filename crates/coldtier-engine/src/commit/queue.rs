@@ -1,10 +1,12 @@
 //! The mutations of a namespace that wait for a swap. See `journal/group-commit.md`.
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
+use super::head_memory::HeadMemory;
 use super::{PendingCommit, WritePosition, WriteStage};
 use crate::{EngineError, NamespaceName};
 
@@ -26,6 +28,8 @@ pub(crate) struct CommitQueue {
     has_consumer: bool,
     /// When the latest group was taken.
     taken_at: Instant,
+    /// Held by the namespace's unfinished writes.
+    pub(super) head_memory: Weak<HeadMemory>,
 }
 
 impl CommitQueue {

@@ -17,7 +17,7 @@ use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_gene
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::query::executor::Executor;
-use crate::segment_writer::{NewSegment, SegmentOutput};
+use crate::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
 use crate::{Engine, EngineError, Result, WriteOutcome};
 
 /// Together these bound the rows that a merge holds outside its builder: a batch for each task.
@@ -27,9 +27,6 @@ const READ_TASK_COUNT_MAX: usize = 24;
 
 /// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
-
-/// A larger merge stages its rows in scratch files, and uploads its output while it builds.
-const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
 
 /// If the scratch disk fails, a merge up to this size is repeated in memory, where it needs over
 /// twice as much. A larger one waits for the disk.
@@ -108,11 +105,12 @@ impl Engine {
         }
 
         let read_at = self.runtime.now();
-        let output = if scratch_directory.is_some() {
+        let is_streamed =
+            scratch_directory.is_some() || self.should_stream(builder.estimate_column_length());
+        let output = if is_streamed {
             self.stream_segment(namespace, builder, pool, context).await?
         } else {
-            let output = self.runtime.run_blocking(pool, || SegmentOutput::finish(builder)).await?;
-            self.store_segment(namespace, output, context).await?
+            self.build_segment_in_memory(namespace, builder, pool, context).await?
         };
         tracing::debug!(
             namespace = %namespace.name,

@@ -33,12 +33,14 @@ impl Engine {
         mode: CloneMode,
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
+        let head_memory = self.reserve_head_memory(&self.registry.open_namespace(source)).await?;
         let (caller, (reply, receiver)) = (Arc::new(()), oneshot::channel());
         options.guard =
             Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });
         let (engine, source, destination) = (self.clone(), source.clone(), destination.clone());
         // A task of its own, so that it also cleans up after a caller that has left.
         self.runtime.spawn(async move {
+            let _head_memory = head_memory;
             let _ = reply.send(engine.run_clone(&source, &destination, mode, options).await);
         });
         receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?

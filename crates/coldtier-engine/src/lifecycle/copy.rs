@@ -12,7 +12,7 @@ use crate::commit::{CommitError, CommitResult};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, OwnershipError, Result, WriteOptions, WriteOutcome};
 
 impl Engine {
     pub(super) async fn copy_namespace(
@@ -57,10 +57,17 @@ impl Engine {
             copies
                 .push(async move { self.block_cache.copy(&from, &to, length, bulk_context).await });
         }
-        // Every request ends before the cleanup, which a cancelled one could otherwise outlast.
+        // Every request ends before the cleanup, which a cancelled one could otherwise outlast. Only
+        // a move, after which the next owner starts again, leaves such objects to the sweep.
+        let copy_objects = async {
+            tokio::select! {
+                biased;
+                results = join_all(copies) => results.into_iter().find_map(Result::err).map(Into::into),
+                () = self.wait_until_moved(destination) => Some(OwnershipError::NotOwner.into()),
+            }
+        };
         let marker = self.store_marker(&destination.name, destination_head, context);
-        let (results, marker_result) = join(join_all(copies), marker).await;
-        let copy_error = results.into_iter().find_map(Result::err).map(Into::into);
+        let (copy_error, marker_result) = join(copy_objects, marker).await;
         let Some(error) = copy_error.or(marker_result.err()) else {
             return Ok(replace_segments(contents, segments));
         };

@@ -1,5 +1,7 @@
 //! Admits a retry whose earlier attempt may have applied only if it changes nothing.
 
+use std::collections::BTreeMap;
+
 use coldtier_index::model::{Document, Filter, WriteConditions, WriteRequest};
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
@@ -7,10 +9,10 @@ use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
 use super::resolve::Resolution;
-use super::rows::{count_rows, locate_ids, read_documents};
+use super::rows::{count_rows, locate_ids, split_rows, visit_documents};
 use super::{PreparedWrite, create_snapshot};
 use crate::commit::CommitScope;
-use crate::head::Head;
+use crate::head::{Head, HeadSegment};
 use crate::{EngineError, Result};
 
 /// The stored bytes of the upserts that one plan compares.
@@ -43,11 +45,12 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         head: &Head,
         resolution: &Resolution,
+        patched: Option<&HeadSegment>,
     ) -> Result<()> {
         let CommitScope { engine, namespace, context, .. } = *scope;
         let upserts = self.upserts.as_ref().map(|upserts| &upserts.segment);
         let upsert_count = upserts.map_or(0, |segment| segment.count_rows());
-        let added_count = upsert_count + resolution.patched_documents.len() as u64;
+        let added_count = upsert_count + patched.map_or(0, HeadSegment::count_rows);
         if self.has_condition
             || head.contents.as_ref().is_none_or(|contents| contents.schema != self.schema)
             || count_rows(&resolution.deleted_rows) != added_count
@@ -94,7 +97,16 @@ async fn contains_documents(
     for &(index, ordinal) in addresses.iter().flatten() {
         rows[index].insert(ordinal);
     }
-    let stored = read_documents(snapshot, reader, &rows).await?;
-    let stored = addresses.iter().map(|address| stored.get(address.as_ref()?));
-    Ok(stored.eq(documents.iter().map(Some)))
+    let expected = BTreeMap::from_iter(addresses.into_iter().zip(documents));
+    let mut is_equal = !expected.contains_key(&None);
+    for batch in split_rows(snapshot, reader, &rows).await? {
+        if is_equal {
+            let compare = |address, document| {
+                is_equal &= *expected[&Some(address)] == document;
+                Ok(())
+            };
+            visit_documents(snapshot, reader, &batch, compare).await?;
+        }
+    }
+    Ok(is_equal)
 }

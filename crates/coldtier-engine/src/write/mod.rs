@@ -2,23 +2,26 @@
 //! lookup of the rows that they replace runs inside the commit.
 
 mod ambiguous_retry;
+mod build;
 mod resolve;
+mod rewrite;
 mod rows;
 mod serial;
+mod staging;
 mod widen;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use coldtier_index::model::bind::bind_write;
 use coldtier_index::model::{IndexError, Schema, WriteRequest};
-use coldtier_index::segment::FormatVersion;
-use coldtier_index::segment::Snapshot;
+use coldtier_index::segment::{FormatVersion, SegmentBuilder, Snapshot};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{ready, try_join};
 
-use self::resolve::{Resolution, RowOperations, resolve_write};
+use self::build::{check_build_size, estimate_staged_size};
+use self::resolve::{Resolution, RowOperations};
 use self::serial::SerialWrite;
 use crate::commit::{
     CommitError, CommitResult, CommitScope, Footprint, Mutation, PreparedMutation, check_generation,
@@ -29,11 +32,46 @@ use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
-use crate::segment_writer::{NewSegment, SegmentOutput, select_build_pool};
+use crate::segment_writer::{NewSegment, SegmentOutput};
 use crate::{
     Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
     WritePosition,
 };
+
+/// A build of more rows takes over 5 ms, which no query should wait for.
+const FOREGROUND_ROW_COUNT_MAX: usize = 128;
+
+/// A write with a body up to this size never queues behind bulk writes.
+const SMALL_BODY_BYTES: usize = 512 << 10;
+
+/// A write before its preparation.
+#[derive(Clone)]
+struct WriteInput {
+    request: Arc<WriteRequest>,
+    position: Option<WritePosition>,
+    /// The pool that binds the request and builds its upserts.
+    pool: BlockingClass,
+}
+
+impl WriteInput {
+    fn new(request: WriteRequest, options: &WriteOptions) -> Self {
+        let is_small = request.upserts.len() <= FOREGROUND_ROW_COUNT_MAX
+            || options
+                .attempt
+                .as_ref()
+                .is_some_and(|attempt| attempt.body_size <= SMALL_BODY_BYTES);
+        let pool = if is_small { BlockingClass::Foreground } else { BlockingClass::Bulk };
+        Self { request: Arc::new(request), position: options.position.clone(), pool }
+    }
+}
+
+/// The upserts of a write before they are stored.
+enum StagedUpserts {
+    Empty,
+    Built(SegmentOutput),
+    /// Their columns are larger than their rows, so the build needs more memory than the request.
+    Sparse(Box<SegmentBuilder>),
+}
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
@@ -82,10 +120,9 @@ impl Engine {
         let _active_write =
             ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
-        let (namespace, context, request) = (&namespace, &context, Arc::new(request));
-        let position = options.position.clone();
+        let (namespace, context, input) = (&namespace, &context, WriteInput::new(request, options));
         if preparation == Preparation::Serial {
-            let prepare = |_| ready(Ok(SerialWrite::new(request, position)));
+            let prepare = |_| ready(Ok(SerialWrite::new(input)));
             return self.attempt_mutation(namespace, options, context, prepare).await;
         }
         let prepare = |stored: Arc<StoredHead>| async move {
@@ -94,8 +131,7 @@ impl Engine {
             {
                 return Err(EngineError::AmbiguousRetry);
             }
-            self.prepare_write(namespace, &stored.head, request, position, reservation, context)
-                .await
+            self.prepare_write(namespace, &stored.head, input, reservation, context).await
         };
         match self.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.
@@ -108,37 +144,34 @@ impl Engine {
         &self,
         namespace: &Namespace,
         head: &Head,
-        request: Arc<WriteRequest>,
-        position: Option<WritePosition>,
+        input: WriteInput,
         reservation: impl Send + 'static,
         context: &RequestContext,
     ) -> Result<PreparedWrite> {
+        let WriteInput { request, pool, .. } = &input;
         let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
         check_target(&namespace.name, head, may_create)?;
-        let has_condition = ambiguous_retry::has_condition(&request);
+        let has_condition = ambiguous_retry::has_condition(request);
 
         let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
-        let pool = select_build_pool(request.upserts.len());
+        let pool = *pool;
         let build = {
             let base_schema = base_schema.clone();
             let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
             let version = self.ownership.get_write_version();
-            move || {
-                let _reservation = reservation;
-                build_write(
-                    base_schema.as_deref(),
-                    request,
-                    position,
-                    version,
-                    uncompressed_bytes_max,
-                )
+            move |caller| {
+                let base_schema = base_schema.as_deref();
+                let (schema, operations, upserts) =
+                    build_write(base_schema, input, version, uncompressed_bytes_max, caller)?;
+                // The rows of a build that waits for memory still count against the reservation.
+                let reservation =
+                    matches!(upserts, StagedUpserts::Sparse(_)).then_some(reservation);
+                Ok((schema, operations, upserts, reservation))
             }
         };
-        let (schema, operations, output) = self.runtime.run_blocking(pool, build).await?;
-        let store_upserts = async {
-            let Some(output) = output else { return Ok(None) };
-            self.store_segment(namespace, output, context).await.map(Some)
-        };
+        let build = self.runtime.run_until(context.deadline, self.run_build(pool, build));
+        let (schema, operations, upserts, _reservation) = build.await??;
+        let store_upserts = self.store_upserts(namespace, upserts, context);
         let (upserts, ()) =
             try_join(store_upserts, self.store_marker(&namespace.name, head, context)).await?;
         let (operations, incarnation) = (Arc::new(operations), head.log.incarnation);
@@ -152,16 +185,39 @@ impl Engine {
             incarnation,
         })
     }
+
+    async fn store_upserts(
+        &self,
+        namespace: &Namespace,
+        upserts: StagedUpserts,
+        context: &RequestContext,
+    ) -> Result<Option<NewSegment>> {
+        let segment = match upserts {
+            StagedUpserts::Empty => return Ok(None),
+            StagedUpserts::Built(output) => self.store_segment(namespace, output, context).await,
+            StagedUpserts::Sparse(builder) => {
+                check_build_size(
+                    builder.estimate_column_length(),
+                    self.config.scratch_directory.is_some(),
+                    "the columns of the upserts, with an element for each row and indexed attribute,",
+                    "send fewer rows in each write",
+                )?;
+                let build = self.finish_write_segment(namespace, *builder, context);
+                self.runtime.run_until(context.deadline, build).await?
+            }
+        };
+        segment.map(Some)
+    }
 }
 
-/// Returns the schema after `request`, its operations, and the segment of its upserts, if any.
+/// Returns the schema after the write, its operations and its upserts.
 fn build_write(
     base_schema: Option<&Schema>,
-    request: Arc<WriteRequest>,
-    position: Option<WritePosition>,
+    WriteInput { request, position, .. }: WriteInput,
     version: FormatVersion,
     uncompressed_bytes_max: u64,
-) -> Result<(Arc<Schema>, RowOperations, Option<SegmentOutput>)> {
+    caller: Weak<()>,
+) -> Result<(Arc<Schema>, RowOperations, StagedUpserts), IndexError> {
     let (schema, mut bound) = bind_write(base_schema, &request, version)?;
     if let Some(position) = position {
         position.set_footprint(Footprint::new(&request, &bound, base_schema, &schema));
@@ -169,9 +225,19 @@ fn build_write(
     let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
     let operations = RowOperations::new(bound, &documents, &request);
     drop(request);
-    let output = (!documents.is_empty())
-        .then(|| SegmentOutput::build(schema.clone(), version, documents, uncompressed_bytes_max));
-    Ok((schema, operations, output.transpose()?))
+    if documents.is_empty() {
+        return Ok((schema, operations, StagedUpserts::Empty));
+    }
+    let byte_count = documents.iter().map(estimate_staged_size).sum();
+    let mut builder = SegmentBuilder::with_capacity(schema.clone(), version, byte_count);
+    builder.skip_compression_up_to(uncompressed_bytes_max);
+    documents.into_iter().try_for_each(|document| builder.add(&document))?;
+    let upserts = if builder.estimate_column_length() > builder.estimate_data_length() as u64 {
+        StagedUpserts::Sparse(Box::new(builder))
+    } else {
+        StagedUpserts::Built(SegmentOutput::finish(builder, caller)?)
+    };
+    Ok((schema, operations, upserts))
 }
 
 fn create_snapshot(schema: &Arc<Schema>, segments: &[HeadSegment]) -> Snapshot {
@@ -221,7 +287,7 @@ impl PreparedWrite {
             let check = |reader| async move {
                 widen::check_stored_values(&snapshot, &reader, &name, scalar_type).await
             };
-            let pool = Some(BlockingClass::BulkDisk);
+            let pool = Some(BlockingClass::Throttled);
             engine
                 .create_executor(&namespace.name, segments, context, pool)
                 .run_plan(check)
@@ -235,21 +301,19 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         head: &mut Head,
     ) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, context, now_ms, .. } = *scope;
-        let resolution = self.resolve(scope, head.get_segments()).await?;
-        if scope.is_ambiguous_retry {
-            self.check_unchanged_rows(scope, head, &resolution).await?;
-        }
-        let Resolution { deleted_rows, skipped_upserts, patched_documents, outcome, .. } =
-            resolution;
-        let patched = engine
-            .write_documents(namespace, self.schema.clone(), patched_documents, context)
-            .await?
-            .map(|patched| patched.segment);
-        check_generation(head, &patched)
-            .and_then(|()| engine.check_capacity(namespace, head, patched.as_slice()))
+        let CommitScope { engine, namespace, now_ms, .. } = *scope;
+        let (resolution, patched) = self.rewrite_rows(scope, head.get_segments()).await?;
+        let check_result = async {
+            if scope.is_ambiguous_retry {
+                self.check_unchanged_rows(scope, head, &resolution, patched.as_ref()).await?;
+            }
+            check_generation(head, &patched)?;
+            engine.check_capacity(namespace, head, patched.as_slice())
+        };
+        (check_result.await)
             .inspect_err(|_| engine.discard_segments(&namespace.name, patched.as_slice()))?;
 
+        let Resolution { deleted_rows, skipped_upserts, outcome, .. } = resolution;
         let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));
         contents.schema = self.schema.clone();
         for (segment, ordinals) in contents.segments.iter_mut().zip(&deleted_rows) {
@@ -284,29 +348,5 @@ impl PreparedWrite {
             }
             _ => error,
         }
-    }
-
-    async fn resolve(
-        &self,
-        scope: &CommitScope<'_>,
-        segments: &[HeadSegment],
-    ) -> Result<Resolution> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
-        let snapshot = create_snapshot(&self.schema, segments);
-        let operations = self.operations.clone();
-        // On a busy node, each handoff to a pool would delay the group by several queries.
-        let pool = match self.get_kind() {
-            WriteKind::Edit => operations
-                .is_expensive(segments.iter().map(HeadSegment::count_rows).sum())
-                .then_some(BlockingClass::Foreground),
-            _ => Some(BlockingClass::BulkDisk),
-        };
-        let mut executor = engine.create_executor(&namespace.name, segments, context, pool);
-        engine.record_segment_use(namespace, segments, &executor);
-        let resolution = executor
-            .run_plan(|reader| async move { resolve_write(&snapshot, &reader, &operations).await })
-            .await
-            .map_err(|error| self.convert_index_error(error))?;
-        Ok(resolution)
     }
 }

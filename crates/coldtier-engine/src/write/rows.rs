@@ -1,12 +1,15 @@
 //! Finds and reads rows across all segments of a snapshot.
 
-use std::collections::BTreeMap;
-
 use coldtier_index::model::{Document, Filter, Id, IndexError, Result};
 use coldtier_index::plan::{Reader, try_join_all};
 use coldtier_index::query::find_matches;
 use coldtier_index::segment::{Segment, Snapshot};
 use roaring::RoaringBitmap;
+
+/// The stored bytes of one batch of rows. The first batch is small, so that it arrives in time
+/// from a slow store.
+const FIRST_BATCH_BYTES: u64 = 8 << 20;
+const BATCH_BYTES: u64 = 32 << 20;
 
 /// A set of stored rows: the ordinals of each segment.
 pub(super) type RowSet = Vec<RoaringBitmap>;
@@ -76,16 +79,47 @@ pub(super) async fn locate_ids(
     Ok(addresses)
 }
 
-pub(super) async fn read_documents(
+/// Splits `rows` into batches that [`visit_documents`] reads in bounded memory.
+pub(super) async fn split_rows(
     snapshot: &Snapshot,
     reader: &Reader,
     rows: &[RoaringBitmap],
-) -> Result<BTreeMap<RowAddress, Document>> {
-    let reads = list_ordinals(snapshot, rows).map(|(segment, ordinals)| async move {
-        segment.read_documents(reader, &snapshot.schema, &ordinals).await
+) -> Result<Vec<RowSet>> {
+    let nonempty = rows.iter().enumerate().filter(|(_, ordinals)| !ordinals.is_empty());
+    let ordinals = Vec::from_iter(nonempty.map(|(index, set)| (index, Vec::from_iter(set))));
+    let reads = (ordinals.iter()).map(|(index, ordinals)| {
+        snapshot.segments[*index].segment.measure_row_blocks(reader, ordinals)
+    });
+    let (mut batches, mut free_bytes) = (Vec::<RowSet>::new(), 0);
+    for ((index, _), blocks) in ordinals.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+        for (ordinals, block_bytes) in blocks {
+            if block_bytes > free_bytes {
+                free_bytes = if batches.is_empty() { FIRST_BATCH_BYTES } else { BATCH_BYTES };
+                batches.push(vec![RoaringBitmap::new(); rows.len()]);
+            }
+            free_bytes = free_bytes.saturating_sub(block_bytes);
+            batches.last_mut().expect("no block is empty")[*index].extend(ordinals);
+        }
+    }
+    Ok(batches)
+}
+
+/// Reads `batch` in one round, and decodes one document at a time for `visit`.
+pub(super) async fn visit_documents(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    batch: &[RoaringBitmap],
+    mut visit: impl FnMut(RowAddress, Document) -> Result<()>,
+) -> Result<()> {
+    let reads = list_ordinals(snapshot, batch).map(|(segment, ordinals)| async move {
+        segment.iter_documents(reader, &snapshot.schema, &ordinals).await
     });
     let documents = try_join_all(reads.collect::<Vec<_>>()).await?;
-    Ok(list_addresses(rows).zip(documents.into_iter().flatten()).collect())
+    for (address, document) in list_addresses(batch).zip(documents.into_iter().flatten()) {
+        reader.check_cancellation()?;
+        visit(address, document?)?;
+    }
+    Ok(())
 }
 
 pub(super) async fn read_ids(

@@ -3,24 +3,22 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldtier_index::model::WriteRequest;
 use parking_lot::Mutex;
 
-use super::PreparedWrite;
+use super::{PreparedWrite, WriteInput};
+use crate::WriteOutcome;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, PreparedMutation};
 use crate::head::{Head, HeadSegment};
-use crate::{WriteOutcome, WritePosition};
 
 pub(super) struct SerialWrite {
-    request: Arc<WriteRequest>,
-    position: Option<WritePosition>,
+    input: WriteInput,
     /// Kept for the next application, after a rejected swap or backpressure.
     prepared: Mutex<Option<Arc<PreparedWrite>>>,
 }
 
 impl SerialWrite {
-    pub(super) fn new(request: Arc<WriteRequest>, position: Option<WritePosition>) -> Self {
-        Self { request, position, prepared: Mutex::default() }
+    pub(super) fn new(input: WriteInput) -> Self {
+        Self { input, prepared: Mutex::default() }
     }
 }
 
@@ -51,8 +49,7 @@ impl Mutation for SerialWrite {
         if head.log.incarnation != namespace.get_cached_head().stored.head.log.incarnation {
             return Err(CommitError::Stale);
         }
-        let (request, position) = (self.request.clone(), self.position.clone());
-        let prepare = engine.prepare_write(namespace, head, request, position, (), context);
+        let prepare = engine.prepare_write(namespace, head, self.input.clone(), (), context);
         let prepared = Arc::new(prepare.await?);
         *self.prepared.lock() = Some(prepared.clone());
         prepared.apply(scope, head).await

@@ -17,4 +17,5 @@ mod replication;
 mod snapshot_pins;
 mod stripes;
 mod upgrade;
+mod write_resources;
 mod writes;

@@ -86,7 +86,7 @@ impl Segment {
     }
 
     /// Returns the mean size of a stored row in bytes.
-    pub(crate) fn get_mean_row_size(&self) -> u64 {
+    pub fn get_mean_row_size(&self) -> u64 {
         self.root.rows.size / u64::from(self.get_row_count().max(1))
     }
 
@@ -265,6 +265,20 @@ impl Segment {
         self.root.rows.split_scan(ordinals)
     }
 
+    /// Groups ascending `ordinals` by row block, and returns each group with the stored size of its
+    /// block. It needs a round only in a segment that has a row index.
+    pub async fn measure_row_blocks<'a>(
+        &self,
+        reader: &Reader,
+        ordinals: &'a [u32],
+    ) -> Result<Vec<(&'a [u32], u64)>> {
+        let get_block = |ordinal: u32| ordinal / self.root.rows.rows_per_block;
+        let groups = Vec::from_iter(ordinals.chunk_by(|&a, &b| get_block(a) == get_block(b)));
+        let blocks = Vec::from_iter(groups.iter().map(|group| get_block(group[0])));
+        let ranges = self.root.rows.locate_blocks(self.open_data(reader), 0, &blocks).await?;
+        Ok(groups.into_iter().zip(ranges.iter().map(|range| range.end - range.start)).collect())
+    }
+
     /// Returns the document of each ordinal, with the attributes and types of `schema`.
     pub async fn read_documents(
         &self,
@@ -272,13 +286,23 @@ impl Segment {
         schema: &Schema,
         ordinals: &[u32],
     ) -> Result<Vec<Document>> {
+        self.iter_documents(reader, schema, ordinals).await?.collect()
+    }
+
+    /// Like [`Self::read_documents`], but decodes one document at a time.
+    pub async fn iter_documents<'a>(
+        &'a self,
+        reader: &Reader,
+        schema: &'a Schema,
+        ordinals: &[u32],
+    ) -> Result<impl Iterator<Item = Result<Document>> + use<'a>> {
         let attribute_ids = collect_attribute_ids(schema);
-        let is_selected = |id| attribute_ids.binary_search(&id).is_ok();
-        let rows = self.read_rows(reader, ordinals).await?;
-        let mut documents: Vec<_> =
-            rows.iter().map(|row| row.decode_document(is_selected)).collect::<Result<_>>()?;
-        documents.iter_mut().for_each(|document| document.widen_integers(schema));
-        Ok(documents)
+        Ok(self.read_rows(reader, ordinals).await?.into_iter().map(move |row| {
+            let mut document =
+                row.decode_document(|id| attribute_ids.binary_search(&id).is_ok())?;
+            document.widen_integers(schema);
+            Ok(document)
+        }))
     }
 
     fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {

@@ -28,6 +28,12 @@ pub use ticket::{Overloaded, Ticket};
 /// node with a large cache allows a quarter of its size, since the cache holds the same buffers.
 const QUERY_MEMORY_BYTES_MIN: u64 = 256 << 20;
 
+/// The memory of the heads that writes have loaded: about 128 with a full tail.
+const HEAD_MEMORY_BYTES: u64 = 192 << 20;
+
+/// The working memory of the writes that need little, which never wait for those that need much.
+const SMALL_WRITE_MEMORY_BYTES: u64 = 96 << 20;
+
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
 
@@ -96,8 +102,12 @@ pub struct Admission {
     /// A permit is one function on a thread pool.
     read_functions: Arc<FairQueue>,
     write_functions: Arc<FairQueue>,
+    write_scans: Arc<FairQueue>,
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
+    head_memory: Arc<FairQueue>,
+    small_write_memory: Arc<FairQueue>,
+    large_write_memory: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
     shedding: Mutex<SheddingState>,
     ticket_count: AtomicU64,
@@ -117,6 +127,7 @@ impl Admission {
     pub fn new(runtime: Runtime, config: LoadConfig, cache_bytes: u64) -> Arc<Self> {
         let core_count = config.core_count as u64;
         let create_queue = |name, factor| FairQueue::new(name, core_count, factor * core_count);
+        let create_budget = |name, capacity| FairQueue::new(name, capacity / 2, capacity);
         let poll_count = POLLS_PER_CORE * core_count;
         let memory_bytes = (cache_bytes / 4).max(QUERY_MEMORY_BYTES_MIN);
         Arc::new(Self {
@@ -126,7 +137,11 @@ impl Admission {
             read_forwards: FairQueue::new("forwarding", poll_count, 2 * poll_count),
             read_functions: create_queue("a query thread", THROTTLED_THREADS_PER_CORE as u64),
             write_functions: create_queue("a write thread", 2),
-            query_memory: FairQueue::new("query memory", memory_bytes / 2, memory_bytes),
+            write_scans: create_queue("a scan thread", 2),
+            query_memory: create_budget("query memory", memory_bytes),
+            head_memory: create_budget("the memory of commits", HEAD_MEMORY_BYTES),
+            small_write_memory: create_budget("write memory", SMALL_WRITE_MEMORY_BYTES),
+            large_write_memory: create_budget("the memory of large writes", memory_bytes),
             loads: Mutex::default(),
             shedding: Mutex::new(SheddingState::new(config.core_count)),
             ticket_count: AtomicU64::new(0),

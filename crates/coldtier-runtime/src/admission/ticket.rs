@@ -1,5 +1,6 @@
 //! A request's access to threads and memory.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -18,6 +19,13 @@ const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The least reservation of a query that misses the cache: the size of a large head.
 const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
+
+/// A write that needs more working memory uses the budget of large writes.
+const SMALL_WRITE_BYTES_MAX: u64 = 8 << 20;
+
+/// The longest wait of a write for working memory. It leaves part of the shortest deadline for the
+/// work itself.
+const WRITE_MEMORY_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// The CPU time of a request outside its handler, mostly for HTTP.
 const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
@@ -139,9 +147,25 @@ impl Ticket {
         self.reserve_memory(byte_count, Duration::ZERO).await
     }
 
+    /// Releases the request's memory.
+    pub fn release_memory(&self) {
+        self.state.lock().memory = None;
+    }
+
+    /// Acquires `byte_count` bytes for the heads that a commit loads and encodes. The caller holds
+    /// no working memory.
+    pub async fn acquire_head_memory(&self, byte_count: u64) -> Result<Permit, Overloaded> {
+        let queue = &self.admission.head_memory;
+        self.acquire_with_burst(queue, byte_count, CACHE_MISS_BURST_TIMEOUT).await
+    }
+
     /// Reserves a thread for the foreground function that follows at once. Without this call, a
-    /// function is part of started work, which is never refused.
+    /// function is part of started work, which is never refused. So is each function of a write,
+    /// which [`Self::run_handler`] has admitted to the same queue.
     pub async fn reserve_thread(&self) -> Result<(), Overloaded> {
+        if self.kind == RequestKind::Write {
+            return Ok(());
+        }
         let permit = self.acquire_permit(self.get_function_queue(), 1).await?;
         self.state.lock().next_function = Some(permit);
         Ok(())
@@ -193,6 +217,12 @@ impl Ticket {
         }
     }
 
+    /// Runs `work` on behalf of the request in another task, and charges it like the handler.
+    pub async fn run_delegated_work<F: Future>(self: &Arc<Self>, work: F) -> F::Output {
+        let mut work = pin!(CURRENT_TICKET.scope(self.clone(), work));
+        poll_fn(|context| self.measure_function(|| work.as_mut().poll(context))).await
+    }
+
     /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
     /// its tenant is heavy or half of the foreground threads are taken.
     pub(crate) async fn run_function<T: Send + 'static>(
@@ -203,11 +233,31 @@ impl Ticket {
         let reserved = self.state.lock().next_function.take();
         let mut permit = reserved.unwrap_or_else(|| self.enqueue_started(queue, 1));
         permit.wait_for_grant().await;
-        let Admission { runtime, config, .. } = &*self.admission.clone();
+        let config = self.admission.config;
         let is_throttled =
             self.is_heavy() || queue.get_held_amount() > config.core_count.div_ceil(2) as u64;
         let class = if is_throttled { BlockingClass::Throttled } else { BlockingClass::Foreground };
-        // The permit lasts as long as the function, even if this future is dropped meanwhile.
+        self.run_with_permit(class, permit, function).await
+    }
+
+    /// Runs a `function` of a write whose time grows with the stored rows. It takes no thread that
+    /// other writes need.
+    pub(crate) async fn run_write_scan<T: Send + 'static>(
+        self: Arc<Self>,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let permit = self.acquire_in_order(&self.admission.write_scans, 1).await;
+        self.run_with_permit(BlockingClass::Throttled, permit, function).await
+    }
+
+    /// Holds `permit` as long as `function` runs, even if this future is dropped meanwhile.
+    async fn run_with_permit<T: Send + 'static>(
+        self: Arc<Self>,
+        class: BlockingClass,
+        permit: Permit,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let runtime = self.admission.runtime.clone();
         let measure = move || {
             let _permit = permit;
             self.measure_function(function)
@@ -220,10 +270,18 @@ impl Ticket {
         byte_count: u64,
         burst_timeout: Duration,
     ) -> Result<(), Overloaded> {
-        let queue = &self.admission.query_memory;
+        let (runtime, queue) = (&self.admission.runtime, self.select_memory_queue(byte_count));
         let previous = self.state.lock().memory.take();
         let memory = match previous {
             Some(memory) if memory.0 >= byte_count => memory,
+            memory if self.kind == RequestKind::Write => {
+                let mut permit = self.enqueue_started(queue, byte_count);
+                drop(memory);
+                let deadline = runtime.now() + WRITE_MEMORY_TIMEOUT;
+                let result = runtime.run_until(deadline, permit.wait_for_grant()).await;
+                result.map_err(|_| Overloaded { resource_name: queue.resource_name })?;
+                (byte_count, permit)
+            }
             // Waiting while holding memory could deadlock. The oldest request is granted first, so
             // no newer one takes the released bytes.
             Some(memory) => {
@@ -261,6 +319,14 @@ impl Ticket {
     fn enqueue_started(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
         let phase = RequestPhase::Started { ticket_number: self.number };
         queue.enqueue_request(&self.admission.runtime, self.holder, amount, phase)
+    }
+
+    fn select_memory_queue(&self, byte_count: u64) -> &Arc<FairQueue> {
+        match (self.kind, byte_count) {
+            (RequestKind::Read, _) => &self.admission.query_memory,
+            (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => &self.admission.small_write_memory,
+            (RequestKind::Write, _) => &self.admission.large_write_memory,
+        }
     }
 
     fn get_function_queue(&self) -> &Arc<FairQueue> {

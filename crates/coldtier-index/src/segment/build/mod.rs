@@ -180,9 +180,27 @@ impl SegmentBuilder {
         Ok(())
     }
 
+    /// Returns the size of the added documents as uncompressed rows.
+    pub fn get_staged_size(&self) -> u64 {
+        self.rows.get_total_size()
+    }
+
     /// Returns a length that the data of the added documents seldom exceeds.
     pub fn estimate_data_length(&self) -> usize {
         self.rows.get_total_size() as usize * 5 / 4
+    }
+
+    /// Returns about the length of the attributes' columns. Each has an element for every row, so
+    /// those of sparse attributes can far exceed [`Self::estimate_data_length`].
+    pub fn estimate_column_length(&self) -> u64 {
+        let estimate_bit_width = |attribute: &Attribute| {
+            let ValueTotals { row_count, byte_count } = self.value_totals[&attribute.id];
+            let rank_width = u32::from(needs_value_field(attribute)) * (row_count.ilog2() + 1);
+            let length_width = (byte_count / row_count + 1).ilog2() + 1;
+            u64::from(rank_width + u32::from(attribute.full_text.is_some()) * length_width)
+        };
+        let row_width: u64 = self.iter_stored_attributes().map(estimate_bit_width).sum();
+        row_width * u64::from(self.rows.get_row_count()) / 8
     }
 
     /// Writes the data to `output`.

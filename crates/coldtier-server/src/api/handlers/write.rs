@@ -29,9 +29,12 @@ pub(super) async fn write_namespace(
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
-        let reservation =
-            bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket).await?;
-        match scope.parse_body(parse_write).await? {
+        let reserve = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket);
+        let parse =
+            async { Ok::<_, ApiError>((reserve.await?, scope.parse_body(parse_write).await?)) };
+        let parse = scope.api.runtime.run_until(options.deadline, parse);
+        let (reservation, write) = parse.await.map_err(EngineError::from)??;
+        match write {
             ParsedWrite::Rows(request, summary) => {
                 let attempt =
                     engine.attempt_write(name, *request, &options, preparation, reservation);

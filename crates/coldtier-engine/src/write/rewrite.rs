@@ -1,0 +1,154 @@
+//! Resolves a write and stores its patched rows, in bounded memory and time.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use coldtier_index::model::IndexError;
+use coldtier_index::plan::Reader;
+use coldtier_index::segment::Snapshot;
+use coldtier_runtime::{BlockingClass, Instant};
+
+use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
+use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
+use super::staging::PatchStaging;
+use super::{PreparedWrite, create_snapshot};
+use crate::commit::CommitScope;
+use crate::compaction::policy::WriteKind;
+use crate::head::HeadSegment;
+use crate::{EngineError, Result};
+
+/// A partial patch stops at this cost, which is that of 50,000 rows with 768 dimensions and 1 KB of
+/// indexed text. Its build takes about 3 s on two cores.
+const PARTIAL_COST_MAX: u64 = 512 << 20;
+
+/// The time of a build of lower cost is mostly that of its upload, so fewer rows would not help.
+const REDUCIBLE_COST_MIN: u64 = 8 << 20;
+
+/// A partial patch whose build is too slow starts again with its cost divided by this.
+const COST_REDUCTION_DIVISOR: u64 = 8;
+
+/// The shares of its remaining time after which a partial patch stops reading, and stops building.
+const READ_TIME_SHARE: f64 = 0.3;
+const BUILD_TIME_SHARE: f64 = 0.6;
+
+/// The effect of a write, and the segment of its patched rows.
+type Rewrite = (Resolution, Option<HeadSegment>);
+
+impl CommitScope<'_> {
+    fn compute_intermediate_deadline(&self, share: f64) -> Instant {
+        let now = self.engine.runtime.now();
+        now + (self.context.deadline - now).mul_f64(share)
+    }
+}
+
+impl PreparedWrite {
+    pub(super) async fn rewrite_rows(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+    ) -> Result<Rewrite> {
+        let row_count = segments.iter().map(HeadSegment::count_rows).sum();
+        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count));
+        let find = |snapshot, reader, operations: Arc<_>| async move {
+            find_targets(&snapshot, &reader, &operations).await
+        };
+        let targets = Arc::new(self.run_plan(scope, segments, pool, true, find).await?);
+
+        let scratch_directory = scope.engine.config.scratch_directory.as_ref();
+        match self.rewrite_targets(scope, segments, &targets, scratch_directory).await {
+            Err(EngineError::Index(error @ (IndexError::Io(_) | IndexError::Corrupt(_))))
+                if scratch_directory.is_some() =>
+            {
+                tracing::warn!(namespace = %scope.namespace.name, %error, "patch failed, repeating it in memory");
+                self.rewrite_targets(scope, segments, &targets, None).await
+            }
+            result => result,
+        }
+    }
+
+    async fn rewrite_targets(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+        targets: &Arc<Targets>,
+        scratch_directory: Option<&PathBuf>,
+    ) -> Result<Rewrite> {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let pool = match targets.document_bytes {
+            ..=FOREGROUND_BUILD_BYTES_MAX => self.operations.select_resolution_pool(targets),
+            _ => Some(BlockingClass::Throttled),
+        };
+        let pool = pool.and_then(|pool| self.adjust_pool(Some(pool)));
+        let mut cost_max = PARTIAL_COST_MAX;
+        loop {
+            let build_bytes = engine.estimate_build_memory(targets.document_bytes);
+            reserve_memory(build_bytes + targets.reported_id_bytes).await?;
+            let version = engine.ownership.get_write_version();
+            let (runtime, read_deadline) =
+                (engine.runtime.clone(), scope.compute_intermediate_deadline(READ_TIME_SHARE));
+            let mut staging = PatchStaging::new(
+                self.schema.clone(),
+                version,
+                scratch_directory.cloned(),
+                cost_max,
+            );
+            let targets = targets.clone();
+            let resolve = |snapshot, reader, operations: Arc<_>| async move {
+                let is_late = || runtime.now() >= read_deadline;
+                resolve_write(&snapshot, &reader, &operations, &targets, &mut staging, is_late)
+                    .await
+                    .map(|resolution| (resolution, staging))
+            };
+            let (resolution, staging) =
+                self.run_plan(scope, segments, pool, false, resolve).await?;
+            if resolution.has_changed_value {
+                scope.check_change()?;
+            }
+
+            let optional_cost = staging.optional_cost;
+            let Some(mut builder) = staging.builder else { return Ok((resolution, None)) };
+            builder.skip_compression_up_to(engine.get_uncompressed_bytes_max(namespace));
+            let is_reducible =
+                optional_cost >= REDUCIBLE_COST_MIN && staging.optional_row_count > 1;
+            let share = if is_reducible { BUILD_TIME_SHARE } else { 1.0 };
+            let build = engine.finish_write_segment(namespace, builder, context);
+            match engine.runtime.run_until(scope.compute_intermediate_deadline(share), build).await
+            {
+                Ok(patched) => return Ok((resolution, Some(patched?.segment))),
+                Err(_) if is_reducible => cost_max = optional_cost / COST_REDUCTION_DIVISOR,
+                Err(_) => return Err(EngineError::DeadlineExceeded),
+            }
+        }
+    }
+
+    /// Keeps the short steps of a bulk write off the threads of queries.
+    fn adjust_pool(&self, pool: Option<BlockingClass>) -> Option<BlockingClass> {
+        match (self.get_kind(), pool) {
+            (WriteKind::Edit, _) | (_, Some(BlockingClass::Throttled)) => pool,
+            _ => Some(BlockingClass::BulkDisk),
+        }
+    }
+
+    async fn run_plan<T, F>(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+        pool: Option<BlockingClass>,
+        is_first_plan: bool,
+        create_future: impl FnOnce(Snapshot, Reader, Arc<RowOperations>) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, IndexError>> + Send + 'static,
+    {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let (snapshot, operations) =
+            (create_snapshot(&self.schema, segments), self.operations.clone());
+        let mut executor = engine.create_executor(&namespace.name, segments, context, pool);
+        if is_first_plan {
+            engine.record_segment_use(namespace, segments, &executor);
+        }
+        let result = executor.run_plan(|reader| create_future(snapshot, reader, operations)).await;
+        result.map_err(|error| self.convert_index_error(error))
+    }
+}

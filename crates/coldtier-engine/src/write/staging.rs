@@ -1,0 +1,89 @@
+//! Collects the patched rows of a write, and estimates the time of their build.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use coldtier_index::model::bind::check_patched_document;
+use coldtier_index::model::{Attribute, AttributeId, Document, Result, Schema, Value};
+use coldtier_index::segment::{FormatVersion, SegmentBuilder};
+
+use super::build::check_build_size;
+
+/// The *cost* of a stored byte is 1. A full-text index and a pattern index each add this much.
+const TEXT_INDEX_COST: u64 = 6;
+
+/// The cost of a value or an array element, besides its bytes.
+const ELEMENT_COST: u64 = 16;
+
+/// The new versions of patched rows. The *optional* ones are those that a partial patch could leave.
+pub(super) struct PatchStaging {
+    schema: Arc<Schema>,
+    version: FormatVersion,
+    scratch_directory: Option<PathBuf>,
+    /// `None` until the first row.
+    pub(super) builder: Option<SegmentBuilder>,
+    /// Empty until the first optional row.
+    byte_costs: BTreeMap<AttributeId, u64>,
+    optional_cost_max: u64,
+    pub(super) optional_cost: u64,
+    pub(super) optional_row_count: u64,
+}
+
+impl PatchStaging {
+    pub(super) fn new(
+        schema: Arc<Schema>,
+        version: FormatVersion,
+        scratch_directory: Option<PathBuf>,
+        optional_cost_max: u64,
+    ) -> Self {
+        Self {
+            schema,
+            version,
+            scratch_directory,
+            builder: None,
+            byte_costs: BTreeMap::new(),
+            optional_cost_max,
+            optional_cost: 0,
+            optional_row_count: 0,
+        }
+    }
+
+    pub(super) fn add_document(&mut self, document: &Document) -> Result<()> {
+        check_patched_document(document)?;
+        let builder = self.builder.get_or_insert_with(|| {
+            SegmentBuilder::new(self.schema.clone(), self.version, self.scratch_directory.clone())
+        });
+        builder.add(document)?;
+        check_build_size(
+            builder.get_staged_size(),
+            self.scratch_directory.is_some(),
+            "the rows that the write patches",
+            "patch fewer rows, or set patch_by_filter_allow_partial",
+        )
+    }
+
+    /// Adds `document` and returns true, unless the optional rows have reached their limit.
+    pub(super) fn add_optional_document(&mut self, document: &Document) -> Result<bool> {
+        if self.optional_cost >= self.optional_cost_max {
+            return Ok(false);
+        }
+        if self.byte_costs.is_empty() {
+            let attributes = self.schema.attributes.values();
+            self.byte_costs = attributes.map(|a| (a.id, compute_byte_cost(a))).collect();
+        }
+        for (id, value) in &document.attributes {
+            let element_count = if let Value::Array(elements) = value { elements.len() } else { 1 };
+            self.optional_cost += element_count as u64 * ELEMENT_COST
+                + value.get_logical_size() as u64 * self.byte_costs.get(id).unwrap_or(&0);
+        }
+        self.optional_row_count += 1;
+        self.add_document(document).map(|()| true)
+    }
+}
+
+fn compute_byte_cost(attribute: &Attribute) -> u64 {
+    let index_count =
+        u64::from(attribute.full_text.is_some()) + u64::from(attribute.glob || attribute.regex);
+    1 + u64::from(attribute.filterable) + index_count * TEXT_INDEX_COST
+}

@@ -1,0 +1,75 @@
+//! Writes reserve memory before they load heads and rows.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use coldtier_engine::{CloneMode, EngineError};
+use futures::future::{join, join_all, try_join_all};
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_patches_wait_for_memory_and_leave_room_for_small_ones() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.node;
+    source.write_rows(create_large_rows(0..200, 80_000)).await.unwrap();
+    let nodes = Vec::from_iter((0..10).map(|i| source.select_namespace(&format!("branch-{i}"))));
+    for node in &nodes {
+        node.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    }
+    let build_count = Arc::new(AtomicUsize::new(0));
+    let counter = build_count.clone();
+    fixture.select_slow_functions(move |class| {
+        let is_build = class == BlockingClass::Bulk;
+        counter.fetch_add(is_build.into(), Ordering::Relaxed);
+        is_build
+    });
+    let write_small_patch = async {
+        sleep_seconds(2).await;
+        let patches = vec![create_row(0, "tag", Value::Int(1))];
+        let write = fixture.write_rows(source, WriteRequest { patches, ..Default::default() });
+        tokio::time::timeout(Duration::from_secs(1), write).await.unwrap().unwrap();
+    };
+    let patches = join_all(nodes.iter().map(|node| fixture.write_rows(node, create_tag_patch())));
+    let results = join(patches, write_small_patch).await.0;
+    // Each build needs 60 MB of 256 MiB.
+    assert_eq!(build_count.load(Ordering::Relaxed), 4);
+    let refusals =
+        results.iter().filter(|result| matches!(result, Err(EngineError::Overloaded(_))));
+    assert_eq!(refusals.count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_writes_to_many_namespaces_load_few_heads_at_once() {
+    let fixture = Fixture::start().await;
+    let select_nodes = |node: &TestNode| {
+        Vec::from_iter((0..400).map(|index| node.select_namespace(&format!("small-{index}"))))
+    };
+    for node in select_nodes(&fixture.node) {
+        node.write_rows(create_upsert(0..2)).await.unwrap();
+    }
+    fixture.node.revoke_lease();
+    let nodes = select_nodes(&fixture.node.start_peer(Default::default()).activate().await);
+    fixture.node.store.take_requests();
+    let writes = nodes.iter().map(|node| fixture.write_rows(node, create_delete(0..1)));
+    let count_requests = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        fixture.node.store.take_requests().len()
+    };
+    let (result, request_count) = join(try_join_all(writes), count_requests).await;
+    result.unwrap();
+    assert!(request_count <= 128, "{request_count} heads were read at once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_columns_exceed_the_memory_is_refused_before_its_build() {
+    let node = TestNode::start_owner().await;
+    let create_sparse_row = |id| {
+        let attribute_count = if id < 255 { 1024 } else { 0 };
+        let attributes = (0..attribute_count).map(|index| (format!("a{index}"), Value::Uint(id)));
+        UntypedRow { id: Value::Uint(id), attributes: attributes.collect() }
+    };
+    let upserts = (0..600_000).map(create_sparse_row).collect();
+    let result = node.write_rows(WriteRequest { upserts, ..Default::default() }).await;
+    let message = result.map(drop).unwrap_err().to_string();
+    assert!(message.contains("fewer rows"), "{message}");
+}
