@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use coldtier_cluster::Member;
 use coldtier_engine::NamespaceName;
+use coldtier_runtime::Instant;
 use futures::future::join_all;
 
 use super::{PeerMessage, Routing};
 use crate::api::{ApiError, ErrorKind};
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Routing {
     /// Erases from all members' caches the objects of namespace `name` that the store lacks.
@@ -21,7 +24,7 @@ impl Routing {
             let is_erased = if member.incarnation == self.cluster.get_incarnation() {
                 self.engine.erase_cached_objects(name, stored_keys).await.is_ok()
             } else {
-                self.send_message(member, message, deadline).await == Some(true)
+                self.erase_peer_cache(member, message, deadline).await
             };
             usize::from(!is_erased)
         });
@@ -31,6 +34,30 @@ impl Routing {
                 ErrorKind::Unavailable,
                 format!("{failure_count} nodes did not erase their disk caches; repeat the purge"),
             )),
+        }
+    }
+
+    /// Reports whether `peer` has erased its cache, or has drained and left the cluster. A draining
+    /// node closes its port before it leaves.
+    async fn erase_peer_cache(
+        &self,
+        peer: &Member,
+        message: &PeerMessage,
+        deadline: Instant,
+    ) -> bool {
+        let mut is_draining = peer.is_draining;
+        loop {
+            if let Some(is_erased) = self.send_message(peer, message, deadline).await {
+                return is_erased;
+            }
+            self.runtime.sleep(RETRY_INTERVAL).await;
+            match self.cluster.get_map().find_member(peer.incarnation) {
+                Some(member) if member.is_draining && self.runtime.now() < deadline => {
+                    is_draining = true
+                }
+                Some(_) => return false,
+                None => return is_draining,
+            }
         }
     }
 }

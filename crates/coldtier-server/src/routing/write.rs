@@ -22,8 +22,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const BODY_BYTES_PER_SECOND: f64 = 1e6;
 const STAGING_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// How long after a write's deadline the forwarder waits for the result of a swap in flight.
-const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(15);
+/// How long after a write's deadline the forwarder waits for the result of a swap in flight, to
+/// which the owner gives 3 s.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(4);
 
 /// The interval between attempts while the map does not change.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +36,7 @@ impl Routing {
         request: NamespaceRequest,
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
-        let options = WriteOptions {
+        let mut options = WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
             attempt: None,
@@ -46,7 +47,7 @@ impl Routing {
         let mut arrival = self.confirm_arrival(&request, options.deadline).await?;
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
-            let map = self.cluster.get_map();
+            let (map, started_at) = (self.cluster.get_map(), self.runtime.now());
             if let Some(response) =
                 self.attempt_write(&request, &options, &mut arrival, &map).await?
             {
@@ -55,6 +56,10 @@ impl Routing {
                     self.erase_member_caches(&request.name).await?;
                 }
                 return Ok(response);
+            }
+            if request.has_extended_deadline() {
+                // The next owner starts again, so the time up to a refusal does not count.
+                options.deadline = options.deadline + (arrival.routed_at - started_at);
             }
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
@@ -98,9 +103,12 @@ impl Routing {
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
-        let guard = options.guard.clone();
-        let registration =
-            self.cluster.register_write(options.commit_id, move || guard.check_write().is_ok());
+        let (guard, runtime) = (options.guard.clone(), self.runtime.clone());
+        let (deadline, has_extended_deadline) = (options.deadline, request.has_extended_deadline());
+        // The owner's deadline is later by the time that the request has spent in transit.
+        let registration = self.cluster.register_write(options.commit_id, move || {
+            (has_extended_deadline || runtime.now() < deadline) && guard.check_write().is_ok()
+        });
         let outcome = tokio::select! {
             biased;
             outcome = self.forward_request(request, owner, header) => outcome,
@@ -108,7 +116,7 @@ impl Routing {
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }
-            () = self.wait_for_response_timeout(request, options) => {
+            () = self.runtime.sleep_until(deadline + RESPONSE_GRACE_PERIOD), if !has_extended_deadline => {
                 ForwardOutcome::Unknown("the owner did not answer before the deadline".into())
             }
         };
@@ -125,17 +133,6 @@ impl Routing {
                 self.metrics.unknown_outcome_count.fetch_add(1, Ordering::Relaxed);
                 Err(EngineError::UnknownOutcome(cause).into())
             }
-        }
-    }
-
-    /// Never completes for a copy or a purge, whose deadline the owner extends by the size of a
-    /// namespace.
-    async fn wait_for_response_timeout(&self, request: &NamespaceRequest, options: &WriteOptions) {
-        self.runtime.sleep_until(options.deadline + RESPONSE_GRACE_PERIOD).await;
-        if request.is_operation(NamespaceOperation::Purge)
-            || (request.is_operation(NamespaceOperation::Write) && is_clone_request(&request.body))
-        {
-            std::future::pending().await
         }
     }
 
@@ -214,6 +211,12 @@ impl Routing {
 }
 
 impl NamespaceRequest {
+    /// Reports whether the owner extends the deadline by the size of a namespace.
+    fn has_extended_deadline(&self) -> bool {
+        self.is_operation(NamespaceOperation::Purge)
+            || (self.is_operation(NamespaceOperation::Write) && is_clone_request(&self.body))
+    }
+
     fn is_operation(&self, expected: NamespaceOperation) -> bool {
         matches!(self.parts.extensions.get(), Some(&Route::Namespace(_, actual)) if actual == expected)
     }

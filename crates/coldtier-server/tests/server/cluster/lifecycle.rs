@@ -9,7 +9,7 @@ use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cluster::environment::{ProcessState, StorageFault};
-use crate::cluster::harness::TestCluster;
+use crate::cluster::harness::{TestCluster, format_address};
 
 #[tokio::test(start_paused = true)]
 async fn forwarded_copy_outlasts_the_timeouts_of_a_write() {
@@ -61,4 +61,41 @@ async fn purge_fails_while_a_member_does_not_answer() {
     assert_eq!(purge().await, StatusCode::OK);
     cluster.set_state(2, ProcessState::Paused);
     assert_eq!(purge().await, StatusCode::SERVICE_UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_waits_for_a_draining_member_that_has_closed_its_port() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(0);
+    let client = cluster.create_client(1, &namespace);
+    client.write_value(1).await.unwrap();
+    cluster.get_node(2).drain().await;
+    cluster.environment.listeners.lock().remove(&format_address(2));
+    let request = Request::post(format!("/v2/namespaces/{namespace}/purge"));
+    let leave = async {
+        cluster.run_for(Duration::from_secs(1)).await;
+        cluster.get_node(2).leave().await;
+    };
+    let (response, ()) =
+        tokio::join!(client.send_request(request.body(Bytes::new()).unwrap()), leave);
+    assert_eq!(response.0, StatusCode::OK);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_copy_starts_again_as_soon_as_its_destination_moves() {
+    let cluster = TestCluster::start(3).await;
+    let rows = Vec::from_iter((0..4).map(|id| json!({"id": id, "blob": "A".repeat(6_000_000)})));
+    let write = json!({"schema": {"blob": "bytes"}, "upsert_rows": rows});
+    cluster.create_client(0, "source").send_write(write).await.unwrap();
+
+    cluster.set_storage_fault(0..3, Some(StorageFault::DelayCopy(Duration::from_secs(20))));
+    let client = cluster.create_client(0, &cluster.find_namespace(1));
+    let copy = client.send_write(json!({"copy_from_namespace": "source"}));
+    let drain = async {
+        cluster.run_for(Duration::from_secs(11)).await;
+        cluster.get_node(1).drain().await;
+    };
+    let (result, ()) = tokio::join!(tokio::time::timeout(Duration::from_secs(38), copy), drain);
+    result.unwrap().unwrap();
+    assert_eq!(client.list_ids().await, Vec::from_iter(0..4));
 }
