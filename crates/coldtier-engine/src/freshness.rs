@@ -227,6 +227,7 @@ impl Engine {
         if is_first_read {
             self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
         }
+        namespace.adopt_etag(&known.stored, &stored);
         Ok(namespace.install_head(stored, sent_at))
     }
 

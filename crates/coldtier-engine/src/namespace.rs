@@ -121,12 +121,28 @@ impl Namespace {
         let mut cached = self.cached.lock();
         cached.confirmed_at = cached.confirmed_at.max(Some(sent_at));
         if stored.head.log.sequence > cached.stored.head.log.sequence {
-            self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
-            self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);
-            cached.stored = stored;
-            self.head_changed.notify_waiters();
+            self.replace_head(&mut cached, stored);
         }
         cached.stored.clone()
+    }
+
+    /// Adopts the ETag of a head that was stored again without a swap, as by a re-encryption.
+    /// `known` was cached before the read of `stored`, so a slow read cannot restore an old ETag.
+    pub(crate) fn adopt_etag(&self, known: &Arc<StoredHead>, stored: &Arc<StoredHead>) {
+        let mut cached = self.cached.lock();
+        if Arc::ptr_eq(&cached.stored, known)
+            && stored.head.log.sequence == known.head.log.sequence
+            && stored.etag != known.etag
+        {
+            self.replace_head(&mut cached, stored.clone());
+        }
+    }
+
+    fn replace_head(&self, cached: &mut CachedHead, stored: Arc<StoredHead>) {
+        self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
+        self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);
+        cached.stored = stored;
+        self.head_changed.notify_waiters();
     }
 
     /// Reports whether a swap of this node may have replaced the cached head, or may still do so.

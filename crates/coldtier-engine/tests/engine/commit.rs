@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use coldtier_engine::{EngineError, Idempotency, WriteOptions};
 use coldtier_index::model::{Value, WriteRequest};
+use coldtier_storage::backend::{Operation, Request, Response};
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +54,22 @@ async fn rejected_swap_resolves_ids_again() {
     // The first node still believes in its lease, and its cached head lacks id 2.
     assert_eq!(first.write_rows(create_delete(2..3)).await.unwrap().row_counts.deleted, 1);
     second.fail_over().await.assert_ids(0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_succeeds_after_the_unchanged_head_gets_a_new_etag() {
+    let node = start_with_one_row().await;
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    let swap = node.store.take_requests().pop().unwrap();
+    let send = |operation| node.store.objects.apply_request(Request { operation, ..swap.clone() });
+    let Ok(Response::UploadCreated(upload_id)) = send(Operation::CreateUpload) else { panic!() };
+    let body = node.store.objects.get_object(&swap.key).unwrap();
+    let part = Operation::UploadPart { upload_id: upload_id.clone(), part_index: 0, body };
+    let Ok(Response::Stored(etag)) = send(part) else { panic!() };
+    send(Operation::CompleteUpload { upload_id, parts: vec![etag] }).unwrap();
+
+    node.write_rows(create_upsert(2..3)).await.unwrap();
+    node.fail_over().await.assert_ids(0..3).await;
 }
 
 #[tokio::test(start_paused = true)]

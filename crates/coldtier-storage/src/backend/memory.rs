@@ -80,7 +80,9 @@ impl MemoryBackend {
                     )));
                 }
                 let bodies: Vec<Bytes> = uploaded.into_values().collect();
-                state.insert_object(key, bodies.concat().into());
+                let bytes = Bytes::from(bodies.concat());
+                let etag = ETag::new(format!("\"{:016x}-{}\"", xxh3_64(&bytes), bodies.len()));
+                state.objects.insert(key, (bytes, etag));
             }
             Operation::AbortUpload { upload_id } => drop(state.uploads.remove(&upload_id)),
             Operation::Delete => drop(state.objects.remove(&key)),
