@@ -88,7 +88,7 @@ impl Storage {
         }
     }
 
-    /// Returns whether `key` exists, by reading one byte. The object must not be empty.
+    /// Returns whether `key` exists, by reading one byte.
     pub async fn contains_object(
         &self,
         key: &str,
@@ -97,6 +97,9 @@ impl Storage {
         let operation = Operation::Get { range: Some(0..1), if_none_match: None };
         match self.execute(key, operation, context).await {
             Err(StorageError::NotFound { .. }) => Ok(false),
+            Err(StorageError::Unavailable {
+                source: BackendError::RangeNotSatisfiable, ..
+            }) => Ok(true),
             result => result.map(|_| true),
         }
     }
@@ -221,6 +224,16 @@ impl Storage {
         let listings = try_join_all((0..keys::MEMBER_COUNT).map(list_members)).await?;
         let members = listings.iter().flatten().filter_map(|e| keys::parse_member_key(&e.key));
         Ok(members.map(|(key, _)| key.to_owned()).collect())
+    }
+
+    /// Returns the number of buckets.
+    pub fn count_buckets(&self) -> usize {
+        self.scheduler.backend.count_buckets()
+    }
+
+    /// Returns the index of the bucket that holds `key`. Buckets fail independently.
+    pub fn select_bucket(&self, key: &str) -> usize {
+        self.scheduler.backend.select_bucket(key)
     }
 
     /// Returns a snapshot of the counters.

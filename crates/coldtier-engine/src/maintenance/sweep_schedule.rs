@@ -23,8 +23,13 @@ const CHECKS_PER_STEP: u32 = 4;
 const SEQUENTIAL_STEP_DURATION: Duration = Duration::from_secs(45);
 const CONCURRENCY_MAX: usize = 64;
 
-/// Starts the task that sweeps the owned slots. It ends after `engine` is dropped.
+/// Starts the tasks that sweep the owned slots: one for each bucket, so that an outage of one delays
+/// no other. They end after `engine` is dropped.
 pub(crate) fn start_sweep(engine: &Arc<Engine>) {
+    (0..engine.storage.count_buckets()).for_each(|index| start_bucket_sweep(engine, index));
+}
+
+fn start_bucket_sweep(engine: &Arc<Engine>, bucket_index: usize) {
     let step_duration = engine.config.sweep_interval / STEPS_PER_PASS as u32;
     let concurrency = SEQUENTIAL_STEP_DURATION.div_duration_f64(step_duration).ceil() as usize;
     let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
@@ -38,6 +43,9 @@ pub(crate) fn start_sweep(engine: &Arc<Engine>) {
             let first = last_step.clamp(current + 1 - STEPS_PER_PASS, current - 1);
             swept.retain(|&(step, _)| step >= first);
             let turns = (first..=current).flat_map(|step| list_slots(step).map(move |s| (step, s)));
+            let turns = turns.filter(|&(_, slot)| {
+                engine.storage.select_bucket(&keys::get_slot_prefix(slot)) == bucket_index
+            });
             let due: Vec<_> = turns.filter(|turn| !swept.contains(turn)).collect();
             let engine = &engine;
             let sweep = |(step, slot)| async move {

@@ -181,3 +181,21 @@ async fn sweep_shares_a_swap_with_writes_that_overfill_the_tail() {
     assert_eq!(node.store.objects.get_object(&orphan_key), None);
     node.fail_over().await.assert_ids(0..800).await;
 }
+
+async fn start_with_sweep_interval(sweep_interval: Duration) -> TestNode {
+    let config = EngineConfig { sweep_interval, ..create_config() };
+    TestNode::start_owner().await.start_peer(config).activate().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_bucket_does_not_delay_the_sweep_of_another() {
+    let node = start_with_sweep_interval(Duration::from_secs(60)).await;
+    *node.store.hanging_partition.lock() = Some('0');
+    let orphan_keys =
+        (0..40).map(|i| keys::get_object_key(&format!("a{i}"), &format!("0-{i:032x}")));
+    for key in orphan_keys.filter(|key| !key.starts_with('0')) {
+        node.store.objects.put_object(&key, Default::default());
+    }
+    sleep_seconds(65).await;
+    assert_eq!(node.store.list_segment_keys(), [""; 0]);
+}

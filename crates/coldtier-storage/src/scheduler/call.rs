@@ -74,7 +74,7 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Returns the final outcome. A foreground read fails early in an outage.
+    /// Returns the final outcome. A foreground read, or a listing, fails early in an outage.
     pub(super) async fn execute(self) -> Outcome {
         let RequestContext { class, tenant, .. } = *self.context;
         match (class, policy::is_read(&self.operation)) {
@@ -86,14 +86,19 @@ impl<'a> Call<'a> {
                     .record_foreground_read(tenant, self.created_at);
                 let byte_count = policy::estimate_bytes(&self.operation);
                 let _pending_bytes = self.scheduler.pending_bytes.try_acquire(byte_count);
-                tokio::select! {
-                    biased;
-                    outcome = self.send_with_retries() => outcome,
-                    error = self.bucket.outage_detector.wait_for_outage(self.key) => Err(error),
-                }
+                self.send_until_outage().await
             }
+            _ if matches!(self.operation, Operation::List { .. }) => self.send_until_outage().await,
             _ if policy::is_swap(&self.operation) => self.send_swap().await,
             _ => self.send_with_retries().await,
+        }
+    }
+
+    async fn send_until_outage(&self) -> Outcome {
+        tokio::select! {
+            biased;
+            outcome = self.send_with_retries() => outcome,
+            error = self.bucket.outage_detector.wait_for_outage(self.key) => Err(error),
         }
     }
 

@@ -57,7 +57,7 @@ impl Default for StorageConfig {
 }
 
 pub(crate) struct Scheduler {
-    backend: Arc<dyn Backend>,
+    pub(crate) backend: Arc<dyn Backend>,
     pub(crate) runtime: Runtime,
     buckets: Vec<Arc<BucketClient>>,
     bulk_controller: Mutex<BulkController>,

@@ -35,6 +35,8 @@ pub(crate) struct TestStore {
     /// The time that the store needs to copy an object.
     pub(crate) copy_duration: Mutex<Duration>,
     pub(crate) is_unreachable: Mutex<bool>,
+    /// The keys with this first character are in a second bucket, which answers no request.
+    pub(crate) hanging_partition: Mutex<Option<char>>,
     requests: Mutex<Vec<Request>>,
     handler: Mutex<Option<RequestHandler>>,
 }
@@ -67,8 +69,19 @@ impl TestStore {
 
 #[async_trait]
 impl Backend for TestStore {
+    fn count_buckets(&self) -> usize {
+        2
+    }
+
+    fn select_bucket(&self, key: &str) -> usize {
+        self.hanging_partition.lock().is_some_and(|first| key.starts_with(first)).into()
+    }
+
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
         self.requests.lock().push(request.clone());
+        if self.select_bucket(&request.key) == 1 {
+            return std::future::pending().await;
+        }
         if *self.is_unreachable.lock() {
             return Err(BackendError::NotSent("connection refused".into()));
         }
