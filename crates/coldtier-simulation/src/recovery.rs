@@ -118,7 +118,7 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         keys.extend(head.garbage_keys.iter().cloned());
     }
     if (0..world.scenario.namespaces.len()).any(|index| checker.get_head(index).shares_segments) {
-        keys.retain(|key| !key.contains("/branch!"));
+        keys.retain(|key| !key.contains("/branch!") && !key.ends_with("/branches"));
     }
     keys
 }

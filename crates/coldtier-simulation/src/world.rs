@@ -164,6 +164,7 @@ impl World {
         match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
             (Some(namespace_index), Some(head)) => self.check_head(namespace_index, &head),
             (Some(_), None) => ViolationKind::InvalidHead.fail(format!("{key} was deleted")),
+            (None, Some(_)) if key.ends_with("/branches") => Ok(()),
             // The confirmation of a first marker, which no write may undo.
             (None, Some(object)) if key.ends_with("!0") && !object.is_empty() => {
                 let name = coldtier_storage::keys::parse_marker_key(key).unwrap_or_default().0;

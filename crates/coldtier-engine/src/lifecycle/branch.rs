@@ -28,7 +28,7 @@ impl Engine {
             let result = self.attempt_branch(source, destination, &reference, &options).await;
             let context = self.create_cleanup_context(&destination.name);
             if !matches!(result, Ok(Some(_)) | Err(EngineError::UnknownOutcome(_)))
-                && let Err(error) = self.storage.delete(&reference.get_key(), &context).await
+                && let Err(error) = self.delete_reference(&reference, &context).await
             {
                 tracing::debug!(namespace = %source.name, %error, "cannot delete a branch reference");
             }
@@ -36,6 +36,15 @@ impl Engine {
                 return Ok(outcome);
             }
         }
+    }
+
+    async fn delete_reference(
+        &self,
+        reference: &BranchReference,
+        context: &RequestContext,
+    ) -> Result<()> {
+        self.storage.delete(&reference.get_key(), context).await?;
+        self.update_branch_index(&reference.source, context).await
     }
 
     fn create_reference(&self, source: &Namespace, destination: &Namespace) -> BranchReference {
@@ -59,12 +68,16 @@ impl Engine {
             &create_context(&destination.name, RequestClass::Foreground, options.deadline);
         let key = reference.get_key();
         let put = self.storage.put(&key, Bytes::new(), context);
-        let (put_result, head_result) =
-            join(put, self.read_head_and_markers(destination, true, context)).await;
+        let read_head = self.read_head_and_markers(destination, true, context);
+        let (put_result, head_result, index) =
+            join3(put, read_head, self.read_branch_index(&source.name, context)).await;
         put_result?;
-        head_result?;
+        let index = head_result.and(index)?;
         let prepare = |stored: Arc<StoredHead>| async move {
-            let contents = self.share_contents(source, destination, &stored.head, context).await;
+            let contents = self.share_contents(source, destination, &stored.head, context);
+            let (contents, index_result) =
+                join(contents, self.add_to_branch_index(reference, index, context)).await;
+            index_result?;
             PreparedClone::new(contents, &stored.head, Some(reference.clone()))
         };
         self.attempt_mutation(destination, options, context, prepare).await

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{BackendError, GetOutcome, ObjectEntry, StorageError, keys};
+use coldtier_storage::{BackendError, GetOutcome, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::head::{Head, ObjectName};
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// Starts the object name of a reference.
-const REFERENCE_PREFIX: &str = "branch!";
+pub(super) const REFERENCE_PREFIX: &str = "branch!";
 const HEAD_READ_CONCURRENCY: usize = 8;
 /// A listed reference may also be absent because another node has just deleted it.
 const GRAPH_READ_ATTEMPTS_MAX: usize = 4;
@@ -58,12 +58,14 @@ struct BranchState {
     /// The origin and name of each shared segment that is in use. With a damaged head, any may be.
     segments: Result<Vec<(NamespaceName, SegmentName)>>,
     /// Listed after `segments` was read.
-    references: Vec<BranchReference>,
+    references: BTreeSet<BranchReference>,
 }
 
 /// All references that are reachable from one namespace. A restore from a branch makes a cycle.
 pub(super) struct BranchGraph {
-    direct_references: Vec<BranchReference>,
+    direct_references: BTreeSet<BranchReference>,
+    /// Whether the namespace has references, or an index of them.
+    pub(super) has_references: bool,
     states: BTreeMap<BranchReference, BranchState>,
 }
 
@@ -130,8 +132,10 @@ impl Engine {
         grace_period: Duration,
         branch_count_max: usize,
     ) -> Result<Option<BranchGraph>> {
-        let direct_references = self.list_references(name).await?;
-        let mut unread = BTreeSet::from_iter(direct_references.clone());
+        let (direct_references, index) =
+            self.find_references(name, &self.create_sweep_context()).await?;
+        let has_references = index.etag.is_some() || !direct_references.is_empty();
+        let mut unread = direct_references.clone();
         let mut states = BTreeMap::new();
         while !unread.is_empty() {
             if states.len() + unread.len() > branch_count_max {
@@ -143,7 +147,7 @@ impl Engine {
             states.extend(level);
             unread.retain(|reference| !states.contains_key(reference));
         }
-        Ok(Some(BranchGraph { direct_references, states }))
+        Ok(Some(BranchGraph { direct_references, has_references, states }))
     }
 
     async fn read_branch_state(
@@ -161,7 +165,7 @@ impl Engine {
             Err(error) if !is_damaged_head(&error) => return Err(error),
             result => result,
         };
-        let references = self.list_references(name).await?;
+        let (references, _) = self.find_references(name, &context).await?;
         Ok((reference, BranchState { segments, references }))
     }
 
@@ -190,17 +194,6 @@ impl Engine {
             _ => None,
         })))
     }
-
-    async fn list_references(&self, source: &NamespaceName) -> Result<Vec<BranchReference>> {
-        let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
-        let context = self.create_sweep_context();
-        let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
-        let parse_entry = |ObjectEntry { key, .. }| {
-            BranchReference::parse_key(&key)
-                .ok_or_else(|| create_listing_error(key, "the listed key is no branch reference"))
-        };
-        entries.into_iter().map(parse_entry).collect()
-    }
 }
 
 /// Reports whether `error` says that a head is corrupt or missing.
@@ -211,6 +204,6 @@ pub(crate) fn is_damaged_head(error: &EngineError) -> bool {
     }
 }
 
-fn create_listing_error(key: String, cause: &str) -> EngineError {
+pub(super) fn create_listing_error(key: String, cause: &str) -> EngineError {
     StorageError::Unavailable { key, source: BackendError::Unknown(cause.into()) }.into()
 }

@@ -169,6 +169,9 @@ impl Engine {
         let mut keys = Vec::from_iter(graph.list_unused_references().map(|r| r.get_key()));
         keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));
         self.delete_objects(keys, &self.create_sweep_context()).await?;
+        if graph.has_references {
+            self.update_branch_index(name, &self.create_sweep_context()).await?;
+        }
         Ok(retained)
     }
 

@@ -15,6 +15,7 @@ use coldtier_runtime::catch_panic;
 use coldtier_storage::{ObjectEntry, RequestClass, RequestContext, keys};
 use parking_lot::Mutex;
 
+use super::branch_index::get_index_key;
 use super::branch_references::BranchReference;
 use super::garbage::{CollectionLimits, RetainedSegments};
 use crate::commit::{CommitResult, CommitScope, Mutation};
@@ -127,7 +128,8 @@ impl Engine {
     ) -> CommitResult<RetainedSegments> {
         let segments = parse_segment_names(listed_keys);
         let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
-        let is_reference = |key: &String| BranchReference::parse_key(key).is_some();
+        let is_reference =
+            |key: &String| BranchReference::parse_key(key).is_some() || *key == get_index_key(name);
         if orphans.is_empty() && !listed_keys.iter().any(is_reference) {
             return Ok(RetainedSegments::new());
         }

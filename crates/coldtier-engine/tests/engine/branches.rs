@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::{Operation, Response};
-use futures::future::join;
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -135,7 +135,11 @@ async fn source_with_many_branches_is_collected_by_the_sweep() {
     sleep_seconds(200).await;
     assert!(source.store.take_requests().iter().all(|request| !request.key.contains("/fork-")));
     sweep_namespaces(&[&source]).await;
-    assert_eq!(source.store.list_segment_keys().len(), 40 + 2);
+    assert_eq!(
+        source.store.list_segment_keys().len(),
+        40 + 1 + 2,
+        "references, index and segments"
+    );
     assert_stored_ids(&source.select_namespace("fork-39"), 0..300).await;
 }
 
@@ -225,4 +229,55 @@ async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference
         sweep_namespaces(&[&source]).await;
         assert_stored_ids(&branch, 0..300).await;
     }
+}
+
+/// Makes every listing omit the keys that contain `pattern`, as MinIO does without file descriptors.
+fn omit_listed_keys(node: &TestNode, pattern: &'static str) {
+    node.store.set_handler(move |objects, request| {
+        let mut response = objects.apply_request(request)?;
+        if let Response::Listing { entries, .. } = &mut response {
+            entries.retain(|entry| !entry.key.contains(pattern));
+        }
+        Ok(response)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_listing_deletes_no_shared_segment() {
+    for pattern in ["", "branch!"] {
+        let source = start_with_source().await;
+        let branch = create_branch(&source, "fork").await;
+        source.delete_namespace().await.unwrap();
+        omit_listed_keys(&source, pattern);
+        sleep_seconds(200).await;
+        assert_eq!(source.engine.purge_namespace(&source.name).await.is_err(), pattern.is_empty());
+        assert_stored_ids(&branch, 0..300).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_branches_are_all_found_without_a_listing() {
+    let source = start_with_source().await;
+    let names = Vec::from_iter((0..200).map(|index| format!("fork-{index}")));
+    join_all(names.iter().map(|name| create_branch(&source, name))).await;
+    source.delete_namespace().await.unwrap();
+    omit_listed_keys(&source, "branch!");
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(outcome.retaining_branches.len(), names.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_of_an_earlier_release_is_found_without_a_listing_after_a_sweep() {
+    let source = start_with_source().await;
+    source.store.set_handler(|objects, mut request| {
+        request.key = request.key.replace("/branches", "/absent");
+        objects.apply_request(request)
+    });
+    let branch = create_branch(&source, "fork").await;
+    source.store.set_handler(|objects, request| objects.apply_request(request));
+    sweep_namespaces(&[&source]).await;
+    omit_listed_keys(&source, "branch!");
+    source.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    assert_stored_ids(&branch, 0..300).await;
 }

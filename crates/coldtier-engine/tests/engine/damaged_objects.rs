@@ -145,7 +145,7 @@ async fn namespace_with_a_damaged_or_missing_head_is_deleted_and_restored() {
             assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["backup"]);
             sleep_seconds(200).await;
             let mut segment_keys = node.store.list_segment_keys();
-            segment_keys.retain(|key| !key.contains("branch!"));
+            segment_keys.retain(|key| !key.contains("/branch"));
             assert_eq!(segment_keys, [shared_key.as_str()]);
             node.clone_namespace(&node.select_namespace("backup"), CloneMode::Branch)
                 .await
