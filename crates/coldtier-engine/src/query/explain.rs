@@ -7,6 +7,7 @@ use coldtier_index::plan::{EmptyCache, Plan, Round};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
+use crate::head::StoredHead;
 use crate::query::executor::count_distinct_bytes;
 use crate::{Engine, NamespaceName, Result};
 
@@ -17,7 +18,34 @@ impl Engine {
         name: &NamespaceName,
         request: QueryRequest,
     ) -> Result<String> {
-        let stored = self.get_current_head(name).await?;
+        self.run_on_current_head(name, |stored| self.explain_on_head(name, stored, request.clone()))
+            .await
+    }
+
+    /// Runs `read` on the current head, and again on a newer one if it meets a collected object.
+    pub(super) async fn run_on_current_head<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        read: impl Fn(Arc<StoredHead>) -> F,
+    ) -> Result<T> {
+        let namespace = self.registry.open_namespace(name);
+        let context = self.create_query_context(name);
+        loop {
+            let stored = self.get_current_head(name).await?;
+            match read(stored.clone()).await {
+                Err(error)
+                    if self.reload_if_collected(&namespace, &stored, &error, &context).await? => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn explain_on_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        stored: Arc<StoredHead>,
+        request: QueryRequest,
+    ) -> Result<String> {
         let contents = stored.head.get_contents(name)?;
         let mut lines = vec![
             format!(

@@ -4,24 +4,43 @@ use std::sync::Arc;
 
 use coldtier_index::model::{
     Filter, IndexError, Projection, Query, QueryRequest, QueryResult, Ranking, ResultRow, RowQuery,
-    Value, ValueType, VectorQuery,
+    Value, VectorQuery,
 };
 use coldtier_index::plan::{Reader, try_join_all};
 use coldtier_index::query;
 use coldtier_index::segment::Snapshot;
+use coldtier_index::vector::find_rows_with_vectors;
 use coldtier_runtime::BlockingClass;
+use roaring::RoaringBitmap;
 
-use crate::head::Contents;
+use crate::head::StoredHead;
 use crate::{Engine, NamespaceName, RecallRequest, RecallSample, Result};
 
+/// The memory of the concurrent comparisons of one request.
+const COMPARISON_BYTES_MAX: usize = 128 << 20;
+
+/// The memory of one comparison: for a round's ranges, for each row, and for each neighbor.
+const ROUND_BYTES: usize = 1 << 20;
+const BYTES_PER_ROW: usize = 4;
+const BYTES_PER_NEIGHBOR: usize = 2 << 10;
+
 impl Engine {
-    /// Runs the request's query, or samples of the stored vectors, in both ways.
+    /// Runs the request's query, or samples of the stored vectors, in both ways. It fails if
+    /// that compares no row.
     pub async fn measure_recall(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: RecallRequest,
     ) -> Result<Vec<RecallSample>> {
-        let stored = self.get_current_head(name).await?;
+        self.run_on_current_head(name, |stored| self.compare_on_head(name, stored, &request)).await
+    }
+
+    async fn compare_on_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        stored: Arc<StoredHead>,
+        request: &RecallRequest,
+    ) -> Result<Vec<RecallSample>> {
         let contents = stored.head.get_contents(name)?;
         let context = self.create_query_context(name);
         let mut executor = self.create_executor(
@@ -30,56 +49,74 @@ impl Engine {
             &context,
             Some(BlockingClass::Foreground),
         );
-        let snapshot = contents.create_snapshot();
-        let rows = self.sample_rows(contents, request.sample_count);
+        let (snapshot, request) = (contents.create_snapshot(), request.clone());
+        let seeds = Vec::from_iter((0..request.sample_count).map(|_| self.runtime.generate_u64()));
+        let comparison_bytes = ROUND_BYTES
+            + BYTES_PER_ROW * contents.count_rows() as usize
+            + BYTES_PER_NEIGHBOR * request.top_k;
         let plan = |reader| async move {
             let queries = match &request.query {
                 Some(query) => vec![query.clone()],
-                None => read_queries(&snapshot, &reader, &rows).await?,
+                None => sample_queries(&snapshot, &reader, &seeds).await?,
             };
-            // Joined, so that the samples share the rounds of one exhaustive read.
-            let compare = |query| compare_searches(&snapshot, &reader, &request, query);
-            try_join_all(queries.into_iter().map(compare).collect::<Vec<_>>()).await
+            let mut samples = Vec::new();
+            // The samples of a batch share the rounds of one exhaustive read.
+            for batch in queries.chunks(COMPARISON_BYTES_MAX.div_ceil(comparison_bytes)) {
+                let compare = |query| compare_searches(&snapshot, &reader, &request, query);
+                samples.extend(
+                    try_join_all(Vec::from_iter(batch.iter().cloned().map(compare))).await?,
+                );
+            }
+            if samples.iter().all(|sample: &RecallSample| sample.exact_rows.is_empty()) {
+                let rows =
+                    if request.filter.is_some() { "row that matches the filters" } else { "row" };
+                let message = format!("cannot measure recall: no {rows} has a vector");
+                return Err(IndexError::InvalidRequest(message));
+            }
+            Ok(samples)
         };
         executor.run_plan(plan).await
     }
-
-    /// Draws the segment index and ordinal of `count` live rows, with replacement.
-    fn sample_rows(&self, contents: &Contents, count: usize) -> Vec<(usize, u32)> {
-        let live_ordinals: Vec<_> =
-            contents.segments.iter().map(|s| s.list_live_ordinals()).collect();
-        let sample_row = |_| {
-            let mut rank = self.runtime.generate_u64().checked_rem(contents.count_rows())?;
-            live_ordinals.iter().enumerate().find_map(|(index, ordinals)| {
-                let ordinal = ordinals.select(rank.try_into().ok()?);
-                rank = rank.saturating_sub(ordinals.len());
-                Some((index, ordinal?))
-            })
-        };
-        (0..count).filter_map(sample_row).collect()
-    }
 }
 
-/// Reads the first vector column of `rows`.
-async fn read_queries(
+/// Returns the segment index and ordinal of the one of `rows` that the random `seed` selects.
+fn sample_row(rows: &[RoaringBitmap], seed: u64) -> Option<(usize, u32)> {
+    let mut rank = seed.checked_rem(rows.iter().map(RoaringBitmap::len).sum())?;
+    rows.iter().enumerate().find_map(|(index, ordinals)| {
+        let ordinal = ordinals.select(rank.try_into().ok()?);
+        rank = rank.saturating_sub(ordinals.len());
+        Some((index, ordinal?))
+    })
+}
+
+/// Reads a stored vector for each of `seeds`, from the first column by name that has any.
+async fn sample_queries(
     snapshot: &Snapshot,
     reader: &Reader,
-    rows: &[(usize, u32)],
+    seeds: &[u64],
 ) -> Result<Vec<VectorQuery>, IndexError> {
-    let (name, attribute) = (snapshot.schema.attributes.iter())
-        .find(|(_, attribute)| matches!(attribute.value_type, ValueType::Vector(_)))
-        .ok_or_else(|| IndexError::InvalidRequest("the namespace has no vector column".into()))?;
-    let reads = rows.iter().map(|&(index, ordinal)| async move {
-        snapshot.segments[index].segment.read_documents(reader, &snapshot.schema, &[ordinal]).await
-    });
-    let documents = try_join_all(reads).await?;
-    let vectors = documents.iter().flatten().filter_map(|document| {
-        match document.get_value(attribute.id)? {
-            Value::Vector(vector) => Some(vector.to_f32().into_owned()),
-            _ => None,
+    for (name, attribute_id, _) in Vec::from_iter(snapshot.schema.iter_vector_columns()) {
+        let rows = find_rows_with_vectors(snapshot, reader, attribute_id).await?;
+        if rows.iter().all(RoaringBitmap::is_empty) {
+            continue;
         }
-    });
-    Ok(vectors.map(|vector| VectorQuery { attribute: name.clone(), vector }).collect())
+        let rows = Vec::from_iter(seeds.iter().filter_map(|&seed| sample_row(&rows, seed)));
+        let reads = rows.into_iter().map(|(index, ordinal)| async move {
+            snapshot.segments[index]
+                .segment
+                .read_documents(reader, &snapshot.schema, &[ordinal])
+                .await
+        });
+        let documents = try_join_all(reads).await?;
+        let vectors = documents.iter().flatten().filter_map(|document| {
+            match document.get_value(attribute_id)? {
+                Value::Vector(vector) => Some(vector.to_f32().into_owned()),
+                _ => None,
+            }
+        });
+        return Ok(vectors.map(|vector| VectorQuery { attribute: name.into(), vector }).collect());
+    }
+    Ok(Vec::new())
 }
 
 async fn compare_searches(

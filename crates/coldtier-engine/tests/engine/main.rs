@@ -5,6 +5,7 @@ mod commit;
 mod commit_queue;
 mod compaction;
 mod damaged_objects;
+mod diagnostics;
 mod erasure;
 mod freshness;
 mod garbage;

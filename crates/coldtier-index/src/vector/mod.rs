@@ -13,6 +13,7 @@ mod index;
 mod key_filter;
 mod neighbor_model;
 mod ordered_copy;
+mod presence;
 mod projection;
 mod rotation;
 mod search;
@@ -27,6 +28,7 @@ pub(crate) use build::{
 pub(crate) use distance::{ExactScorer, get_stored_length};
 pub(crate) use index::VectorIndex;
 pub(crate) use key_filter::{FilterSummary, KeyCondition, KeyFilter, find_bucket};
+pub use presence::find_rows_with_vectors;
 pub(crate) use search::search_filtered_vectors;
 pub use search::{Neighbor, VectorSearch, search_vectors};
 pub(crate) use simd::{Simd, compute_mask, iterate_set_bits, prefetch_bytes};

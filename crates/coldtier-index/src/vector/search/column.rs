@@ -279,8 +279,10 @@ impl MatchingRows<'_> {
         ordinals.dedup();
         for batch in live.segment.split_scan(&ordinals) {
             retain_nearest(&mut neighbors, search.top_k);
-            neighbors.reserve(batch.len());
+            // Many searches of one request may wait for the same round.
+            neighbors.shrink_to_fit();
             let rows = live.segment.read_rows(reader, batch).await?;
+            neighbors.reserve(batch.len());
             let vectors = rows.iter().map(|row| row.get_vector_bytes(search.attribute_id));
             let vectors = vectors.collect::<Result<Vec<_>>>()?;
             vectors.iter().take(2).copied().for_each(prefetch_bytes);
