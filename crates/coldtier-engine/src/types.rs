@@ -192,7 +192,7 @@ pub struct QueryOutcome {
 }
 
 /// A description of a namespace. Times are milliseconds since the Unix epoch.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct NamespaceMetadata {
     /// The schema.
     #[serde(skip)]

@@ -1,7 +1,8 @@
 //! The routes that commit.
 
 use coldtier_engine::{
-    EngineError, Idempotency, NamespaceName, Preparation, RequestAttempt, WriteOptions,
+    EngineError, Idempotency, NamespaceMetadata, NamespaceName, Preparation, RequestAttempt,
+    WriteOptions,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -12,8 +13,8 @@ use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
-    ParsedWrite, WriteSummary, describe_schema, encode_write_response, parse_json,
-    parse_schema_update, parse_write,
+    ParsedWrite, WriteSummary, describe_metadata, describe_schema, encode_write_response,
+    parse_json, parse_schema_update, parse_write,
 };
 use crate::api::{IDEMPOTENCY_KEY_HEADER, REQUEST_ID_HEADER};
 
@@ -126,12 +127,19 @@ pub(super) async fn update_metadata(
     let Some(read_only) = update.read_only else {
         return namespace::get_metadata(scope.api, name).await;
     };
-    scope.api.engine.set_read_only(name, read_only, build_write_options(scope).await?).await?;
-    // Any other error kind would claim that the update was not applied.
-    namespace::get_metadata(scope.api, name).await.map_err(|error| {
-        let message = format!("the update is committed, but reading the metadata failed: {error}");
-        ApiError::new(ErrorKind::UnknownOutcome, message)
-    })
+    let (engine, options) = (&scope.api.engine, build_write_options(scope).await?);
+    let snapshot_version = engine.set_read_only(name, read_only, options).await?.snapshot_version;
+    let metadata = match engine.get_metadata(name).await {
+        // A repeat is acknowledged even if a deletion has followed the update.
+        Err(EngineError::NamespaceNotFound(_)) => NamespaceMetadata::default(),
+        // Any other error kind would claim that the update was not applied.
+        result => result.map_err(|error| {
+            let message =
+                format!("the update is committed, but reading the metadata failed: {error}");
+            ApiError::new(ErrorKind::UnknownOutcome, message)
+        })?,
+    };
+    encode_json(&describe_metadata(&NamespaceMetadata { snapshot_version, read_only, ..metadata }))
 }
 
 /// Adds the client's `Idempotency-Key` and retry count to the options from the routing layer.

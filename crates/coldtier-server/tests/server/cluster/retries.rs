@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use http::Request;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -63,6 +64,25 @@ async fn repeat_does_not_recreate_a_deleted_namespace() {
     sleep(Duration::from_secs(9 * 60)).await;
     client.send_keyed_write("key", build_upsert(1)).await.unwrap();
     assert_eq!(client.read_value().await, Err("not_found".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_metadata_update_returns_its_first_version() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.create_client(0, "updated");
+    let update_metadata = async |key, read_only| {
+        let request =
+            Request::patch("/v1/namespaces/updated/metadata").header("Idempotency-Key", key);
+        let request = request.body(json!({"read_only": read_only}).to_string().into()).unwrap();
+        let (_, body) = client.send_request(request).await;
+        (body["snapshot_version"].as_u64(), body["read_only"] == true)
+    };
+    client.write_value(1).await.unwrap();
+    assert_eq!(update_metadata("first", true).await, (Some(2), true));
+    assert_eq!(update_metadata("second", false).await, (Some(3), false));
+    assert_eq!(update_metadata("first", true).await, (Some(2), true));
+    client.delete_namespace().await.unwrap();
+    assert_eq!(update_metadata("first", true).await, (Some(2), true));
 }
 
 #[tokio::test(start_paused = true)]
