@@ -13,11 +13,14 @@
 - **Fix, for a request that arrives late** (`socket/client_probe.rs`). If a write may have been retransmitted, the node sends the first two bytes of
   the response, above TLS, and waits for their TCP acknowledgement. One byte would cost Linux's delayed acknowledgement, 42 ms. With two
   segments, the median time outside the handler stayed at 3 ms on loopback.
+- **A gap in the first version.** A temporary check of the arrival order in the simulation failed 5 of 1,200 seeds. A former owner returned a delayed write to its
+  forwarder without checking it against the writes that it had applied. It does now.
 - **Rejected.** Refusing every overtaken write fails ordinary concurrency. Ordering all writes makes a file save wait for a bulk upload.
   `100 Continue` as the probe is an error for some clients.
 - **Cost.** One round trip for a write that follows 200 ms without a response on its connection. Waits behind overlapping writes, and up to 2 s
   behind one that is not parsed yet. New 429s after faults. 16 MiB of memory. One peer message for each forwarded write while clocks differ. The probe needs Linux.
 - **What remains.** A proxy may hold a request before any node sees it, and deliver it after its client has left. That connection is byte for byte one of a
   client that sends the write only then, which must commit, so no node can tell them apart. Without a close, a write is also still concurrent with one that arrives within
-  400 ms of it, or while the owner receives its large body from a forwarder.
+  400 ms of it, or while the owner receives its large body from a forwarder. Across a failover, the time of the last commit comes from the previous owner's
+  wall clock, so an offset widens that interval, and a second move in a row can lose it.
 - **Tests.** `write_order.rs` and `late_write_across_a_cut_link_is_not_applied`. `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one` is expected to fail.

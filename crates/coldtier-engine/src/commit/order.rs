@@ -121,6 +121,16 @@ impl OrderRegistration {
     pub fn get_position(&self) -> WritePosition {
         self.0.clone()
     }
+
+    /// Fails if this node has applied a newer write that this one could undo on another owner.
+    pub fn check_handover(&self) -> Result<()> {
+        let WritePosition { order, key } = &self.0;
+        let state = order.state.lock();
+        match state.pending.get(key).is_some_and(|write| state.is_overtaken(*key, write)) {
+            true => Err(EngineError::WriteOvertaken(order.name.clone())),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Drop for OrderRegistration {

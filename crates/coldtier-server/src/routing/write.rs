@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
-use coldtier_engine::{EngineError, OwnershipError, WriteArrival, WriteOptions};
+use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteArrival, WriteOptions};
 
 use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
 use super::guard::{ReplayGuard, check_admission};
@@ -147,6 +147,15 @@ impl Routing {
         self.runtime.sleep(LEASE_DURATION).await;
     }
 
+    fn register_write(
+        &self,
+        request: &NamespaceRequest,
+        arrival: WriteArrival,
+    ) -> Option<OrderRegistration> {
+        (!request.is_operation(NamespaceOperation::Purge))
+            .then(|| self.engine.register_write(&request.name, arrival))
+    }
+
     /// Returns `None` if this node turns out not to own the namespace.
     async fn write_locally(
         &self,
@@ -154,8 +163,7 @@ impl Routing {
         mut options: WriteOptions,
         arrival: WriteArrival,
     ) -> Option<Response> {
-        let registration = (!request.is_operation(NamespaceOperation::Purge))
-            .then(|| self.engine.register_write(&request.name, arrival));
+        let registration = self.register_write(request, arrival);
         options.position = registration.as_ref().map(|registration| registration.get_position());
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
@@ -164,6 +172,7 @@ impl Routing {
             request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
         (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))
             .then_some(response)
+            .or_else(|| refuse_overtaken_write(registration))
     }
 
     pub(super) async fn serve_forwarded_write(
@@ -177,7 +186,17 @@ impl Routing {
                 Some(response) => return attempt.qualify_refusal(response),
                 None => OwnershipError::NotOwner,
             },
-            Err(error) => error,
+            Err(error) => {
+                if let Some(write) = header.write
+                    && let arrival =
+                        self.estimate_arrival(&request, write, self.runtime.now()).await
+                    && let Some(response) =
+                        refuse_overtaken_write(self.register_write(&request, arrival))
+                {
+                    return response;
+                }
+                error
+            }
         };
         create_refusal(self.cluster.get_map().get_epoch(), convert_error(error))
     }
@@ -220,6 +239,11 @@ impl NamespaceRequest {
     fn is_operation(&self, expected: NamespaceOperation) -> bool {
         matches!(self.parts.extensions.get(), Some(&Route::Namespace(_, actual)) if actual == expected)
     }
+}
+
+/// Returns the response to a write that its next owner must not apply.
+fn refuse_overtaken_write(registration: Option<OrderRegistration>) -> Option<Response> {
+    Some(ApiError::from(registration?.check_handover().err()?).into_response())
 }
 
 fn compute_staging_time(body: &[u8]) -> Duration {

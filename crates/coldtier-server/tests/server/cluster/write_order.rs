@@ -133,6 +133,20 @@ async fn write_that_waits_in_a_forwarder_does_not_follow_a_newer_one_of_the_prev
 }
 
 #[tokio::test(start_paused = true)]
+async fn former_owner_does_not_pass_on_an_overtaken_write() {
+    let (cluster, clients) = start_cluster().await;
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(6);
+    let older = start_write(&clients[1], build_file_save(1, "a"));
+    sleep(Duration::from_secs(1)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    clients[0].write_value(2).await.unwrap();
+    sleep(Duration::from_millis(3500)).await;
+    cluster.get_node(0).drain().await;
+    assert_eq!(older.await.unwrap(), Err("overloaded".into()));
+    assert_eq!(clients[2].read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_writes_to_one_id_all_succeed_during_a_handover() {
     let (cluster, clients) = start_cluster().await;
     let writers = (0..200).zip(clients[1..].iter().cycle()).map(async |(value, client)| {
