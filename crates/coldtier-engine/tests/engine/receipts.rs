@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{EngineConfig, Idempotency, RequestAttempt, WriteOptions};
+use coldtier_engine::{EngineConfig, Idempotency, RequestAttempt, WriteArrival, WriteOptions};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use futures::future::{BoxFuture, join_all};
 
@@ -126,4 +126,28 @@ async fn large_request_history_leaves_an_idle_head() {
     let head_bytes = node.get_metadata().await.head_bytes;
     sleep_seconds(120).await;
     assert!(node.get_metadata().await.head_bytes < head_bytes - 7000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_repeat_whose_receipt_expires_does_not_follow_a_newer_write() {
+    let node = TestNode::start_owner().await;
+    let register_write = |age| {
+        let time = node.runtime.now() - Duration::from_secs(age);
+        node.engine.register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time })
+    };
+    upsert_with_key(&node, "key", 1).await;
+    sleep_seconds(598).await;
+    let newer = register_write(0);
+    node.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(2)));
+    let options = WriteOptions { position: Some(newer.get_position()), ..node.create_options() };
+    let delete = node.engine.write_rows(&node.name, create_delete(1..2), options);
+    let repeat = async {
+        sleep_seconds(1).await;
+        let older = register_write(2);
+        let options = create_keyed_options(&node, "key", &1u64.to_le_bytes());
+        let options = WriteOptions { position: Some(older.get_position()), ..options };
+        node.engine.write_rows(&node.name, create_upsert(1..2), options).await
+    };
+    tokio::join!(delete, repeat).0.unwrap();
+    node.assert_ids([]).await;
 }
