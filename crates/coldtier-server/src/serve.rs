@@ -141,7 +141,7 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     let socket = bind_socket(&args.listen, args.advertise.as_ref()).await.map_err(convert_error)?;
     let address = socket.local_addr().map_err(convert_error)?;
     let config = args.create_node_config(address, &runtime)?;
-    let tls = args.tls.load_config(&runtime)?;
+    let tls = args.tls.load_config(&config.cluster.address, &runtime)?;
     let backend = args.store.connect(&runtime).await?;
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 

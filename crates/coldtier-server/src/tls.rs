@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use coldtier_cluster::ControlToken;
 use coldtier_runtime::Runtime;
-use parking_lot::RwLock;
-use rustls::client::WebPkiServerVerifier;
+use parking_lot::{Mutex, RwLock};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
     ClientConfig, ConfigBuilder, ConfigSide, DigitallySignedStruct, RootCertStore, ServerConfig,
@@ -68,7 +68,11 @@ pub(crate) struct TlsConfig {
 
 impl TlsArgs {
     /// Returns `None` if TLS is off. New connections use the files' current contents.
-    pub(crate) fn load_config(&self, runtime: &Runtime) -> Result<Option<TlsConfig>, TlsError> {
+    pub(crate) fn load_config(
+        &self,
+        advertised_address: &str,
+        runtime: &Runtime,
+    ) -> Result<Option<TlsConfig>, TlsError> {
         let Self {
             tls_certificate_file: Some(certificate_path),
             tls_key_file: Some(key_path),
@@ -77,7 +81,16 @@ impl TlsArgs {
         else {
             return Ok(None);
         };
-        let load = move || Credentials::read_files(&certificate_path, &key_path, &ca_path);
+        let (host, accepted) = (parse_host(advertised_address), Arc::new(Mutex::new(None)));
+        let load = move || {
+            let credentials = Credentials::read_files(&certificate_path, &key_path, &ca_path)?;
+            let mut accepted = accepted.lock();
+            if let Some(previous) = &*accepted {
+                (credentials.check_replacement(previous, host.as_ref()))
+                    .map_err(|error| TlsError::new(&certificate_path, error))?;
+            }
+            Ok::<_, TlsError>(accepted.insert(credentials).clone())
+        };
         let credentials = load_periodically(runtime, "TLS certificates", load)?;
         let credentials = Arc::new(CurrentCredentials(credentials));
         let mut server = select_versions(ServerConfig::builder_with_provider)
@@ -95,7 +108,7 @@ impl TlsArgs {
 }
 
 /// The contents of the three files.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Credentials {
     identity: Arc<CertifiedKey>,
     authorities: Vec<CertificateDer<'static>>,
@@ -127,6 +140,35 @@ impl Credentials {
             .build()
             .map_err(|error| TlsError::new(ca_path, error))?;
         Ok(Self { identity: identity.into(), authorities, verifier })
+    }
+
+    /// Fails if the certificate is invalid now or for `host`, and that of `previous` is not.
+    fn check_replacement(
+        &self,
+        previous: &Self,
+        host: Option<&ServerName>,
+    ) -> Result<(), rustls::Error> {
+        let Some(host) = host else { return Ok(()) };
+        [Self::check_host, Self::check_validity_period]
+            .into_iter()
+            .filter(|check| check(previous, host).is_ok())
+            .try_for_each(|check| check(self, host))
+    }
+
+    fn check_host(&self, host: &ServerName) -> Result<(), rustls::Error> {
+        verify_server_name(&ParsedCertificate::try_from(self.identity.end_entity_cert()?)?, host)
+    }
+
+    /// Ignores other errors, since only the other nodes need to trust the certificate's authority.
+    fn check_validity_period(&self, host: &ServerName) -> Result<(), rustls::Error> {
+        use rustls::CertificateError::{Expired, ExpiredContext, NotValidYetContext};
+        let (certificate, chain) = (self.identity.end_entity_cert()?, &self.identity.cert[1..]);
+        match self.verifier.verify_server_cert(certificate, chain, host, &[], UnixTime::now()) {
+            Err(rustls::Error::InvalidCertificate(
+                error @ (Expired | ExpiredContext { .. } | NotValidYetContext { .. }),
+            )) => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -190,6 +232,10 @@ pub(crate) fn create_client_config(roots: RootCertStore) -> ClientConfig {
     builder.with_root_certificates(roots).with_no_client_auth()
 }
 
+fn parse_host(address: &str) -> Option<ServerName<'static>> {
+    address.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned().try_into().ok()
+}
+
 fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
@@ -241,26 +287,51 @@ mod tests {
         tokio::join!(send, async { connector.connect(name, client).await?.read_u8().await }).1
     }
 
+    fn issue_certificate(host: &str, expiry_year: i32) -> (String, String) {
+        let mut parameters = rcgen::CertificateParams::new([host.to_owned()]).unwrap();
+        parameters.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        (parameters.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    }
+
+    fn write_file(directory: &Path, name: &str, pem: &str) -> Option<PathBuf> {
+        std::fs::write(directory.join(name), pem).unwrap();
+        Some(directory.join(name))
+    }
+
+    async fn load_valid_config(directory: &Path) -> TlsConfig {
+        let (certificate, key) = issue_certificate("node", 4000);
+        let args = TlsArgs {
+            tls_certificate_file: write_file(directory, "certificate.pem", &certificate),
+            tls_key_file: write_file(directory, "key.pem", &key),
+            tls_ca_file: write_file(directory, "ca.pem", &certificate),
+        };
+        let runtime = Runtime::new(VirtualPlatform::new(0));
+        let config = args.load_config("node:80", &runtime).unwrap().unwrap();
+        exchange_byte(&config).await.unwrap();
+        config
+    }
+
     #[tokio::test(start_paused = true)]
     async fn new_connection_fails_after_the_authority_is_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let write_file = |name, pem: String| {
-            std::fs::write(directory.path().join(name), pem).unwrap();
-            Some(directory.path().join(name))
-        };
-        let issue_certificate = || rcgen::generate_simple_self_signed(["node".into()]).unwrap();
-        let identity = issue_certificate();
-        let args = TlsArgs {
-            tls_certificate_file: write_file("certificate.pem", identity.cert.pem()),
-            tls_key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
-            tls_ca_file: write_file("ca.pem", identity.cert.pem()),
-        };
-        let config = args.load_config(&Runtime::new(VirtualPlatform::new(0))).unwrap().unwrap();
-        exchange_byte(&config).await.unwrap();
-
-        write_file("ca.pem", issue_certificate().cert.pem());
+        let config = load_valid_config(directory.path()).await;
+        write_file(directory.path(), "ca.pem", &issue_certificate("node", 4000).0);
         tokio::time::sleep(Duration::from_secs(5)).await;
         let error = exchange_byte(&config).await.unwrap_err();
         assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expired_or_foreign_certificate_does_not_replace_a_valid_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = load_valid_config(directory.path()).await;
+        for (host, expiry_year) in [("node", 2000), ("other", 4000)] {
+            let (certificate, key) = issue_certificate(host, expiry_year);
+            write_file(directory.path(), "certificate.pem", &certificate);
+            write_file(directory.path(), "key.pem", &key);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            exchange_byte(&config).await.unwrap();
+        }
     }
 }
