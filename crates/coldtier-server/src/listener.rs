@@ -25,7 +25,7 @@ use axum::body::Body;
 use axum::response::Response;
 use coldtier_cluster::{CONTROL_PATH, ControlToken};
 use coldtier_runtime::{Runtime, TaskClass};
-use futures::future::RemoteHandle;
+use futures::future::{FutureExt, RemoteHandle};
 use http::request::Parts;
 use http::{HeaderValue, Request, header};
 use hyper::body::Incoming;
@@ -36,7 +36,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::{Accepted, Acceptor};
@@ -71,7 +71,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time for the last accepted connections to deliver their first request.
 const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
-/// The longest wait for the requests in flight at shutdown.
+/// The longest wait at shutdown for clients to read the last responses. A request has its own
+/// deadline before that.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A connection keeps its read buffer while it is idle, and the default limit is 408 KiB.
@@ -156,6 +157,8 @@ pub(crate) struct Listener<S> {
     client_streams: mpsc::UnboundedReceiver<ClientStream>,
     router: S,
     connections: GracefulShutdown,
+    /// Each request holds a receiver until it has a response.
+    requests: watch::Sender<()>,
     is_closing: Arc<AtomicBool>,
 }
 
@@ -183,6 +186,7 @@ impl<S: RequestService> Listener<S> {
             client_streams,
             router,
             connections: GracefulShutdown::new(),
+            requests: watch::Sender::new(()),
             is_closing: Arc::default(),
         }
     }
@@ -197,7 +201,8 @@ impl<S: RequestService> Listener<S> {
                 result = &mut self.accept_task => return result,
                 Some(stream) = self.client_streams.recv() => {
                     let (router, is_closing) = (self.router.clone(), self.is_closing.clone());
-                    tokio::spawn(serve_client(stream, router, is_closing, self.connections.watcher()));
+                    let (watcher, requests) = (self.connections.watcher(), self.requests.clone());
+                    tokio::spawn(serve_client(stream, router, is_closing, watcher, requests));
                 }
             }
         }
@@ -211,18 +216,29 @@ impl<S: RequestService> Listener<S> {
 
     /// Closes the socket and waits for the requests in flight. Open control connections stay.
     pub(crate) async fn shut_down(self) {
-        let Self { accept_task, mut client_streams, router, connections, is_closing } = self;
+        let Self { accept_task, mut client_streams, router, connections, requests, is_closing } =
+            self;
         drop(accept_task);
         let serve_accepted = async {
             while let Some(stream) = client_streams.recv().await {
                 let watcher = connections.watcher();
-                tokio::spawn(serve_client(stream, router.clone(), is_closing.clone(), watcher));
+                tokio::spawn(serve_client(
+                    stream,
+                    router.clone(),
+                    is_closing.clone(),
+                    watcher,
+                    requests.clone(),
+                ));
             }
         };
         let _ = timeout(FIRST_REQUEST_GRACE_PERIOD, serve_accepted).await;
         sleep(FIRST_REQUEST_GRACE_PERIOD).await;
-        if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
-            tracing::warn!("requests were still in flight after {SHUTDOWN_TIMEOUT:?}");
+        tokio::select! {
+            biased;
+            () = connections.shutdown() => {}
+            () = requests.closed().then(|()| sleep(SHUTDOWN_TIMEOUT)) => {
+                tracing::warn!("responses were still unread after {SHUTDOWN_TIMEOUT:?}");
+            }
         }
     }
 }
@@ -343,6 +359,7 @@ async fn serve_client(
     router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
+    requests: watch::Sender<()>,
 ) -> io::Result<()> {
     let stream = Socket::new(TcpStream::from_std(socket)?, counter);
     let connection = stream.observe_connection(handshake.is_some());
@@ -355,13 +372,29 @@ async fn serve_client(
             Some(handshake) => {
                 let stream = handshake.finish_handshake(stream).await?;
                 let stream = ProbedStream::new(stream, socket);
-                serve_requests(stream, connection, authentication, router, is_closing, watcher)
-                    .await
+                serve_requests(
+                    stream,
+                    connection,
+                    authentication,
+                    router,
+                    is_closing,
+                    watcher,
+                    requests,
+                )
+                .await
             }
             None => {
                 let stream = ProbedStream::new(stream, socket);
-                serve_requests(stream, connection, authentication, router, is_closing, watcher)
-                    .await
+                serve_requests(
+                    stream,
+                    connection,
+                    authentication,
+                    router,
+                    is_closing,
+                    watcher,
+                    requests,
+                )
+                .await
             }
         }
     };
@@ -377,6 +410,7 @@ async fn serve_requests(
     router: impl RequestService,
     is_closing: Arc<AtomicBool>,
     watcher: Watcher,
+    requests: watch::Sender<()>,
 ) -> io::Result<()> {
     let probe = stream.create_probe();
     let service = service_fn(move |request: Request<Incoming>| {
@@ -391,7 +425,9 @@ async fn serve_requests(
         let is_last = !authentication.is_complete() || parts.uri.path() == CONTROL_PATH;
         let request = Request::from_parts(parts, Body::new(body));
         let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
+        let registration = requests.subscribe();
         async move {
+            let _registration = registration;
             response.await.map(|mut response| {
                 if is_last || is_closing.load(Ordering::Relaxed) {
                     let close = HeaderValue::from_static("close");
@@ -492,6 +528,23 @@ mod tests {
             assert!(response.unwrap().contains("connection: close"));
         });
         listener.serve_until(async { clients.await.unwrap() }).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn shutdown_waits_for_a_long_request() {
+        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let handler = move || async move {
+            sender.send("started").unwrap();
+            sleep(10 * SHUTDOWN_TIMEOUT).await;
+            sender.send("finished").unwrap();
+        };
+        let (mut listener, address) = start_listener(&runtime, Router::new().fallback(handler));
+        let _stream = send_request(address, "/v2/namespaces/copy");
+        listener.serve_until(async { assert!(events.recv().await.is_some()) }).await.unwrap();
+        tokio::time::pause();
+        listener.shut_down().await;
+        assert_eq!(events.try_recv(), Ok("finished"));
     }
 
     #[tokio::test]
