@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode, header};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,9 @@ pub enum PeerRejection {
     /// The body was damaged in transit.
     #[error("the request's body has a wrong checksum")]
     DamagedBody,
+    /// This node was asked to relay the request, and has not sent it.
+    #[error("cannot relay the request: {0}")]
+    NotRelayed(TransportError),
 }
 
 /// An extension of a membership message. A TLS connection that presents it in the client's hello
@@ -59,6 +62,8 @@ struct RequestClaims {
     recipient: Incarnation,
     /// Distinguishes the sender's requests, so that a response matches only one.
     request_number: u64,
+    /// The node to which `recipient` passes the request, instead of executing it.
+    relay_target: Option<Member>,
 }
 
 fn encode_request_subject(request: &Parts) -> Vec<u8> {
@@ -80,10 +85,17 @@ impl RoutingMap {
         &self,
         (sender, request_number): (Incarnation, u64),
         recipient: Incarnation,
+        relay_target: Option<Member>,
         request: &mut Parts,
         body: &[u8],
     ) -> [u8; 32] {
-        let claims = RequestClaims { sender, map_epoch: self.epoch, recipient, request_number };
+        let claims = RequestClaims {
+            sender,
+            map_epoch: self.epoch,
+            recipient,
+            request_number,
+            relay_target,
+        };
         let subject = encode_request_subject(request);
         sign_message(self.secret, &subject, claims, &mut request.headers, body).await
     }
@@ -110,15 +122,19 @@ impl SigningClient {
     pub(crate) async fn send_request(
         &self,
         map: &RoutingMap,
-        recipient: &Member,
+        relay: Option<&Member>,
+        target: &Member,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
         let Some(sender) = *self.proven_incarnation.read() else {
             return Err(TransportError::NotSent("this node has not stored its proof yet".into()));
         };
+        let (recipient, relay_target) = (relay.unwrap_or(target), relay.map(|_| target.clone()));
         let request_id = (sender, self.request_count.fetch_add(1, Ordering::Relaxed));
         let (mut parts, body) = request.into_parts();
-        let tag = map.sign_request(request_id, recipient.incarnation, &mut parts, &body).await;
+        let tag = map
+            .sign_request(request_id, recipient.incarnation, relay_target, &mut parts, &body)
+            .await;
         let signature = parts.headers[SIGNATURE_HEADER].clone();
         if !map.requires_signature(recipient) {
             parts.headers.insert(SECRET_HEADER, encode_secret(map));
@@ -140,7 +156,9 @@ impl SigningClient {
                 "the response from {address} is damaged, or not from a node of this cluster"
             )));
         }
-        response.headers_mut().remove(SIGNATURE_HEADER);
+        for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING, SIGNATURE_HEADER] {
+            response.headers_mut().remove(hop_by_hop_header);
+        }
         Ok(response)
     }
 }
@@ -189,7 +207,32 @@ impl Cluster {
         member: &Member,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
-        self.context.peers.client.send_request(&self.get_map(), member, request).await
+        self.context.peers.links.send_request(&self.get_map(), member, request).await
+    }
+
+    /// Sends a verified request on to its target. Returns `None` if it is for this node.
+    pub async fn relay_request(
+        &self,
+        peer: &PeerRequest,
+        parts: &Parts,
+        body: &Bytes,
+    ) -> Option<Result<Response<Bytes>, TransportError>> {
+        let (_, record) = peer.signature.as_ref()?;
+        let (target, map) = (record.claims.relay_target.as_ref()?, self.get_map());
+        // The target verifies only this node.
+        if let Err(rejection) = self.verify_sender(peer).await {
+            return Some(Err(TransportError::NotSent(rejection.to_string())));
+        }
+        let mut request = Request::new(body.clone());
+        (*request.method_mut(), *request.uri_mut()) = (parts.method.clone(), parts.uri.clone());
+        for (name, value) in &parts.headers {
+            if record.header_names.iter().any(|signed| signed == name.as_str()) {
+                request.headers_mut().append(name, value.clone());
+            }
+        }
+        // An encoded member has no format version.
+        let target = map.find_member(target.incarnation).unwrap_or(target);
+        Some(Box::pin(self.context.peers.client.send_request(&map, None, target, request)).await)
     }
 
     /// Verifies the method, the path, the headers and the recipient of `request`. The caller then
@@ -215,11 +258,11 @@ impl Cluster {
 
     /// Fails unless the sender of `request` uses this node's store, as opposed to a copy of it.
     pub async fn verify_sender(&self, request: &PeerRequest) -> Result<(), PeerRejection> {
-        if let Some((_, Record { claims, .. })) = &request.signature
-            && !self.context.verify_store_access(claims.sender, claims.map_epoch).await
-        {
+        let Some((_, Record { claims, .. })) = &request.signature else { return Ok(()) };
+        if !self.context.verify_store_access(claims.sender, claims.map_epoch).await {
             return Err(PeerRejection::UnprovenSender(claims.sender));
         }
+        self.context.record_peer_request(claims.sender);
         Ok(())
     }
 

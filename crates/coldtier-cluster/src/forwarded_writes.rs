@@ -133,12 +133,13 @@ impl Cluster {
         WriteRegistration { context: self.context.clone(), commit_id }
     }
 
-    /// Returns whether `forwarder` shows within a second that the write was still awaited
+    /// Returns whether `forwarder` shows in time that the write was still awaited
     /// after this call began.
     pub async fn confirm_write(&self, forwarder: Incarnation, commit_id: u128) -> bool {
         let (context, map) = (&self.context, self.get_map());
         let Some(member) = map.find_member(forwarder) else { return false };
-        let deadline = context.runtime.now() + PROBE_TIMEOUT;
+        let timeout = PROBE_TIMEOUT + context.peers.links.get_extra_timeout(member);
+        let deadline = context.runtime.now() + timeout;
         if !member.is_draining {
             let permits = context.forwarded_writes.get_question_permits(forwarder);
             let permit = context.runtime.run_until(deadline, permits.acquire()).await;

@@ -15,6 +15,7 @@ mod cluster;
 mod context;
 mod forwarded_writes;
 mod lease;
+mod links;
 mod map;
 mod map_access;
 mod peer;

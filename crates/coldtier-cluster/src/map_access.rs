@@ -10,7 +10,7 @@ use coldtier_storage::{ETag, GetOutcome, RequestClass, RequestContext, StorageEr
 
 use crate::context::Context;
 use crate::map::{Change, Incarnation, InsufficientPrefix, MapDecodeError, POLL_BYTES, RoutingMap};
-use crate::peer::Message;
+use crate::peer::{Message, ProcessStart};
 use crate::timing::{
     ADOPTION_DELAY_MAX, DOWNLOAD_TIMEOUT, HEDGED_DOWNLOAD_DURATION_MAX, LEASE_DURATION,
     VETO_TIMEOUT,
@@ -211,6 +211,8 @@ impl Context {
     fn accept_map(&self, map: RoutingMap, etag: ETag, sent_at: Instant) {
         self.update_state(|state, now| {
             let epoch = map.epoch;
+            let unix_time_ms = self.runtime.get_unix_time_ms();
+            state.process_start.get_or_insert(ProcessStart { epoch, unix_time_ms });
             if epoch > state.map.epoch {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());

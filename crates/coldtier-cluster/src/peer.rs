@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::authentication::SigningClient;
 use crate::lease::Tenure;
+use crate::links::Links;
 use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
 use crate::timing::{
     AVAILABILITY_TIMEOUT, FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_ATTEMPT_COUNT,
-    PROBE_REPEAT_INTERVAL, PROBE_REUSE_DURATION, PROBE_TIMEOUT,
+    PROBE_REPEAT_INTERVAL, PROBE_REUSE_DURATION, PROBE_TIMEOUT, VETO_TIMEOUT,
 };
 use crate::transport::PeerTransport;
 use crate::wire::{create_peer_request, extract_reply};
@@ -78,12 +79,34 @@ pub(crate) struct Status {
     pub(crate) format_version: u8,
     /// The slot that a rebalancing leaves with the node.
     pub(crate) pinned_slot_index: Option<usize>,
+    /// The node receives requests, but reaches neither their sender nor most of its successors.
+    pub(crate) is_cut_off: bool,
+    /// For how long the node's test writes to the store have failed.
+    pub(crate) write_failure_duration: Duration,
+    /// The node could join, but no member answers it.
+    pub(crate) is_isolated: bool,
+    pub(crate) process_start: Option<ProcessStart>,
+}
+
+/// Orders the processes that share a name.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) struct ProcessStart {
+    /// The epoch of the first map that the process saw.
+    pub(crate) epoch: u64,
+    /// The wall-clock time at which it saw that map.
+    pub(crate) unix_time_ms: i64,
 }
 
 impl Status {
     fn decode(reply: &[u8]) -> Option<Self> {
-        // The reply of release 0.1 ends before `format_version`. A zero byte encodes `None`.
-        postcard::from_bytes(&[reply, &[FIRST_FORMAT_VERSION, 0]].concat()).ok()
+        // The replies of older releases lack the last fields, whose defaults are zero bytes.
+        let status: Self = postcard::from_bytes(&[reply, &[0; 8]].concat()).ok()?;
+        Some(Self { format_version: status.format_version.max(FIRST_FORMAT_VERSION), ..status })
+    }
+
+    /// Returns whether the node reaches its peers, and reads and writes the store.
+    pub(crate) fn is_operational(&self) -> bool {
+        self.is_healthy() && !self.is_cut_off && self.write_failure_duration.is_zero()
     }
 
     pub(crate) fn is_healthy(&self) -> bool {
@@ -105,13 +128,14 @@ struct Probe {
     started_at: Instant,
     /// The start of the first of the consecutive probes without a reply.
     unanswered_since: Instant,
+    timeout: Duration,
     result: ProbeResult,
 }
 
 impl Probe {
     fn is_reusable(&self, now: Instant) -> bool {
         let is_pending = self.result.peek().is_none();
-        now - self.started_at < if is_pending { PROBE_TIMEOUT } else { PROBE_REUSE_DURATION }
+        now - self.started_at < if is_pending { self.timeout } else { PROBE_REUSE_DURATION }
     }
 }
 
@@ -119,11 +143,12 @@ impl Probe {
 async fn race_attempts<F: Future<Output = Option<Status>>>(
     runtime: &Runtime,
     attempts: [F; PROBE_ATTEMPT_COUNT],
+    interval: Duration,
 ) -> Option<Status> {
     let mut pending = FuturesUnordered::new();
     for attempt in attempts {
         pending.push(attempt);
-        let reply = runtime.run_until(runtime.now() + PROBE_REPEAT_INTERVAL, pending.next());
+        let reply = runtime.run_until(runtime.now() + interval, pending.next());
         if let Ok(Some(Some(status))) = reply.await {
             return Some(status);
         }
@@ -135,15 +160,19 @@ async fn race_attempts<F: Future<Output = Option<Status>>>(
 pub(crate) struct Peers {
     runtime: Runtime,
     pub(crate) client: Arc<SigningClient>,
+    pub(crate) links: Arc<Links>,
     probes: Mutex<BTreeMap<Incarnation, Probe>>,
 }
 
 impl Peers {
     pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
-        Self { runtime, client: Arc::new(SigningClient::new(transport)), probes: Mutex::default() }
+        let client = Arc::new(SigningClient::new(transport));
+        let links = Arc::new(Links::new(runtime.clone(), client.clone()));
+        Self { runtime, client, links, probes: Mutex::default() }
     }
 
-    /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`.
+    /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`,
+    /// which a slow link extends.
     pub(crate) fn send(
         &self,
         map: &Arc<RoutingMap>,
@@ -152,12 +181,19 @@ impl Peers {
         timeout: Duration,
     ) -> impl Future<Output = Option<Status>> + use<> {
         let request = create_peer_request(CONTROL_PATH, message);
-        let (runtime, client) = (self.runtime.clone(), self.client.clone());
+        let (runtime, links) = (self.runtime.clone(), self.links.clone());
         let (map, member) = (map.clone(), member.clone());
         async move {
-            let response = client.send_request(&map, &member, request);
-            let response = runtime.run_until(runtime.now() + timeout, response).await.ok()?.ok()?;
-            Status::decode(&extract_reply(&member.address, response)?)
+            let (sent_at, timeout) = (runtime.now(), timeout + links.get_extra_timeout(&member));
+            let mut exchange = std::pin::pin!(links.send_request(&map, &member, request));
+            let mut result = runtime.run_until(sent_at + VETO_TIMEOUT, &mut exchange).await;
+            if !matches!(result, Ok(Ok(_))) {
+                links.start_check(&map, &member);
+            }
+            if result.is_err() {
+                result = runtime.run_until(sent_at + timeout, exchange).await;
+            }
+            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
                 .filter(|status| status.incarnation == member.incarnation)
         }
     }
@@ -174,7 +210,8 @@ impl Peers {
         member: &Member,
     ) -> Option<Status> {
         let Probe { unanswered_since, result, .. } = self.start_probe(map, member);
-        self.runtime.run_until(unanswered_since + AVAILABILITY_TIMEOUT, result).await.ok()?
+        let timeout = AVAILABILITY_TIMEOUT + self.links.get_round_trip(member);
+        self.runtime.run_until(unanswered_since + timeout, result).await.ok()?
     }
 
     fn start_probe(&self, map: &Arc<RoutingMap>, member: &Member) -> Probe {
@@ -188,23 +225,26 @@ impl Peers {
         };
         let attempts = [(); PROBE_ATTEMPT_COUNT]
             .map(|()| self.send(map, member, &Message::Heartbeat, PROBE_TIMEOUT));
-        let runtime = self.runtime.clone();
+        let (runtime, timeout) =
+            (self.runtime.clone(), PROBE_TIMEOUT + self.links.get_extra_timeout(member));
+        let interval = PROBE_REPEAT_INTERVAL + self.links.get_round_trip(member);
         let request = async move {
             runtime
-                .run_until(runtime.now() + PROBE_TIMEOUT, race_attempts(&runtime, attempts))
+                .run_until(runtime.now() + timeout, race_attempts(&runtime, attempts, interval))
                 .await
                 .ok()?
         };
         let result = self.runtime.spawn_scoped(TaskClass::Control, request).shared();
-        let probe = Probe { started_at: now, unanswered_since, result };
+        let probe = Probe { started_at: now, unanswered_since, timeout, result };
         probes.insert(member.incarnation, probe.clone());
         probe
     }
 
     pub(crate) fn remove_expired_probes(&self, now: Instant) {
+        self.links.remove_unused_links(now);
         self.probes
             .lock()
-            .retain(|_, probe| now - probe.started_at < PROBE_TIMEOUT + AVAILABILITY_TIMEOUT);
+            .retain(|_, probe| now - probe.started_at < probe.timeout + AVAILABILITY_TIMEOUT);
     }
 
     /// Probes `members` and returns the statuses of those that answer, stopping at `enough_count`
@@ -216,6 +256,8 @@ impl Peers {
         enough_count: usize,
         timeout: Duration,
     ) -> BTreeMap<Incarnation, Status> {
+        let extra_timeout = members.iter().map(|member| self.links.get_extra_timeout(member)).max();
+        let timeout = timeout + extra_timeout.unwrap_or_default();
         let deadline = self.runtime.now() + compute_fan_out_delay(members.len()) + timeout;
         let mut probes = FuturesUnordered::new();
         for (index, member) in members.into_iter().enumerate() {
@@ -273,7 +315,7 @@ impl Peers {
             (group, candidates) = candidates.split_at(candidates.len().min(group_size));
             let probes: Vec<_> = group.iter().map(|member| self.probe(map, member)).collect();
             for (member, probe) in group.iter().zip(probes) {
-                if probe.await.is_some_and(|status| status.is_healthy()) {
+                if probe.await.is_some_and(|status| status.is_operational()) {
                     return Some(member);
                 }
             }

@@ -7,7 +7,7 @@ use coldtier_runtime::Instant;
 use crate::Cluster;
 use crate::context::Context;
 use crate::state::{Phase, State, WriteRefusal};
-use crate::timing::{LEASE_DURATION, UNREADY_LOG_INTERVAL};
+use crate::timing::{LEASE_DURATION, UNREADY_LOG_INTERVAL, WRITE_FAULT_TIMEOUT};
 
 /// The reason why a node is not ready.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,7 +18,7 @@ pub enum ReadinessError {
     /// The node has no lease. The text is the failure of its latest read.
     #[error("it cannot read the routing map: {0}")]
     MapUnreadable(String),
-    /// The node cannot store the proof that a join requires. The text is its latest failure.
+    /// The node's writes to the store fail. The text is the latest failure.
     #[error("it cannot write to the store: {0}")]
     StoreUnwritable(String),
     /// The node refuses writes for a moment.
@@ -50,7 +50,9 @@ impl State {
             _ if !self.leases.is_valid(now) => {
                 MapUnreadable(self.read_error.as_deref().unwrap_or("no response yet").to_owned())
             }
-            _ if self.requires_proof() && self.proof_error.is_some() => {
+            _ if self.requires_proof() && self.proof_error.is_some()
+                || self.write_check.get_failure_duration(now) >= WRITE_FAULT_TIMEOUT =>
+            {
                 StoreUnwritable(self.proof_error.clone().unwrap_or_default())
             }
             Phase::Starting => Preloading,
@@ -92,6 +94,7 @@ impl Cluster {
             {
                 Ok(())
             }
+            Err(ReadinessError::StoreUnwritable(_)) if state.is_established(now) => Ok(()),
             result => result,
         }
     }

@@ -8,8 +8,10 @@ use coldtier_storage::ETag;
 
 use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::peer::ProcessStart;
 use crate::slot_pin::SlotPin;
 use crate::store_proof::ProvenPeers;
+use crate::tasks::write_check::WriteCheck;
 use crate::timing::{
     EDIT_DELAY_MAX, LEASE_DURATION, PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD,
     TAKEOVER_BACKOFF,
@@ -56,6 +58,10 @@ pub(crate) struct State {
     /// The failure of the latest write of this node's proof.
     pub(crate) proof_error: Option<String>,
     pub(crate) proven_peers: ProvenPeers,
+    pub(crate) write_check: WriteCheck,
+    pub(crate) process_start: Option<ProcessStart>,
+    /// When this node last found that it had missed a poll of the map.
+    pub(crate) poll_missed_at: Option<Instant>,
     /// When this node last saw a sign of a storage fault that is not confined to one other member.
     pub(crate) shared_fault_seen_at: Option<Instant>,
     /// Since when at least half of the observed members have been healthy.
@@ -90,6 +96,9 @@ impl State {
             requested_epoch: 0,
             confirmed_at: now,
             read_error: None,
+            write_check: WriteCheck::default(),
+            process_start: None,
+            poll_missed_at: None,
             proof_error: None,
             proven_peers: ProvenPeers::default(),
             shared_fault_seen_at: None,
@@ -125,6 +134,7 @@ impl State {
                 self.phase = Phase::Starting;
             }
             self.was_evicted = true;
+            self.is_isolated = false;
             self.was_fully_active = false;
         }
         if is_retired {
@@ -170,6 +180,9 @@ impl State {
         if self.read_error.is_some() && !self.leases.is_valid(now) && !was_paused {
             self.shared_fault_seen_at = Some(now);
         }
+        if now - self.confirmed_at > LEASE_DURATION / 2 && !was_paused {
+            self.poll_missed_at = Some(now);
+        }
         if was_paused || now - self.confirmed_at >= LEASE_DURATION {
             self.suspicion_resumes_at = now + LEASE_DURATION;
             self.takeover_seen_at = now;
@@ -196,8 +209,8 @@ impl State {
         }
     }
 
-    /// Returns whether a newer process has taken this node's name. Replacing that process would
-    /// make the two evict each other in turn.
+    /// Returns whether another process has taken this node's name. Only the newer one may replace
+    /// the other, or the two would evict each other in turn.
     pub(crate) fn is_superseded(&self) -> bool {
         self.was_evicted && self.map.find_member_by_name(&self.identity.name).is_some()
     }

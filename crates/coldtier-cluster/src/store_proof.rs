@@ -8,12 +8,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use coldtier_runtime::TaskClass;
-use coldtier_storage::{RequestContext, StorageError};
-use futures::FutureExt;
+use coldtier_storage::{GetOutcome, RequestContext, StorageError};
+use futures::{FutureExt, StreamExt, stream};
 
 use crate::Cluster;
 use crate::context::Context;
-use crate::map::Incarnation;
+use crate::map::{Incarnation, Member};
 use crate::map_access::create_request_context;
 use crate::state::{Phase, State};
 use crate::timing::{
@@ -23,6 +23,8 @@ use crate::wire::encode_message;
 
 /// The first component places the proofs in the map's bucket.
 const PROOF_PREFIX: &str = "map/proof-";
+
+const PROOF_READ_CONCURRENCY: usize = 32;
 
 const PROVEN_PEER_COUNT_MAX: usize = 4096;
 
@@ -103,6 +105,30 @@ impl Context {
         create_request_context(self.runtime.now() + LEASE_DURATION)
     }
 
+    pub(crate) async fn store_proof(&self, identity: &Member) -> Result<(), StorageError> {
+        let key = format_proof_key(identity.incarnation);
+        self.storage.put(&key, encode_message(identity), &self.create_proof_context()).await
+    }
+
+    /// The sweep covers a failure.
+    pub(crate) async fn delete_proof(&self, incarnation: Incarnation) {
+        let key = format_proof_key(incarnation);
+        let _ = self.storage.delete(&key, &self.create_proof_context()).await;
+    }
+
+    /// Returns the nodes whose proofs are readable.
+    pub(crate) async fn list_proof_owners(&self) -> Vec<Member> {
+        let read_owner = |key: String| async move {
+            match self.storage.get(&key, None, &self.create_proof_context()).await {
+                Ok(GetOutcome::Found { bytes, .. }) => postcard::from_bytes(&bytes).ok(),
+                _ => None,
+            }
+        };
+        let keys = stream::iter(self.list_proof_keys().await.unwrap_or_default());
+        let owners = keys.map(read_owner).buffered(PROOF_READ_CONCURRENCY);
+        owners.filter_map(std::future::ready).collect().await
+    }
+
     async fn list_proof_keys(&self) -> Result<Vec<String>, StorageError> {
         let request_context = self.create_proof_context();
         let entries = self.storage.list(PROOF_PREFIX, None, usize::MAX, &request_context).await?;
@@ -130,15 +156,14 @@ impl Cluster {
 
 /// Keeps this node's proof in the store for as long as it requires one.
 pub(crate) async fn maintain_proof(context: Arc<Context>) {
-    let Context { runtime, storage, .. } = &*context;
+    let runtime = &context.runtime;
     loop {
         let identity = context
             .wait_for(|state, _| state.requires_proof().then(|| state.identity.clone()))
             .await;
-        let (incarnation, key) = (identity.incarnation, format_proof_key(identity.incarnation));
+        let incarnation = identity.incarnation;
         loop {
-            let request_context = context.create_proof_context();
-            let result = storage.put(&key, encode_message(&identity), &request_context).await;
+            let result = context.store_proof(&identity).await;
             let interval = if result.is_ok() { PROOF_RENEWAL_INTERVAL } else { POLL_INTERVAL };
             context.update_state(|state, _| {
                 if result.is_ok() {
@@ -153,8 +178,7 @@ pub(crate) async fn maintain_proof(context: Arc<Context>) {
                 break;
             }
         }
-        // The sweep covers a failure.
-        let _ = storage.delete(&key, &context.create_proof_context()).await;
+        context.delete_proof(incarnation).await;
     }
 }
 

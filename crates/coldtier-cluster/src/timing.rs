@@ -109,3 +109,19 @@ pub(crate) const PROOF_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The time from the listing of a proof to its deletion by a sweep. It covers an ordinary join.
 pub(crate) const PROOF_GRACE_PERIOD: Duration = Duration::from_secs(25);
+
+/// The minimum interval between the checks of one link.
+pub(crate) const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A route with a longer round trip counts as broken.
+pub(crate) const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A check tries relays if the direct link has not answered within this duration.
+pub(crate) const RELAY_DELAY: Duration = Duration::from_millis(250);
+
+/// The route of a link that has had no check for this long is forgotten.
+pub(crate) const LINK_RETENTION: Duration = Duration::from_secs(10);
+
+/// A node whose test writes have failed for this long is not ready. It exceeds the time that a node
+/// takes to notice the end of a shared fault: one timeout of a test, and one interval.
+pub(crate) const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(3);

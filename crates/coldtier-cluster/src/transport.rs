@@ -22,7 +22,8 @@ pub enum TransportError {
 #[async_trait]
 pub trait PeerTransport: Send + Sync + 'static {
     /// Sends `request`, whose URI is a path and query, at most once to `address` (`host:port`).
-    /// There is no timeout. Dropping the future closes the request's connection.
+    /// There is no timeout. Dropping the future closes the request's connection, for a membership
+    /// message possibly later.
     async fn send(
         &self,
         address: &str,

@@ -13,10 +13,11 @@ use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, oneshot};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
@@ -41,6 +42,11 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const FORWARDING_POOL_IDLE_TIMEOUT: Duration =
     AUTHENTICATION_TIMEOUT.saturating_sub(Duration::from_secs(2));
 
+/// A membership message whose caller has left may still complete within this time, so that its
+/// connection returns to the pool. On a slow link, a new connection would make the next one late too.
+const ABANDONED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const ABANDONED_MESSAGE_COUNT_MAX: usize = 128;
+
 type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
 type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
 
@@ -53,6 +59,7 @@ pub(crate) struct HttpTransport {
     /// Replaces `control_client` for requests with a [`ControlToken`], which never changes.
     token_client: OnceLock<PeerClient>,
     control_tls: ClientConfig,
+    abandoned_message_permits: Arc<Semaphore>,
     forwarding_client: PeerClient,
     /// Bounds the requests in flight of `forwarding_client`.
     budget: ConnectionBudget,
@@ -75,6 +82,7 @@ impl HttpTransport {
             control_client: create_client(control_tls.clone(), Arc::default(), POOL_IDLE_TIMEOUT),
             token_client: OnceLock::new(),
             control_tls,
+            abandoned_message_permits: Arc::new(Semaphore::new(ABANDONED_MESSAGE_COUNT_MAX)),
             forwarding_client: create_client(
                 forwarding_tls,
                 counter.clone(),
@@ -84,6 +92,28 @@ impl HttpTransport {
             counter,
             pool_size: connection_count / 2,
         }
+    }
+
+    async fn receive_control_response(
+        &self,
+        response: ResponseFuture,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let (mut sender, receiver) = oneshot::channel();
+        let permits = self.abandoned_message_permits.clone();
+        tokio::spawn(async move {
+            let cancellation = async {
+                sender.closed().await;
+                if let Ok(_permit) = permits.try_acquire() {
+                    tokio::time::sleep(ABANDONED_MESSAGE_TIMEOUT).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = receive_response(response) => drop(sender.send(result)),
+                () = cancellation => {}
+            }
+        });
+        receiver.await.map_err(|error| TransportError::OutcomeUnknown(error.to_string()))?
     }
 
     fn select_control_client(&self, token: Option<ControlToken>) -> &PeerClient {
@@ -142,7 +172,8 @@ impl PeerTransport for HttpTransport {
     ) -> Result<Response<Bytes>, TransportError> {
         let path =
             request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
-        let (client, _permit) = if path == CONTROL_PATH {
+        let is_control = path == CONTROL_PATH;
+        let (client, _permit) = if is_control {
             (self.select_control_client(request.extensions().get().copied()), None)
         } else {
             let permit =
@@ -156,18 +187,26 @@ impl PeerTransport for HttpTransport {
             .path_and_query(path)
             .build()
             .map_err(|error| TransportError::NotSent(describe_error(&error)))?;
-        let response = client.request(request.map(Full::new)).await.map_err(|error| {
-            if error.is_connect() {
-                TransportError::NotSent(describe_error(&error))
-            } else {
-                TransportError::OutcomeUnknown(describe_error(&error))
-            }
-        })?;
-        let (parts, body) = response.into_parts();
-        match read_body(body).await {
-            Ok(body) => Ok(Response::from_parts(parts, body)),
-            Err(error) => Err(TransportError::OutcomeUnknown(describe_error(&error))),
+        let response = client.request(request.map(Full::new));
+        match is_control {
+            true => self.receive_control_response(response).await,
+            false => receive_response(response).await,
         }
+    }
+}
+
+async fn receive_response(response: ResponseFuture) -> Result<Response<Bytes>, TransportError> {
+    let response = response.await.map_err(|error| {
+        if error.is_connect() {
+            TransportError::NotSent(describe_error(&error))
+        } else {
+            TransportError::OutcomeUnknown(describe_error(&error))
+        }
+    })?;
+    let (parts, body) = response.into_parts();
+    match read_body(body).await {
+        Ok(body) => Ok(Response::from_parts(parts, body)),
+        Err(error) => Err(TransportError::OutcomeUnknown(describe_error(&error))),
     }
 }
 
@@ -200,6 +239,7 @@ mod tests {
 
     use futures::future::try_join_all;
     use hyper::server::conn::http1;
+    use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
     use tokio::sync::Barrier;
 
@@ -229,5 +269,24 @@ mod tests {
         try_join_all(requests).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
         assert_eq!(transport.counter.count_connections(), REQUEST_COUNT);
+    }
+
+    #[tokio::test]
+    async fn abandoned_membership_message_keeps_its_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = HttpTransport::new(None, 8);
+        let request = Request::post(CONTROL_PATH).body(Bytes::new()).unwrap();
+        let receive_request = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
+            stream
+        };
+        let mut stream = tokio::select! {
+            stream = receive_request => stream,
+            result = transport.send(&address, request) => panic!("{result:?}"),
+        };
+        let result = tokio::time::timeout(Duration::from_millis(200), stream.read_u8()).await;
+        assert!(result.is_err(), "the connection ended with {result:?}");
     }
 }

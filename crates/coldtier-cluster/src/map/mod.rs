@@ -229,16 +229,19 @@ impl RoutingMap {
         &self.members[..self.members.len().min(VOTER_COUNT_MAX)]
     }
 
+    /// Returns the members that follow `node` on the ring. It need not be a member.
+    pub(crate) fn get_ring_successors(&self, node: Incarnation) -> impl Iterator<Item = &Member> {
+        let index = self.members.partition_point(|member| member.incarnation <= node);
+        let ring = self.members[index..].iter().chain(&self.members[..index]);
+        ring.filter(move |member| member.incarnation != node).take(OBSERVER_COUNT)
+    }
+
     /// Returns the members that `observer` sends heartbeats to: its successors on the ring.
     pub(crate) fn get_observed_members(
         &self,
         observer: Incarnation,
     ) -> impl Iterator<Item = &Member> {
-        let member_count = self.members.len();
-        self.find_member_index(observer).into_iter().flat_map(move |index| {
-            (1..member_count.min(OBSERVER_COUNT + 1))
-                .map(move |distance| &self.members[(index + distance) % member_count])
-        })
+        self.has_member(observer).then(|| self.get_ring_successors(observer)).into_iter().flatten()
     }
 }
 

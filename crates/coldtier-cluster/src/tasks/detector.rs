@@ -60,8 +60,12 @@ impl Detector {
 
     async fn send_heartbeat(&self, map: &Arc<RoutingMap>, member: &Member) {
         let reply = self.context.peers.send(map, member, &Message::Heartbeat, SUSPICION_TIMEOUT);
-        if reply.await.is_some_and(|status| status.is_healthy()) {
-            self.healthy_at.lock().insert(member.incarnation, self.context.runtime.now());
+        let Some(status) = reply.await else { return };
+        let now = self.context.runtime.now();
+        if status.is_operational() {
+            self.healthy_at.lock().insert(member.incarnation, now);
+        } else if !status.write_failure_duration.is_zero() {
+            self.context.state.write().write_check.request_tests(now);
         }
     }
 }

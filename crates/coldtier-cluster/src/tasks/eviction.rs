@@ -12,7 +12,7 @@ use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::Status;
 use crate::timing::{
     HEARTBEAT_INTERVAL, LEASE_DURATION, POLL_INTERVAL, PROBE_TIMEOUT, SHARED_FAULT_TIMEOUT,
-    SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT,
+    SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT, WRITE_FAULT_TIMEOUT,
 };
 
 /// The number of observers whose reports an eviction requires, if the cluster has that many.
@@ -72,13 +72,34 @@ impl EvictionPolicy {
             true => LEASE_DURATION,
             false => self.select_lease_age_max(map).await,
         };
+        let is_write_fault_local =
+            statuses.values().any(|reply| !reply.write_failure_duration.is_zero())
+                && self.check_majority_writes(map).await;
         let has_failed = |suspect: &&Member| {
-            statuses.get(&suspect.incarnation).is_none_or(|reply| reply.lease_age >= lease_age_max)
+            statuses.get(&suspect.incarnation).is_none_or(|reply| {
+                let has_write_fault =
+                    reply.is_healthy() && reply.write_failure_duration >= WRITE_FAULT_TIMEOUT;
+                reply.lease_age >= lease_age_max
+                    || reply.is_cut_off
+                    || has_write_fault && is_write_fault_local
+            })
         };
         (suspects.into_iter().filter(has_failed))
             .inspect(|suspect| tracing::warn!(suspect.name, "evicting an unresponsive member"))
             .map(|suspect| Change::Remove(suspect.incarnation))
             .collect()
+    }
+
+    /// Returns whether this node's writes to the store succeed steadily, and a majority's succeed.
+    async fn check_majority_writes(&self, map: &Arc<RoutingMap>) -> bool {
+        let (context, voters, now) = (&self.context, map.get_voters(), self.context.runtime.now());
+        context.state.write().write_check.request_tests(now);
+        if context.state.read().write_check.get_success_duration(now) < WRITE_FAULT_TIMEOUT {
+            return false;
+        }
+        let statuses =
+            context.collect_statuses(map, voters.iter().collect(), usize::MAX, VETO_TIMEOUT).await;
+        statuses.values().filter(|status| status.is_operational()).count() > voters.len() / 2
     }
 
     /// Returns the lease age at which a member that answers is evicted. If many lack a lease, the
@@ -107,7 +128,10 @@ impl EvictionPolicy {
         {
             return Duration::MAX;
         }
-        match self.is_recent(state.shared_fault_seen_at, SHARED_FAULT_TIMEOUT) {
+        // An intermittent outage ends only some leases, but makes every node miss polls.
+        match self
+            .is_recent(state.shared_fault_seen_at.max(state.poll_missed_at), SHARED_FAULT_TIMEOUT)
+        {
             true => SHARED_FAULT_TIMEOUT,
             false => LEASE_DURATION,
         }

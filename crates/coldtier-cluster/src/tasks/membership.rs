@@ -6,18 +6,19 @@ use std::sync::Arc;
 use coldtier_runtime::Instant;
 
 use super::coordinator::send_to_coordinator;
-use super::takeover::advance_takeover;
+use super::takeover::{advance_takeover, replace_smaller_cluster};
 use crate::context::Context;
 use crate::map::{Change, Member, RoutingMap};
 use crate::peer::Message;
 use crate::state::{Phase, State};
-use crate::timing::{POLL_INTERVAL, PROBE_TIMEOUT};
+use crate::timing::{POLL_INTERVAL, PROBE_TIMEOUT, TAKEOVER_DELAY};
 
 /// The number of members that one join attempt tries. The limit keeps a full restart from costing
 /// a quadratic number of probes.
 const JOIN_CANDIDATE_COUNT: usize = 3;
 
 pub(super) async fn maintain_membership(context: Arc<Context>) {
+    let mut isolated_since = context.runtime.now();
     loop {
         let change = context
             .wait_for(|state, now| {
@@ -28,8 +29,12 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
         if let Change::Join(identity) = change {
             let is_isolated = !attempt_join(&context, &map, identity).await;
             let was_isolated = replace(&mut context.state.write().is_isolated, is_isolated);
-            if is_isolated && was_isolated {
-                advance_takeover(&context).await;
+            if !(is_isolated && was_isolated) {
+                isolated_since = context.runtime.now();
+            } else if advance_takeover(&context).await
+                && context.runtime.now() - isolated_since >= TAKEOVER_DELAY
+            {
+                replace_smaller_cluster(&context).await;
             }
         } else {
             send_to_coordinator(&context, &[], Message::Submit(change)).await;
@@ -51,6 +56,7 @@ fn select_change(state: &State, now: Instant) -> Option<Change> {
 async fn attempt_join(context: &Context, map: &Arc<RoutingMap>, identity: Member) -> bool {
     let has_predecessor = map.find_member_by_name(&identity.name).is_some();
     let is_superseded = context.state.read().is_superseded();
+    let is_superseded = is_superseded && !has_older_process(context, map, &identity.name).await;
     let candidates = select_candidates(context, map, &identity.name);
     let editor = identity.incarnation;
     let change = Change::Join(identity);
@@ -66,6 +72,13 @@ async fn attempt_join(context: &Context, map: &Arc<RoutingMap>, identity: Member
     // The losers of this race join in a batch through the winner.
     context.edit_unchanged_map(map, editor, change).await;
     true
+}
+
+/// Returns whether the member with `name` answers, and has started before this process.
+async fn has_older_process(context: &Context, map: &Arc<RoutingMap>, name: &str) -> bool {
+    let Some(member) = map.find_member_by_name(name) else { return false };
+    let start = context.peers.probe(map, member).await.and_then(|status| status.process_start);
+    start.is_some() && start < context.state.read().process_start
 }
 
 /// Returns the map's last editor, its first member and random ones. All joiners thus choose the

@@ -48,10 +48,26 @@ impl Context {
         statuses
     }
 
+    /// While most observed members fail, tests whether this node reaches those that reach it.
+    pub(crate) fn record_peer_request(&self, sender: Incarnation) {
+        if self.state.read().peers_healthy_since.is_some() {
+            return;
+        }
+        let map = self.get_map();
+        if let Some(member) = map.find_member(sender) {
+            self.peers.links.check_return_link(&map, member);
+        }
+    }
+
     pub(crate) fn get_status(&self) -> Status {
         let state = self.state.read();
         let now = self.runtime.now();
         Status {
+            is_cut_off: state.peers_healthy_since.is_none()
+                && self.peers.links.has_one_way_link(now),
+            write_failure_duration: state.write_check.get_failure_duration(now),
+            is_isolated: state.is_isolated && state.requires_proof() && !state.is_superseded(),
+            process_start: state.process_start,
             pinned_slot_index: state.slot_pin.get_slot_index(now),
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,

@@ -7,6 +7,7 @@ mod membership;
 mod messages;
 mod renewal;
 mod takeover;
+pub(crate) mod write_check;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         detector::detect_failures(context.clone()).boxed(),
         membership::maintain_membership(context.clone()).boxed(),
         coordinator::coordinate(context.clone()).boxed(),
+        write_check::check_writes(context.clone()).boxed(),
         maintain_proof(context.clone()).boxed(),
         sweep_proofs_periodically(context.clone()).boxed(),
         log_unreadiness(context.clone()).boxed(),

@@ -1,16 +1,21 @@
 //! Recovers a cluster in which no majority of the members answers.
 //!
 //! A node cannot tell whether the others are gone or whether it is cut off from them. It asks
-//! through the store: a member that has a majority clears the request.
+//! through the store: a member that has a majority clears the request. Evicted nodes that reach
+//! each other and outnumber the members take over regardless.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::join_all;
+
 use crate::context::Context;
-use crate::map::{Change, RoutingMap};
+use crate::map::{Change, Member, RoutingMap};
 use crate::timing::{LEASE_DURATION, PROBE_TIMEOUT, TAKEOVER_DELAY};
 
 /// Takes the next step of a takeover, if one is due. Called repeatedly while no majority answers.
-pub(super) async fn advance_takeover(context: &Context) {
+/// Returns whether that step stored a request of this node.
+pub(super) async fn advance_takeover(context: &Context) -> bool {
     let (map, incarnation) = (context.get_map(), context.get_incarnation());
     let now = context.runtime.now();
     let (request_age, allowed_at) = {
@@ -20,7 +25,7 @@ pub(super) async fn advance_takeover(context: &Context) {
     let is_request_due = match map.takeover {
         Some(takeover) if takeover.requester == incarnation => {
             if request_age >= TAKEOVER_DELAY {
-                complete_takeover(context, &map).await;
+                complete_takeover(context, &map, |current| current.takeover == map.takeover).await;
             }
             false
         }
@@ -32,10 +37,56 @@ pub(super) async fn advance_takeover(context: &Context) {
         tracing::warn!("no majority of the members answers; requesting a takeover");
         context.edit_unchanged_map(&map, incarnation, Change::RequestTakeover(incarnation)).await;
     }
+    is_request_due && context.get_map().takeover.is_some_and(|new| new.requester == incarnation)
 }
 
-/// Removes the members of `map` that do not answer, and adds this node.
-async fn complete_takeover(context: &Context, map: &Arc<RoutingMap>) {
+/// Completes a takeover at once if this node was evicted, and its group of isolated nodes is larger
+/// than the cluster. A minority may have taken over while that group lacked storage.
+pub(super) async fn replace_smaller_cluster(context: &Context) {
+    let (map, identity) = {
+        let state = context.state.read();
+        if !state.was_evicted || state.is_superseded() {
+            return;
+        }
+        (&state.map.clone(), &state.identity.clone())
+    };
+    let nodes = context.list_proof_owners().await;
+    if nodes.len() <= map.members.len() {
+        return;
+    }
+    let select_name = |node: Member| async move {
+        let is_in_group =
+            node.name == identity.name || can_join_through(context, map, &node, identity).await;
+        is_in_group.then_some(node.name)
+    };
+    let names = BTreeSet::from_iter(
+        join_all(nodes.into_iter().map(select_name)).await.into_iter().flatten(),
+    );
+    if names.len() > map.members.len() {
+        complete_takeover(context, map, |current| current.members == map.members).await;
+    }
+}
+
+/// Returns whether `node` is isolated from the members, and reaches this node, which is `identity`.
+async fn can_join_through(
+    context: &Context,
+    map: &Arc<RoutingMap>,
+    node: &Member,
+    identity: &Member,
+) -> bool {
+    let Context { peers, runtime, .. } = context;
+    let return_trip = peers.links.exchange_heartbeat(map, Some(node), identity);
+    peers.probe(map, node).await.is_some_and(|status| status.is_isolated && status.is_healthy())
+        && runtime.run_until(runtime.now() + LEASE_DURATION, return_trip).await == Ok(true)
+}
+
+/// Removes the members of `map` that do not answer, and adds this node, if `is_permitted` accepts the
+/// version that this replaces.
+async fn complete_takeover(
+    context: &Context,
+    map: &Arc<RoutingMap>,
+    is_permitted: impl Fn(&RoutingMap) -> bool,
+) {
     let identity = context.state.read().identity.clone();
     let incarnation = identity.incarnation;
     let others: Vec<_> =
@@ -46,7 +97,7 @@ async fn complete_takeover(context: &Context, map: &Arc<RoutingMap>) {
     let silent = others.iter().filter(|member| !statuses.contains_key(&member.incarnation));
     changes.extend(silent.map(|member| Change::Remove(member.incarnation)));
     let edit = |current: &RoutingMap| {
-        let is_valid = current.takeover == map.takeover && !current.is_retired(&identity);
+        let is_valid = is_permitted(current) && !current.is_retired(&identity);
         is_valid.then(|| current.apply_changes(incarnation, &changes, |_, _| false)).flatten()
     };
     if context.edit_map(edit).await {

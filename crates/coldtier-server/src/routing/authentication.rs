@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{
     Cluster, PeerRejection, PeerRequest, REJECTION_HEADER, SECRET_HEADER, SIGNATURE_HEADER,
+    TransportError,
 };
+use http::request::Parts;
 use http::{HeaderMap, HeaderValue, header};
 
 use super::forward::{FORWARD_HEADER, create_refusal};
@@ -17,15 +20,22 @@ use crate::api::{ApiError, ErrorKind};
 /// The largest message is a list of namespaces to hand over.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 
+/// Marks the response to a relayed request that the target did not answer. It stays unsigned, which
+/// tells the sender that the outcome is unknown.
+#[derive(Clone)]
+struct RelayFailure;
+
 pub(super) fn has_peer_header(headers: &HeaderMap) -> bool {
     [SIGNATURE_HEADER, SECRET_HEADER, FORWARD_HEADER].iter().any(|name| headers.contains_key(name))
 }
 
-/// Returns the response to a request that was not executed. It closes the connection.
+/// Returns the response to a request that was not executed.
 pub(super) fn create_rejection(rejection: PeerRejection) -> Response {
     let mut response =
         create_refusal(0, ApiError::new(ErrorKind::Forbidden, rejection.to_string()));
-    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    if rejection == PeerRejection::Unauthenticated {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     response.extensions_mut().insert(rejection);
     response
 }
@@ -41,6 +51,9 @@ pub(super) async fn serve_peer_request<F: Future<Output = Response>>(
     let mut rejection = match cluster.authenticate_request(&parts).map(Arc::new) {
         Ok(peer) => {
             let response = handle_request(Request::from_parts(parts, body), peer.clone()).await;
+            if response.extensions().get::<RelayFailure>().is_some() {
+                return response;
+            }
             if response.extensions().get::<PeerRejection>().is_none() {
                 let (parts, body) = response.into_parts();
                 let body = to_bytes(body, usize::MAX).await.expect("a response is in memory");
@@ -54,8 +67,29 @@ pub(super) async fn serve_peer_request<F: Future<Output = Response>>(
     rejection
 }
 
+/// Returns `None` if the request is intact and is for this node.
+pub(super) async fn reject_or_relay_request(
+    cluster: &Cluster,
+    peer: &PeerRequest,
+    parts: &Parts,
+    body: &Bytes,
+) -> Option<Response> {
+    if let Err(rejection) = peer.verify_body(body).await {
+        return Some(create_rejection(rejection));
+    }
+    Some(match cluster.relay_request(peer, parts, body).await? {
+        Ok(response) => response.map(Body::from),
+        Err(TransportError::OutcomeUnknown(cause)) => {
+            (Extension(RelayFailure), ApiError::new(ErrorKind::UnknownOutcome, cause))
+                .into_response()
+        }
+        Err(error) => create_rejection(PeerRejection::NotRelayed(error)),
+    })
+}
+
 /// Reads and verifies the body of a peer's message, and passes it to `handle_message`.
 pub(super) async fn receive_message<F: Future<Output: IntoResponse>>(
+    cluster: &Cluster,
     peer: &PeerRequest,
     request: Request,
     handle_message: impl FnOnce(Request<Bytes>) -> F,
@@ -67,8 +101,8 @@ pub(super) async fn receive_message<F: Future<Output: IntoResponse>>(
             return ApiError::new(ErrorKind::BodyTooLarge, error.to_string()).into_response();
         }
     };
-    if let Err(rejection) = peer.verify_body(&body).await {
-        return create_rejection(rejection);
+    if let Some(response) = reject_or_relay_request(cluster, peer, &parts, &body).await {
+        return response;
     }
     handle_message(Request::from_parts(parts, body)).await.into_response()
 }

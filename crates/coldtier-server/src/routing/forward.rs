@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{Incarnation, Member, TransportError};
-use http::{HeaderMap, HeaderName, HeaderValue, Request, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use serde::{Deserialize, Serialize};
 
 use super::{NamespaceRequest, Routing};
@@ -105,7 +105,7 @@ impl Routing {
         headers.insert(FORWARD_HEADER, header.encode());
         self.metrics.forward_count.fetch_add(1, Ordering::Relaxed);
 
-        let mut response = match self.cluster.send_request(owner, forwarded).await {
+        let response = match self.cluster.send_request(owner, forwarded).await {
             Ok(response) => response,
             Err(error @ TransportError::ConnectionLimit) => {
                 let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
@@ -125,9 +125,6 @@ impl Routing {
                 "the server at {} is not a node of this cluster",
                 owner.address
             ));
-        }
-        for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING] {
-            response.headers_mut().remove(hop_by_hop_header);
         }
         ForwardOutcome::Answered(response.map(Body::from))
     }

@@ -34,7 +34,9 @@ use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
 use crate::replication::{PendingReads, Replicas};
-use authentication::{create_rejection, has_peer_header, receive_message, serve_peer_request};
+use authentication::{
+    create_rejection, has_peer_header, receive_message, reject_or_relay_request, serve_peer_request,
+};
 use forward::ForwardHeader;
 use guard::ArrivalState;
 pub use guard::ClientConnection;
@@ -133,7 +135,7 @@ async fn handle_message(cluster: Cluster, request: Request, peer: Arc<PeerReques
         let reply = cluster.handle_message(request).await?;
         reply.ok_or_else(|| ApiError::new(ErrorKind::InvalidRequest, "refused message"))
     };
-    receive_message(&peer, request, handle).await
+    receive_message(&cluster, &peer, request, handle).await
 }
 
 /// Records the node's state at the time when the request arrived, and verifies that of a `peer`.
@@ -157,9 +159,9 @@ async fn receive_request(
     }
     let route = |parts, body: Bytes| async move {
         if let Some(peer) = peer
-            && let Err(rejection) = peer.verify_body(&body).await
+            && let Some(response) = reject_or_relay_request(cluster, &peer, &parts, &body).await
         {
-            return create_rejection(rejection);
+            return response;
         }
         route_request(routing, parts, body).await
     };

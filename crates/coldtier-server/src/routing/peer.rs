@@ -50,7 +50,10 @@ pub(super) async fn handle_peer_message(
     request: Request,
     peer: Arc<PeerRequest>,
 ) -> Response {
-    receive_message(&peer, request, |request| answer_message(&routing, &peer, request)).await
+    receive_message(&routing.cluster, &peer, request, |request| {
+        answer_message(&routing, &peer, request)
+    })
+    .await
 }
 
 async fn answer_message(

@@ -51,7 +51,7 @@ async fn sign_forwarded_scan(cluster: &SecureCluster, node_index: usize, route: 
     let (mut parts, _) =
         axum::http::Request::<reqwest::Body>::try_from(request).unwrap().into_parts();
     let body = build_scan().to_string();
-    map.sign_request((incarnation, 0), incarnation, &mut parts, body.as_bytes()).await;
+    map.sign_request((incarnation, 0), incarnation, None, &mut parts, body.as_bytes()).await;
     parts.headers[SIGNATURE_HEADER].to_str().unwrap().to_owned()
 }
 

@@ -39,6 +39,8 @@ pub(crate) enum ProcessState {
 pub(crate) enum StorageFault {
     /// Connections are refused.
     Refuse,
+    /// PUTs get a 403.
+    RefuseWrites,
     /// Requests get no response.
     Hang,
     /// This percentage of the requests gets 503 SlowDown.
@@ -228,6 +230,11 @@ impl Backend for Endpoint {
         let fault = *self.process.storage_fault.lock();
         match fault {
             Some(StorageFault::Refuse) => return Err(BackendError::NotSent("refused".into())),
+            Some(StorageFault::RefuseWrites)
+                if matches!(request.operation, backend::Operation::Put { .. }) =>
+            {
+                return Err(BackendError::Refused("access denied".into()));
+            }
             Some(StorageFault::Hang) => pending().await,
             Some(StorageFault::Throttle { percent })
                 if self.runtime.generate_u64() % 100 < percent =>

@@ -124,7 +124,12 @@ impl TestCluster {
 
     /// Returns the stored keys of namespaces, including their listing markers.
     pub(crate) fn list_data_keys(&self) -> Vec<String> {
-        self.environment.store.list_keys().into_iter().filter(|key| key != MAP_KEY).collect()
+        self.environment
+            .store
+            .list_keys()
+            .into_iter()
+            .filter(|key| !key.starts_with("map/"))
+            .collect()
     }
 
     /// Loses all requests from `sources` to `targets`.

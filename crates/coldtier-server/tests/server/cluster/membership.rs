@@ -1,5 +1,7 @@
 //! Membership converges and then stays unchanged. All durations are virtual.
 
+mod partial_faults;
+
 use std::time::Duration;
 
 use coldtier_runtime::{Platform, VirtualPlatform};

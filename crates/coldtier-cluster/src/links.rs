@@ -1,0 +1,195 @@
+//! Finds a route to each peer whose link is broken or slow.
+//!
+//! A late reply starts a *check* of the link: a heartbeat that is sent directly and, a little later,
+//! through a few other members. Requests then take the route that answered first, with timeouts that
+//! allow for its round trip. A healthy link has no checks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_runtime::{Instant, Runtime, TaskClass};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http::{Request, Response};
+use parking_lot::Mutex;
+
+use crate::authentication::SigningClient;
+use crate::map::{Incarnation, Member, RoutingMap};
+use crate::peer::{CONTROL_PATH, Message};
+use crate::timing::{
+    LINK_CHECK_INTERVAL, LINK_CHECK_TIMEOUT, LINK_RETENTION, RELAY_DELAY, SUSPICION_TIMEOUT,
+    VETO_TIMEOUT,
+};
+use crate::transport::TransportError;
+use crate::wire::create_peer_request;
+
+/// A request on a new TLS connection takes this many round trips.
+const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
+
+/// The default is a direct link whose round trip is negligible.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Route {
+    relay: Option<Incarnation>,
+    round_trip: Duration,
+}
+
+#[derive(Default)]
+struct Link {
+    route: Route,
+    check_started_at: Option<Instant>,
+    is_check_running: bool,
+    /// The start of the latest completed check, if no route answered it.
+    failed_at: Option<Instant>,
+    /// The first and the latest of the peer's requests without a gap of [`SUSPICION_TIMEOUT`].
+    inbound_period: Option<(Instant, Instant)>,
+}
+
+pub(crate) struct Links {
+    runtime: Runtime,
+    client: Arc<SigningClient>,
+    table: Mutex<BTreeMap<Incarnation, Link>>,
+}
+
+impl Links {
+    pub(crate) fn new(runtime: Runtime, client: Arc<SigningClient>) -> Self {
+        Self { runtime, client, table: Mutex::default() }
+    }
+
+    fn get_route(&self, member: &Member) -> Route {
+        self.table.lock().get(&member.incarnation).map(|link| link.route).unwrap_or_default()
+    }
+
+    pub(crate) fn get_round_trip(&self, member: &Member) -> Duration {
+        self.get_route(member).round_trip
+    }
+
+    /// Returns the time to add to the timeout of a request to `member`.
+    pub(crate) fn get_extra_timeout(&self, member: &Member) -> Duration {
+        self.get_round_trip(member) * REQUEST_ROUND_TRIP_COUNT
+    }
+
+    /// Sends `request` at most once, on the current route to `member`.
+    pub(crate) async fn send_request(
+        self: &Arc<Self>,
+        map: &Arc<RoutingMap>,
+        member: &Member,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let route = self.get_route(member);
+        if route != Route::default() {
+            self.start_check(map, member);
+        }
+        let relay = route.relay.and_then(|relay| map.find_member(relay));
+        self.client
+            .send_request(map, relay.filter(|relay| !relay.is_draining), member, request)
+            .await
+    }
+
+    /// Checks the link to `member` in the background, unless a check is running or recent.
+    pub(crate) fn start_check(self: &Arc<Self>, map: &Arc<RoutingMap>, member: &Member) {
+        let now = self.runtime.now();
+        {
+            let mut table = self.table.lock();
+            let link = table.entry(member.incarnation).or_default();
+            let is_recent = link.check_started_at.is_some_and(|at| now - at < LINK_CHECK_INTERVAL);
+            if link.is_check_running || is_recent {
+                return;
+            }
+            (link.is_check_running, link.check_started_at) = (true, Some(now));
+        }
+        let (links, map, member) = (self.clone(), map.clone(), member.clone());
+        let check = async move { links.check_link(&map, &member, now).await };
+        self.runtime.spawn_scoped(TaskClass::Control, check).forget();
+    }
+
+    async fn check_link(&self, map: &RoutingMap, member: &Member, started_at: Instant) {
+        let mut route = self.find_route(map, member).await;
+        // A single late reply may be due to a pause of either node.
+        if let Some(first) = route.filter(|&route| route != Route::default()) {
+            route = (self.find_route(map, member).await)
+                .map(|next| Route { round_trip: next.round_trip.min(first.round_trip), ..next });
+        }
+        let mut table = self.table.lock();
+        let link = table.entry(member.incarnation).or_default();
+        let relay = route.and_then(|route| map.find_member(route.relay?));
+        if let Some(relay) = relay.filter(|_| link.route.relay.is_none()) {
+            tracing::warn!(member.name, relay.name, "relaying around a broken or slow link");
+        }
+        link.route = route.unwrap_or_default();
+        link.failed_at = route.is_none().then_some(started_at);
+        link.is_check_running = false;
+    }
+
+    async fn find_route(&self, map: &RoutingMap, member: &Member) -> Option<Route> {
+        let sender = (*self.client.proven_incarnation.read())?;
+        // A member has connections to its successors already.
+        let relays = map.get_ring_successors(sender).filter(|relay| {
+            relay.incarnation != member.incarnation
+                && !relay.is_draining
+                && map.requires_signature(relay)
+        });
+        let attempts = FuturesUnordered::new();
+        for relay in [None].into_iter().chain(relays.map(Some)) {
+            attempts.push(self.measure_route(map, relay, member));
+        }
+        let mut routes = attempts.filter_map(std::future::ready);
+        self.runtime.run_until(self.runtime.now() + LINK_CHECK_TIMEOUT, routes.next()).await.ok()?
+    }
+
+    async fn measure_route(
+        &self,
+        map: &RoutingMap,
+        relay: Option<&Member>,
+        member: &Member,
+    ) -> Option<Route> {
+        if relay.is_some() {
+            self.runtime.sleep(RELAY_DELAY).await;
+        }
+        let sent_at = self.runtime.now();
+        if !self.exchange_heartbeat(map, relay, member).await {
+            return None;
+        }
+        Some(match (relay, self.runtime.now() - sent_at) {
+            (None, round_trip) if round_trip < VETO_TIMEOUT => Route::default(),
+            (_, round_trip) => Route { relay: relay.map(|relay| relay.incarnation), round_trip },
+        })
+    }
+
+    /// Returns whether `member` answers a heartbeat that passes through `relay`. There is no timeout.
+    pub(crate) async fn exchange_heartbeat(
+        &self,
+        map: &RoutingMap,
+        relay: Option<&Member>,
+        member: &Member,
+    ) -> bool {
+        let request = create_peer_request(CONTROL_PATH, &Message::Heartbeat);
+        let response = self.client.send_request(map, relay, member, request).await;
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Records a request from `member`, and checks the opposite direction.
+    pub(crate) fn check_return_link(self: &Arc<Self>, map: &Arc<RoutingMap>, member: &Member) {
+        let now = self.runtime.now();
+        self.start_check(map, member);
+        let mut table = self.table.lock();
+        let period = &mut table.entry(member.incarnation).or_default().inbound_period;
+        let continued = period.filter(|&(_, end)| now - end < SUSPICION_TIMEOUT);
+        *period = Some((continued.map_or(now, |(start, _)| start), now));
+    }
+
+    /// Returns whether some peer's requests have arrived throughout a failed check, and ever since.
+    pub(crate) fn has_one_way_link(&self, now: Instant) -> bool {
+        self.table.lock().values().any(|link| {
+            link.inbound_period.zip(link.failed_at).is_some_and(|((start, end), failed_at)| {
+                start <= failed_at && now - end < SUSPICION_TIMEOUT
+            })
+        })
+    }
+
+    pub(crate) fn remove_unused_links(&self, now: Instant) {
+        let is_used = |at| now - at < LINK_RETENTION;
+        self.table.lock().retain(|_, link| link.check_started_at.is_some_and(is_used));
+    }
+}

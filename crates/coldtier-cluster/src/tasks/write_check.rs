@@ -1,0 +1,80 @@
+//! Tests whether this node can write to the store. Its lease shows only that it can read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::OperationMetrics;
+
+use crate::context::Context;
+use crate::timing::{LEASE_DURATION, POLL_INTERVAL};
+
+/// The latest results of this node's test writes.
+#[derive(Default)]
+pub(crate) struct WriteCheck {
+    /// Whether the latest test succeeded, and since when consecutive tests have had that result.
+    result: Option<(bool, Instant)>,
+    requested_until: Instant,
+}
+
+impl WriteCheck {
+    /// Makes this node run tests for a while, for comparison with a peer whose tests fail.
+    pub(crate) fn request_tests(&mut self, now: Instant) {
+        self.requested_until = now + LEASE_DURATION;
+    }
+
+    pub(crate) fn get_success_duration(&self, now: Instant) -> Duration {
+        self.get_duration(true, now)
+    }
+
+    pub(crate) fn get_failure_duration(&self, now: Instant) -> Duration {
+        self.get_duration(false, now)
+    }
+
+    fn get_duration(&self, expected: bool, now: Instant) -> Duration {
+        let result = self.result.filter(|&(is_success, _)| is_success == expected);
+        result.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+}
+
+/// Throttling is usual under load, so it counts only while no other attempt succeeds.
+fn has_new_failure(old: &OperationMetrics, new: &OperationMetrics) -> bool {
+    let throttle_count = new.throttle_count - old.throttle_count;
+    new.failure_count > old.failure_count
+        || throttle_count >= (new.request_count - old.request_count).max(1)
+}
+
+/// Runs tests after any write of this node has failed, until one succeeds, and on request.
+pub(super) async fn check_writes(context: Arc<Context>) {
+    let mut totals = OperationMetrics::default();
+    loop {
+        context.runtime.sleep(POLL_INTERVAL).await;
+        let started_at = context.runtime.now();
+        let old_totals = std::mem::replace(&mut totals, context.storage.get_metrics().put);
+        let has_failed = has_new_failure(&old_totals, &totals);
+        let identity = {
+            let mut state = context.state.write();
+            let is_failing = matches!(state.write_check.result, Some((false, _)));
+            let is_due = has_failed || is_failing || started_at < state.write_check.requested_until;
+            // The rules for leases cover a pause, and a fault that affects reads too.
+            if !(is_due && state.is_member() && started_at >= state.suspicion_resumes_at) {
+                state.write_check.result = None;
+                continue;
+            }
+            if has_failed && !is_failing {
+                state.write_check.result = None;
+            }
+            state.identity.clone()
+        };
+        let result = context.store_proof(&identity).await;
+        let is_success = result.is_ok();
+        context.update_state(|state, now| {
+            let previous = state.write_check.result.filter(|&(result, _)| result == is_success);
+            state.write_check.result = previous.or(Some((is_success, now)));
+            state.proof_error = result.err().map(|error| error.to_string());
+        });
+        if is_success {
+            context.delete_proof(identity.incarnation).await;
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Writes resume, dead nodes leave and new ones join while a partial fault lasts.
+
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::middleware::Next;
+use tokio::time::sleep;
+
+use super::OBSERVATION_PERIOD;
+use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::harness::{TestCluster, format_address};
+use crate::cluster::routing::peer_authentication::add_proxy;
+
+/// Returns the node indexes in the order of the map, whose first member coordinates.
+fn list_indexes_in_map_order<const N: usize>(cluster: &TestCluster) -> [usize; N] {
+    let mut indexes = std::array::from_fn(|index| index);
+    indexes.sort_by_key(|&index| cluster.get_cluster(index).get_incarnation());
+    indexes
+}
+
+fn break_link(cluster: &TestCluster, source: usize, target: usize) {
+    cluster.break_links(source..source + 1, target..target + 1);
+}
+
+/// Writes through each of `indexes` to a namespace of each.
+async fn assert_all_writes_succeed(cluster: &TestCluster, indexes: &[usize]) {
+    for &owner in indexes {
+        for &entry in indexes {
+            let client = cluster.create_client(entry, &cluster.find_namespace(owner));
+            assert_eq!(client.write_value(entry as u64).await, Ok(()), "{entry} to {owner}");
+            assert_eq!(client.read_value().await, Ok(entry as u64));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_pass_around_a_broken_link() {
+    for (node_count, is_two_way) in [(3, true), (3, false), (12, true), (12, false)] {
+        let cluster = TestCluster::start(node_count).await;
+        let map = cluster.read_map();
+        break_link(&cluster, 0, 1);
+        if is_two_way {
+            break_link(&cluster, 1, 0);
+        }
+        for _ in 0..2 {
+            assert_all_writes_succeed(&cluster, &[0, 1, 2]).await;
+            cluster.run_for(OBSERVATION_PERIOD).await;
+        }
+        assert_eq!(cluster.read_map().get_members(), map.get_members());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_node_is_evicted_despite_a_broken_link_of_the_coordinator() {
+    let mut cluster = TestCluster::start(4).await;
+    let [first, second, third, killed] = list_indexes_in_map_order(&cluster);
+    cluster.partition_nodes(first..first + 1, second..second + 1);
+    cluster.run_for(Duration::from_secs(3)).await;
+    cluster.kill_node(killed);
+    assert!(cluster.wait_until_converged().await < Duration::from_secs(5));
+    assert_all_writes_succeed(&cluster, &[first, second, third]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_joins_although_one_member_cannot_reach_it() {
+    for source in 0..3 {
+        let mut cluster = TestCluster::start(3).await;
+        break_link(&cluster, source, 3);
+        cluster.start_nodes(3..4);
+        assert!(cluster.wait_until_converged().await < Duration::from_secs(8));
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_links_fail_no_write_and_evict_nobody() {
+    for (slow_count, round_trip_ms) in [(1, 300), (1, 600), (3, 600), (3, 700)] {
+        let mut cluster = TestCluster::start(3).await;
+        let map = cluster.read_map();
+        for index in 0..slow_count {
+            add_proxy(&cluster, index, move |request: Request, next: Next| async move {
+                sleep(Duration::from_millis(round_trip_ms / 2)).await;
+                let response = next.run(request).await;
+                sleep(Duration::from_millis(round_trip_ms / 2)).await;
+                response
+            });
+        }
+        assert_all_writes_succeed(&cluster, &[0, 1, 2]).await;
+        assert_eq!(cluster.read_map().get_members(), map.get_members());
+        cluster.start_nodes(3..4);
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_cannot_connect_to_its_peers_is_evicted_until_it_can() {
+    for (node_count, index) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2), (12, 0)] {
+        let cluster = TestCluster::start(node_count).await;
+        cluster.break_links(index..index + 1, 0..node_count);
+        let others = Vec::from_iter((0..node_count).filter(|&other| other != index));
+        let elapsed = cluster.wait_for_members(others.clone()).await;
+        assert!(elapsed < Duration::from_secs(9), "{elapsed:?}");
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        assert!(!cluster.get_cluster(index).is_ready());
+        assert_all_writes_succeed(&cluster, &others).await;
+        cluster.repair_links();
+        cluster.wait_until_converged().await;
+        cluster.assert_stable(Duration::from_secs(5)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn newer_process_regains_its_name_after_an_eviction() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.start_named_node(3, &format_address(0));
+    cluster.wait_for_members(vec![1, 2, 3]).await;
+    cluster.set_state(3, ProcessState::Paused);
+    cluster.wait_for_members(vec![0, 1, 2]).await;
+    cluster.set_state(3, ProcessState::Running);
+    cluster.wait_for_members(vec![1, 2, 3]).await;
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn connected_majority_reverses_the_takeover_of_an_isolated_node() {
+    for (node_count, minority_count) in [(3, 1), (5, 1), (5, 2)] {
+        let cluster = TestCluster::start(node_count).await;
+        let (minority, majority) = (0..minority_count, minority_count..node_count);
+        cluster.partition_nodes(minority.clone(), majority.clone());
+        cluster.wait_for_members(majority.clone().collect()).await;
+        cluster.set_storage_fault(majority.clone(), Some(StorageFault::Refuse));
+        cluster.wait_for_members(minority.collect()).await;
+        cluster.set_storage_fault(majority.clone(), None);
+        cluster.wait_for_members(majority.collect()).await;
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn intermittent_outage_of_all_nodes_evicts_nobody() {
+    let mut cluster = TestCluster::new(0);
+    // The last node polls the map later than the others.
+    cluster.start_nodes(0..4);
+    sleep(Duration::from_millis(250)).await;
+    cluster.start_nodes(4..5);
+    cluster.wait_until_converged().await;
+    let map = cluster.read_map();
+    let outage = Some(StorageFault::Hang);
+    // Each round meets another phase of the polls.
+    for _ in 0..25 {
+        for (fault, duration_ms) in [(outage, 1400), (None, 150), (outage, 1400), (None, 12_070)] {
+            cluster.set_storage_fault(0..5, fault);
+            sleep(Duration::from_millis(duration_ms)).await;
+        }
+        assert_eq!(cluster.read_map().get_members(), map.get_members());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_that_cannot_write_is_evicted_and_blocks_no_eviction() {
+    let mut cluster = TestCluster::start(5).await;
+    let [first, killed, others @ ..] = list_indexes_in_map_order::<5>(&cluster);
+    cluster.set_storage_fault(first..first + 1, Some(StorageFault::RefuseWrites));
+    let incarnation = cluster.get_cluster(killed).get_incarnation();
+    cluster.kill_node(killed);
+    let elapsed = cluster.wait_until(|| !cluster.read_map().has_member(incarnation)).await;
+    assert!(elapsed < Duration::from_secs(4), "{elapsed:?}");
+    cluster.wait_for_members(others.to_vec()).await;
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+    let reason = cluster.get_cluster(first).check_readiness().unwrap_err().to_string();
+    assert!(reason.contains("cannot write to the store"), "{reason}");
+    assert_all_writes_succeed(&cluster, &others).await;
+    cluster.set_storage_fault(0..5, None);
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_fault_of_a_majority_evicts_nobody_and_keeps_reads_ready() {
+    for affected_count in [3, 5] {
+        let cluster = TestCluster::start(5).await;
+        let map = cluster.read_map();
+        let indexes = list_indexes_in_map_order::<5>(&cluster);
+        let (affected, owner) = (&indexes[5 - affected_count..], indexes[4]);
+        for &index in affected {
+            cluster.set_storage_fault(index..index + 1, Some(StorageFault::RefuseWrites));
+        }
+        let client = cluster.create_client(owner, &cluster.find_namespace(owner));
+        client.write_value(1).await.unwrap_err();
+        cluster.run_for(OBSERVATION_PERIOD).await;
+        assert!(!cluster.get_cluster(owner).is_ready());
+        assert_eq!(cluster.get_cluster(owner).check_read_readiness(), Ok(()));
+        for &index in affected {
+            cluster.set_storage_fault(index..index + 1, None);
+            cluster.run_for(Duration::from_millis(100)).await;
+        }
+        cluster.run_for(Duration::from_secs(10)).await;
+        assert!(cluster.get_cluster(owner).is_ready());
+        assert_eq!(cluster.read_map().get_members(), map.get_members());
+    }
+}

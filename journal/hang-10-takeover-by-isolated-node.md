@@ -1,0 +1,9 @@
+# An isolated node took over, and locked the majority out
+
+- **Found by** the independent check of request histories.
+- **Symptom:** after a storage outage of four connected nodes, the fifth was the only member, and the four refused writes.
+- **Cause:** as the only member it had a majority, and cleared every takeover request.
+- **Fix:** an evicted node whose request does not succeed finds the other waiting nodes by their proofs. If those that are isolated too, and connected to it in both directions, outnumber
+  the members, it completes the takeover. The group must be larger, so the two sides do not alternate. Nodes that were never members cannot start this.
+- **Cost:** one LIST, and a GET for each waiting node, with each takeover request of an evicted node.
+- **Test:** `connected_majority_reverses_the_takeover_of_an_isolated_node`.
