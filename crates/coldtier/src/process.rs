@@ -62,6 +62,10 @@ pub(crate) fn configure_process(args: &ProcessArgs) -> Arc<LogQueue> {
 fn log_panics(log: Arc<LogQueue>) {
     let main_thread = std::thread::current().id();
     std::panic::set_hook(Box::new(move |details| {
+        // One document can have a million words on which the stemmer panics.
+        if coldtier_server::is_stemming() {
+            return;
+        }
         tracing::error!(target: "panic", backtrace = %Backtrace::capture(), "{details}");
         if std::thread::current().id() == main_thread {
             log.drain_entries();

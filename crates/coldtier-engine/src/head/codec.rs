@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
-use coldtier_index::model::{InferenceState, Schema, TokenizerKind};
+use coldtier_index::model::{InferenceState, Schema};
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{FormatVersion, LiveSegment, Segment};
 use postcard::ser_flavors::Size;
@@ -88,6 +88,11 @@ impl Head {
     }
 
     fn get_required_version(&self) -> FormatVersion {
+        let attributes = self.contents.iter().flat_map(|c| c.schema.attributes.values());
+        let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
+        if let Some(version) = text_versions.max().filter(|&version| version > FormatVersion::V1) {
+            return version;
+        }
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let requires_version_2 = |object| match object {
             ObjectName::Segment(name) => name.get_stripe_length().is_some(),
@@ -196,9 +201,7 @@ fn decode_contents(
 }
 
 fn needs_version_2(schema: &Schema) -> bool {
-    let mut text_options = schema.attributes.values().flat_map(|attribute| &attribute.full_text);
     schema.inference != InferenceState::default()
-        || text_options.any(|options| options.tokenizer == TokenizerKind::Code)
 }
 
 /// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::segment::FormatVersion;
+
 /// The name under which filters and sort keys refer to the document id.
 pub const ID_ATTRIBUTE: &str = "id";
 
@@ -174,6 +176,15 @@ impl FullTextOptions {
         }
     }
 
+    /// Returns the first format version that can store these settings.
+    pub fn get_required_version(&self) -> FormatVersion {
+        match (self.tokenizer, self.language) {
+            (TokenizerKind::CodeV3, _) | (_, Language::TurkishV2) => FormatVersion::V3,
+            (TokenizerKind::Code, _) => FormatVersion::V2,
+            _ => FormatVersion::V1,
+        }
+    }
+
     /// Reports whether both settings produce the same tokens, so that they can share an index.
     pub fn has_same_tokens(&self, other: &Self) -> bool {
         *other == Self { k1: other.k1, b: other.b, k3: other.k3, ..self.clone() }
@@ -204,6 +215,9 @@ pub enum TokenizerKind {
     /// Adds plural acronyms, symbols and scripts without spaces. It needs format version 2.
     #[serde(rename(deserialize = "code_v2"))]
     Code,
+    /// Emits both symbols of `$i++`. It needs format version 3.
+    #[serde(rename(serialize = "code"))]
+    CodeV3,
 }
 
 impl TokenizerKind {
@@ -212,13 +226,14 @@ impl TokenizerKind {
         match self {
             Self::CodeV1 => Some("code_v1"),
             Self::Code => Some("code_v2"),
+            Self::CodeV3 => Some("code_v3"),
             _ => None,
         }
     }
 
     /// Reports whether this is a revision of the `code` tokenizer.
     pub(crate) fn is_code(self) -> bool {
-        matches!(self, Self::CodeV1 | Self::Code)
+        matches!(self, Self::CodeV1 | Self::Code | Self::CodeV3)
     }
 }
 
@@ -244,5 +259,23 @@ pub enum Language {
     Spanish,
     Swedish,
     Tamil,
+    /// Converts `I` and `İ` to lowercase as other languages do.
+    #[serde(rename(serialize = "turkish"))]
+    TurkishV1,
+    /// Converts `I` to `ı`, and `İ` to `i`. It needs format version 3.
+    #[serde(rename(serialize = "turkish"))]
+    TurkishV2,
+    /// Only in a request, where it selects a revision.
     Turkish,
+}
+
+impl Language {
+    /// Returns the name that selects exactly this revision of `turkish`.
+    pub fn get_revision_name(self) -> Option<&'static str> {
+        match self {
+            Self::TurkishV1 => Some("turkish_v1"),
+            Self::TurkishV2 => Some("turkish_v2"),
+            _ => None,
+        }
+    }
 }

@@ -11,7 +11,7 @@ use crate::model::{
     Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, Result, TextQuery, Value,
 };
 use crate::plan::Reader;
-use crate::text::{Tokenizer, locate_slice};
+use crate::text::{Prefix, Tokenizer, locate_slice};
 
 /// The characters after which the sentence splitter looks ahead.
 const FULL_STOPS: [char; 4] = ['.', '\u{2024}', '\u{FE52}', '\u{FF0E}'];
@@ -24,7 +24,7 @@ pub(super) struct Highlighter<'a> {
     highlight: &'a Highlight,
     tokenizer: Tokenizer,
     tokens: BTreeSet<String>,
-    prefixes: Vec<String>,
+    prefixes: Vec<Prefix>,
 }
 
 /// A fragment that has a match. Its ranges are byte offsets in `text`.
@@ -33,7 +33,7 @@ struct Candidate<'a> {
     array_index: Option<usize>,
     range: Range<usize>,
     match_ranges: Vec<Range<usize>>,
-    distinct_token_count: usize,
+    matched_tokens: BTreeSet<&'a str>,
 }
 
 impl<'a> Highlighter<'a> {
@@ -64,19 +64,15 @@ impl<'a> Highlighter<'a> {
             Value::Array(elements) => (elements.as_slice(), true),
             scalar => (std::slice::from_ref(scalar), false),
         };
-        let get_rank = |c: &Candidate| Reverse((c.distinct_token_count, c.match_ranges.len()));
+        let get_rank = |c: &Candidate| Reverse((c.matched_tokens.len(), c.match_ranges.len()));
         let mut best: Vec<Candidate> = Vec::new();
         for (index, element) in elements.iter().enumerate() {
             let Value::String(text) = element else { continue };
-            for fragment in split_fragments(text, self.highlight.boundary) {
-                reader.check_cancellation()?;
-                let candidate = self.match_fragment(text, is_array.then_some(index), fragment);
-                if !candidate.match_ranges.is_empty() {
-                    let position = best.partition_point(|c| get_rank(c) <= get_rank(&candidate));
-                    best.insert(position, candidate);
-                    best.truncate(self.highlight.fragment_limit);
-                }
-            }
+            self.for_each_candidate(reader, text, is_array.then_some(index), |candidate| {
+                let position = best.partition_point(|c| get_rank(c) <= get_rank(&candidate));
+                best.insert(position, candidate);
+                best.truncate(self.highlight.fragment_limit);
+            })?;
         }
         let unit = self.highlight.offset_unit;
         best.into_iter()
@@ -84,26 +80,57 @@ impl<'a> Highlighter<'a> {
             .collect()
     }
 
-    /// `fragment` is a slice of `text`.
-    fn match_fragment<'t>(
-        &self,
+    /// Calls `emit` with each fragment that has a match. A boundary inside a match is ignored.
+    fn for_each_candidate<'t>(
+        &'t self,
+        reader: &Reader,
         text: &'t str,
         array_index: Option<usize>,
-        fragment: &str,
-    ) -> Candidate<'t> {
-        let (mut match_ranges, mut matched_tokens) = (Vec::<Range<usize>>::new(), BTreeSet::new());
-        self.tokenizer.for_each_token_with_source(fragment, |token, source| {
-            let find_prefix = || self.prefixes.iter().find(|prefix| token.starts_with(*prefix));
-            let Some(matched) = self.tokens.get(token).or_else(find_prefix) else { return };
-            matched_tokens.insert(matched);
-            let range = locate_slice(text, source);
-            // The code tokenizer emits an identifier before its parts.
-            if match_ranges.last().is_none_or(|previous| previous.end <= range.start) {
-                match_ranges.push(range);
-            }
-        });
-        let (range, distinct_token_count) = (locate_slice(text, fragment), matched_tokens.len());
-        Candidate { text, array_index, range, match_ranges, distinct_token_count }
+        mut emit: impl FnMut(Candidate<'t>),
+    ) -> Result<()> {
+        let fragments = split_fragments(text, self.highlight.boundary);
+        let mut fragments = fragments.map(|fragment| locate_slice(text, fragment)).peekable();
+        // Returns the fragment that has the byte at `offset`, or else that byte. The offsets ascend.
+        let mut find_fragment = |offset: usize| {
+            while fragments.next_if(|fragment| fragment.end <= offset).is_some()
+                && reader.check_cancellation().is_ok()
+            {}
+            let fragment = fragments.peek().filter(|fragment| fragment.contains(&offset));
+            fragment.cloned().unwrap_or(offset..offset + 1)
+        };
+        let mut current: Option<Candidate> = None;
+        for chunk in self.tokenizer.split_chunks(text) {
+            self.tokenizer.for_each_token_with_source(chunk, |token, source| {
+                let Some(matched_token) = self.find_query_token(token, source) else { return };
+                let range = locate_slice(text, source);
+                current.take_if(|c| c.range.end <= range.start).into_iter().for_each(&mut emit);
+                let candidate = current.get_or_insert_with(|| Candidate {
+                    text,
+                    array_index,
+                    range: find_fragment(range.start),
+                    match_ranges: Vec::new(),
+                    matched_tokens: BTreeSet::new(),
+                });
+                if candidate.range.end < range.end {
+                    candidate.range.end = find_fragment(range.end - 1).end;
+                }
+                candidate.matched_tokens.insert(matched_token);
+                // The code tokenizer emits an identifier before its parts.
+                if candidate.match_ranges.last().is_none_or(|last| last.end <= range.start) {
+                    candidate.match_ranges.push(range);
+                }
+            });
+            reader.check_cancellation()?;
+        }
+        current.into_iter().for_each(emit);
+        Ok(())
+    }
+
+    /// Returns the query token that `token`, which the text `source` gave, matches.
+    fn find_query_token(&self, token: &str, source: &str) -> Option<&str> {
+        let is_match = |prefix: &&Prefix| prefix.matches_token(&self.tokenizer, token, source);
+        let find_prefix = || self.prefixes.iter().find(is_match).map(|prefix| &prefix.token);
+        self.tokens.get(token).or_else(find_prefix).map(String::as_str)
     }
 }
 

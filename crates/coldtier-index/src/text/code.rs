@@ -4,16 +4,22 @@ use unicode_segmentation::UnicodeSegmentation;
 
 use super::split::{is_ideograph, split_grapheme_runs};
 use super::{TokenRole, locate_slice};
+use crate::model::TokenizerKind;
 use crate::vector::{Simd, iterate_set_bits};
 
 /// After this many uppercase letters, `As` and `Is` are words: `URLAsText`, but `APIsByName`.
 const ACRONYM_LENGTH_MIN: usize = 3;
 
+/// The leading and the trailing symbol of an identifier. Either may be empty.
+pub(crate) type Symbols = [&'static str; 2];
+
 /// Emits each identifier (a run of alphanumeric characters and underscores), followed by its
 /// parts if it has an underscore or a case boundary. Each ideograph is a word by itself.
-/// `is_revision_2` adds plural acronyms, symbols and the other scripts without spaces.
-pub(super) fn split_code(text: &str, is_revision_2: bool, emit: impl FnMut(&str, TokenRole)) {
-    let mut splitter = CodeSplitter { text, is_revision_2, emit };
+/// The second revision adds plural acronyms, symbols and the other scripts without spaces.
+pub(super) fn split_code(text: &str, kind: TokenizerKind, emit: impl FnMut(&str, TokenRole)) {
+    let (is_revision_2, is_revision_3) =
+        (kind != TokenizerKind::CodeV1, kind == TokenizerKind::CodeV3);
+    let mut splitter = CodeSplitter { text, is_revision_2, is_revision_3, emit };
     let (mut run_start, mut last_member, mut carry) = (0, 0, false);
     // The last block ends with a separator.
     for block_start in (0..=text.len()).step_by(64) {
@@ -74,7 +80,9 @@ fn classify_block(bytes: &[u8]) -> [u64; 3] {
 /// Its methods take slices of `text`.
 struct CodeSplitter<'a, F> {
     text: &'a str,
+    /// Also true for a later revision.
     is_revision_2: bool,
+    is_revision_3: bool,
     emit: F,
 }
 
@@ -95,21 +103,17 @@ impl<F: FnMut(&str, TokenRole)> CodeSplitter<'_, F> {
         });
     }
 
-    /// Emits `$user`, `@Override`, `#include`, `C++` or `C#`, but nothing for `a@b` or `a#b`.
+    /// Emits `identifier` with each of its symbols. The second revision emits only the first.
     #[inline]
     fn emit_with_symbol(&mut self, identifier: &str) {
-        let (bytes, range) = (self.text.as_bytes(), locate_slice(self.text, identifier));
-        let is_boundary = |byte: Option<&u8>| !byte.is_some_and(u8::is_ascii_alphanumeric);
-        let range = match (&bytes[..range.start], &bytes[range.end..]) {
-            _ if !self.is_revision_2 => return,
-            ([before @ .., b'$' | b'@' | b'#'], _) if is_boundary(before.last()) => {
-                range.start - 1..range.end
-            }
-            (_, [b'+', b'+', ..]) => range.start..range.end + 2,
-            (_, [b'#', after @ ..]) if is_boundary(after.first()) => range.start..range.end + 1,
-            _ => return,
-        };
-        (self.emit)(&self.text[range], TokenRole::Refinement);
+        let range = locate_slice(self.text, identifier);
+        let [leading, trailing] = find_symbols(self.text, identifier).map(str::len);
+        if leading > 0 && self.is_revision_2 {
+            (self.emit)(&self.text[range.start - leading..range.end], TokenRole::Refinement);
+        }
+        if trailing > 0 && (self.is_revision_3 || self.is_revision_2 && leading == 0) {
+            (self.emit)(&self.text[range.start..range.end + trailing], TokenRole::Refinement);
+        }
     }
 
     fn split_identifier(&mut self, identifier: &str) {
@@ -151,6 +155,26 @@ impl<F: FnMut(&str, TokenRole)> CodeSplitter<'_, F> {
     }
 }
 
+/// Finds the symbols of `$user`, `@Override`, `#include`, `C++` and `C#`, but none in `a@b` or `a#b`.
+/// `identifier` is a slice of `text`.
+#[inline]
+pub(super) fn find_symbols(text: &str, identifier: &str) -> Symbols {
+    let (bytes, range) = (text.as_bytes(), locate_slice(text, identifier));
+    let is_boundary = |byte: Option<&u8>| !byte.is_some_and(u8::is_ascii_alphanumeric);
+    let leading = match &bytes[..range.start] {
+        [before @ .., b'$'] if is_boundary(before.last()) => "$",
+        [before @ .., b'@'] if is_boundary(before.last()) => "@",
+        [before @ .., b'#'] if is_boundary(before.last()) => "#",
+        _ => "",
+    };
+    let trailing = match &bytes[range.end..] {
+        [b'+', b'+', ..] => "++",
+        [b'#', after @ ..] if is_boundary(after.first()) => "#",
+        _ => "",
+    };
+    [leading, trailing]
+}
+
 /// Whether `letter`, which follows `uppercase_count` uppercase letters, is like the `L` of `URLs`.
 fn ends_plural_acronym(uppercase_count: usize, letter: char, after: &str) -> bool {
     after.strip_prefix('s').is_some_and(|remaining| {
@@ -162,7 +186,7 @@ fn ends_plural_acronym(uppercase_count: usize, letter: char, after: &str) -> boo
 }
 
 /// Whether `character` belongs to a script that joins words, or words and particles, without spaces.
-fn is_unspaced_letter(character: char) -> bool {
+pub(super) fn is_unspaced_letter(character: char) -> bool {
     let is_in_script = matches!(
         character,
         '\u{0E00}'..='\u{0EFF}' // Thai and Lao

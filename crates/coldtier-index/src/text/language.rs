@@ -57,7 +57,16 @@ fn get_algorithm_and_code(language: Language) -> (Algorithm, &'static str) {
         Language::Spanish => (Algorithm::Spanish, "es"),
         Language::Swedish => (Algorithm::Swedish, "sv"),
         Language::Tamil => (Algorithm::Tamil, "ta"),
-        Language::Turkish => (Algorithm::Turkish, "tr"),
+        Language::Turkish | Language::TurkishV1 | Language::TurkishV2 => (Algorithm::Turkish, "tr"),
+    }
+}
+
+pub(super) fn convert_to_lowercase(language: Language, word: &str) -> String {
+    match language {
+        Language::TurkishV2 => {
+            word.replace("I\u{307}", "i").replace('İ', "i").replace('I', "ı").to_lowercase()
+        }
+        _ => word.to_lowercase(),
     }
 }
 

@@ -4,9 +4,12 @@
 //! folded to ASCII and checked against `max_token_length`, in that order.
 
 mod code;
+mod identifiers;
 mod language;
+mod prefix;
 mod search;
 mod split;
+mod stemming;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +18,14 @@ use std::ops::Range;
 
 use rust_stemmers::Stemmer;
 
+pub(crate) use self::code::Symbols;
+pub(crate) use self::identifiers::is_whole_identifier;
+pub(crate) use self::prefix::Prefix;
+pub use self::stemming::is_stemming;
 use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
+
+/// [`Tokenizer::split_chunks`] ends a chunk at the first whitespace after this many bytes.
+const CHUNK_BYTES_MIN: usize = 16 << 10;
 
 /// How a token relates to the others of its text. Only the `code` tokenizer has overlapping tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,19 +87,19 @@ impl Tokenizer {
         mut emit: impl FnMut(&str, &str, TokenRole),
     ) {
         // One vectorized pass over the text costs less than a branch for each token.
-        let lowercase = (!self.case_sensitive).then(|| text.to_ascii_lowercase());
+        let lowercase = (!self.case_sensitive && self.language != Language::TurkishV2)
+            .then(|| text.to_ascii_lowercase());
         let is_ascii = text.is_ascii();
         let has_filters = self.stopwords.is_some() || self.stemmer.is_some() || self.ascii_folding;
         self.split_text(text, |raw, role| {
             let token = match &lowercase {
-                None => raw,
                 Some(lowercase) if is_ascii || raw.is_ascii() => {
                     &lowercase[locate_slice(text, raw)]
                 }
-                Some(_) => &raw.to_lowercase(),
+                _ => &self.convert_case(raw),
             };
             let token = if has_filters { &self.apply_filters(token) } else { token };
-            if (1..=self.max_token_length).contains(&token.len()) {
+            if self.has_valid_length(token) {
                 emit(token, raw, role);
             }
         });
@@ -104,23 +114,35 @@ impl Tokenizer {
         });
     }
 
-    /// Returns the slice of `text` that is its last word, or its last whole identifier.
+    /// Returns the slice of `text` that is its last word, whole identifier or character pair.
     pub(crate) fn find_last_word<'a>(&self, text: &'a str) -> Option<&'a str> {
         let mut last_range = 0..0;
         self.split_text(text, |raw, _| {
             let range = locate_slice(text, raw);
-            if !raw.is_empty() && range.start >= last_range.end {
+            if !raw.is_empty() && range.end > last_range.end {
                 last_range = range;
             }
         });
         Some(&text[last_range]).filter(|word| !word.is_empty())
     }
 
+    /// Splits `text` into slices that together have its tokens, so that a caller can stop between them.
+    pub(crate) fn split_chunks<'a>(&self, mut text: &'a str) -> impl Iterator<Item = &'a str> {
+        let is_divisible = self.kind != TokenizerKind::PreTokenizedArray;
+        std::iter::from_fn(move || {
+            let is_end = |&end: &usize| is_divisible && text.as_bytes()[end].is_ascii_whitespace();
+            let chunk;
+            (chunk, text) =
+                text.split_at((CHUNK_BYTES_MIN..text.len()).find(is_end).unwrap_or(text.len()));
+            (!chunk.is_empty()).then_some(chunk)
+        })
+    }
+
     fn split_text(&self, text: &str, mut emit_with_role: impl FnMut(&str, TokenRole)) {
         let mut emit = |raw: &str| emit_with_role(raw, TokenRole::Word);
         match self.kind {
-            TokenizerKind::CodeV1 | TokenizerKind::Code => {
-                code::split_code(text, self.kind == TokenizerKind::Code, emit_with_role)
+            TokenizerKind::CodeV1 | TokenizerKind::Code | TokenizerKind::CodeV3 => {
+                code::split_code(text, self.kind, emit_with_role)
             }
             TokenizerKind::WordV3 | TokenizerKind::WordV4 => split::split_unicode_words(text, emit),
             TokenizerKind::WordV2 => {
@@ -148,11 +170,42 @@ impl Tokenizer {
         if self.stopwords.is_some_and(|stopwords| stopwords.contains(token)) {
             return Cow::Borrowed("");
         }
-        let token = self.stemmer.as_ref().map_or(Cow::Borrowed(token), |s| s.stem(token));
+        self.stem_and_fold(token)
+    }
+
+    fn stem_and_fold<'a>(&self, token: &'a str) -> Cow<'a, str> {
+        let stem = self.stemmer.as_ref().map(|stemmer| stemming::stem_word(stemmer, token));
+        self.fold_token(stem.unwrap_or(Cow::Borrowed(token)))
+    }
+
+    fn fold_token<'a>(&self, token: Cow<'a, str>) -> Cow<'a, str> {
         if self.ascii_folding && !token.is_ascii() {
             return Cow::Owned(language::fold_to_ascii(&token));
         }
         token
+    }
+
+    fn convert_case<'a>(&self, raw: &'a str) -> Cow<'a, str> {
+        let is_unchanged = |byte: u8| byte.is_ascii() && !byte.is_ascii_uppercase();
+        if self.case_sensitive || raw.bytes().all(is_unchanged) {
+            return Cow::Borrowed(raw);
+        }
+        Cow::Owned(language::convert_to_lowercase(self.language, raw))
+    }
+
+    /// Applies only `case_sensitive` and `ascii_folding`.
+    fn normalize_word<'a>(&self, raw: &'a str) -> Cow<'a, str> {
+        self.fold_token(self.convert_case(raw))
+    }
+
+    /// Returns the token of `raw`, which is not split, unless it is dropped.
+    pub(crate) fn convert_token(&self, raw: &str) -> Option<String> {
+        let token = self.apply_filters(&self.convert_case(raw)).into_owned();
+        self.has_valid_length(&token).then_some(token)
+    }
+
+    fn has_valid_length(&self, token: &str) -> bool {
+        (1..=self.max_token_length).contains(&token.len())
     }
 }
 

@@ -21,6 +21,7 @@ impl Tokenizer {
     pub(crate) fn is_searchable(&self, text: &str) -> bool {
         (self.stemmer.is_none() || self.language == Language::English)
             && self.kind != TokenizerKind::PreTokenizedArray
+            && self.language != Language::TurkishV2
             && text.is_ascii()
     }
 

@@ -5,7 +5,9 @@ use serde::de::value::{Error, StrDeserializer};
 
 use super::check_range;
 use crate::model::limits::SCORE_PARAMETER_MAX;
-use crate::model::{FullTextChange, FullTextOptions, Result, TokenizerKind, ValueType, quote_text};
+use crate::model::{
+    FullTextChange, FullTextOptions, Language, Result, TokenizerKind, ValueType, quote_text,
+};
 use crate::segment::FormatVersion;
 
 /// An omitted setting keeps its value. Only a new index gets the defaults of its tokenizer.
@@ -22,6 +24,18 @@ pub(super) fn apply_full_text_change(
         Some(name) => parse_tokenizer(name, version)?,
     };
     let current = current.unwrap_or(FullTextOptions::new(tokenizer));
+    let language = match change.language {
+        None => current.language,
+        Some(Language::Turkish) if current.language.get_revision_name().is_some() => {
+            current.language
+        }
+        Some(Language::Turkish) if version < FormatVersion::V3 => Language::TurkishV1,
+        Some(Language::Turkish) => Language::TurkishV2,
+        Some(Language::TurkishV2) if version < FormatVersion::V3 => {
+            reject!("language turkish_v2 requires that every node reads format version 3")
+        }
+        Some(language) => language,
+    };
     Ok(FullTextOptions {
         k1: change.k1.unwrap_or(current.k1),
         b: change.b.unwrap_or(current.b),
@@ -31,7 +45,7 @@ pub(super) fn apply_full_text_change(
         stemming: change.stemming.unwrap_or(current.stemming),
         remove_stopwords: change.remove_stopwords.unwrap_or(current.remove_stopwords),
         ascii_folding: change.ascii_folding.unwrap_or(current.ascii_folding),
-        language: change.language.unwrap_or(current.language),
+        language,
         max_token_length: match change.max_token_length {
             None => current.max_token_length,
             Some(length @ 1..=254) => length as u8,
@@ -42,19 +56,20 @@ pub(super) fn apply_full_text_change(
 
 fn parse_tokenizer(name: &str, version: FormatVersion) -> Result<TokenizerKind> {
     if name == "code" {
-        return Ok(if version < FormatVersion::V2 {
-            TokenizerKind::CodeV1
-        } else {
-            TokenizerKind::Code
+        return Ok(match version {
+            FormatVersion::V1 => TokenizerKind::CodeV1,
+            FormatVersion::V2 => TokenizerKind::Code,
+            FormatVersion::V3 => TokenizerKind::CodeV3,
         });
     }
-    match TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) {
-        Ok(TokenizerKind::Code) if version < FormatVersion::V2 => {
-            reject!("tokenizer {name} requires that every node reads format version 2")
-        }
-        Ok(tokenizer) => Ok(tokenizer),
-        Err(_) => reject!("tokenizer {} is not supported", quote_text(name)),
+    let Ok(tokenizer) = TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) else {
+        reject!("tokenizer {} is not supported", quote_text(name))
+    };
+    let required_version = FullTextOptions::new(tokenizer).get_required_version();
+    if version < required_version {
+        reject!("tokenizer {name} requires that every node reads format version {required_version}")
     }
+    Ok(tokenizer)
 }
 
 pub(super) fn check_full_text_options(
@@ -77,5 +92,24 @@ pub(super) fn check_full_text_options(
             reject!("tokenizer whitespace supports neither stemming nor remove_stopwords")
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revisions_require_their_format_version() {
+        let parse_change = |json: &str| serde_json::from_str::<FullTextChange>(json).unwrap();
+        for version in FormatVersion::ALL {
+            let latest = parse_change(r#"{"tokenizer": "code", "language": "turkish"}"#);
+            let options = apply_full_text_change(None, &latest, version).unwrap();
+            assert_eq!(options.get_required_version(), version);
+            for json in [r#"{"tokenizer": "code_v3"}"#, r#"{"language": "turkish_v2"}"#] {
+                let result = apply_full_text_change(None, &parse_change(json), version);
+                assert_eq!(result.is_ok(), version == FormatVersion::V3, "{json}");
+            }
+        }
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::pattern::Expression;
+use super::prefix::PrefixCondition;
 use super::tokens::TokenCondition;
-use crate::model::{AttributeId, Result};
+use crate::model::{AttributeId, Result, Value};
 use crate::plan::Reader;
 use crate::query::row_set::RowSet;
 use crate::segment::Row;
@@ -32,6 +33,7 @@ pub(super) enum Check {
     Or(Vec<Bounds>),
     Not(Box<Self>),
     Pattern(AttributeId, Arc<Expression>),
+    Prefix(AttributeId, Arc<PrefixCondition>),
     Sequence(AttributeId, Arc<TokenCondition>),
 }
 
@@ -113,18 +115,13 @@ impl Check {
                     &rows,
                 )?);
             }
+            Self::Prefix(attribute_id, condition) => {
+                let is_match = |value: &Value| Ok(condition.matches_candidate(value));
+                return batch.match_values(&candidates, *attribute_id, is_match);
+            }
             Self::Sequence(attribute_id, condition) => {
-                let rows = batch.select_rows(&candidates);
-                let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
-                for &(ordinal, row) in &rows {
-                    upcoming_rows.next().into_iter().for_each(|(_, row)| row.prefetch_attributes());
-                    batch.reader.check_cancellation()?;
-                    if let Some(value) = row.get_value(*attribute_id)?
-                        && condition.matches_candidate(batch.reader, &value)?
-                    {
-                        matches.insert_rows(&[ordinal]);
-                    }
-                }
+                let is_match = |value: &Value| condition.matches_candidate(batch.reader, value);
+                return batch.match_values(&candidates, *attribute_id, is_match);
             }
         }
         Ok(matches)
@@ -137,7 +134,7 @@ impl Check {
                 operands.iter().map(|operand| operand.check.count_passes()).sum()
             }
             Self::Not(check) => check.count_passes(),
-            Self::Pattern(..) => 1,
+            Self::Pattern(..) | Self::Prefix(..) => 1,
             Self::Sequence(_, condition) => condition.count_sequences(),
         }
     }
@@ -150,7 +147,9 @@ impl Check {
                 ids.reduce(|left, right| left.filter(|_| left == right))?
             }
             Self::Not(check) => check.get_only_attribute(),
-            Self::Pattern(attribute_id, _) | Self::Sequence(attribute_id, _) => Some(*attribute_id),
+            Self::Pattern(attribute_id, _)
+            | Self::Prefix(attribute_id, _)
+            | Self::Sequence(attribute_id, _) => Some(*attribute_id),
         }
     }
 
@@ -161,12 +160,34 @@ impl Check {
                 operands.iter().all(|operand| operand.check.is_likely_to_pass())
             }
             Self::Pattern(_, expression) => expression.has_trigrams(),
-            Self::Not(_) | Self::Sequence(..) => false,
+            Self::Not(_) | Self::Prefix(..) | Self::Sequence(..) => false,
         }
     }
 }
 
 impl<'a> RowBatch<'a> {
+    /// Returns those of `candidates` whose attribute has a value that satisfies `is_match`.
+    fn match_values(
+        self,
+        candidates: &RowSet,
+        attribute_id: AttributeId,
+        is_match: impl Fn(&Value) -> Result<bool>,
+    ) -> Result<RowSet> {
+        let mut matches = RowSet::create_empty(candidates.get_capacity());
+        let rows = self.select_rows(candidates);
+        let mut upcoming_rows = rows.iter().skip(PREFETCH_DISTANCE);
+        for &(ordinal, row) in &rows {
+            upcoming_rows.next().into_iter().for_each(|(_, row)| row.prefetch_attributes());
+            self.reader.check_cancellation()?;
+            if let Some(value) = row.get_value(attribute_id)?
+                && is_match(&value)?
+            {
+                matches.insert_rows(&[ordinal]);
+            }
+        }
+        Ok(matches)
+    }
+
     fn select_rows(self, selected: &RowSet) -> Vec<(u32, &'a Row<'a>)> {
         let rows = self.ordinals.iter().copied().zip(self.rows);
         rows.filter(|&(ordinal, _)| selected.contains(ordinal)).collect()

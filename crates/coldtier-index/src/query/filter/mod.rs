@@ -4,6 +4,7 @@ mod bounds;
 mod candidates;
 mod key_filter;
 mod pattern;
+mod prefix;
 mod tokens;
 mod values;
 
@@ -16,8 +17,9 @@ use futures::{FutureExt, TryStreamExt};
 use self::bounds::{Check, IndexResult};
 pub(super) use self::candidates::Candidates;
 use self::pattern::Pattern;
-pub(super) use self::tokens::read_prefix_rows;
-use self::tokens::{TokenCondition, TokenMode};
+use self::prefix::PrefixCondition;
+pub(super) use self::prefix::read_prefix_rows;
+use self::tokens::{TokenCondition, TokenMode, compile_token_filter};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::memory::split_operands;
@@ -50,6 +52,7 @@ pub(super) enum CompiledFilter<'a> {
     Not(Box<Self>),
     Value(AttributeRef<'a>, ValueCondition),
     Pattern(AttributeRef<'a>, Pattern),
+    Prefix(AttributeRef<'a>, Arc<PrefixCondition>),
     Tokens(AttributeRef<'a>, Arc<TokenCondition>),
     /// Compares with an attribute of the incoming document, in a write condition. `None` is an
     /// attribute without a type, which is missing in every row.
@@ -79,10 +82,7 @@ impl<'a> CompiledFilter<'a> {
         attribute: AttributeRef<'a>,
         predicate: &'a Predicate,
     ) -> Result<Self> {
-        let compile_tokens = |query, mode| {
-            let condition = TokenCondition::new(attribute.get_text_options()?, query, mode);
-            Ok(Self::Tokens(attribute, Arc::new(condition)))
-        };
+        let compile_tokens = |query, mode| compile_token_filter(attribute, query, mode);
         let condition = match predicate {
             Predicate::Compare(comparison, operand) => {
                 ValueCondition::from_comparison(*comparison, operand)
@@ -136,6 +136,9 @@ impl<'a> CompiledFilter<'a> {
             Self::Value(attribute, condition)
             | Self::Pattern(attribute, Pattern { condition, .. }) => {
                 attribute.visit_value(document, |value| condition.matches_value(reader, value))
+            }
+            Self::Prefix(attribute, condition) => {
+                Ok(attribute.visit_value(document, |value| condition.matches_value(value)))
             }
             Self::Tokens(attribute, condition) => {
                 attribute.visit_value(document, |value| condition.matches_value(reader, value))
@@ -209,6 +212,9 @@ impl<'a> CompiledFilter<'a> {
                 Self::CompareWithNew(..) => Err(IndexError::InvalidRequest(
                     "$ref_new is valid only in a write condition".into(),
                 )),
+                Self::Prefix(attribute, condition) => {
+                    condition.read_index(*attribute, reader, segment).await
+                }
                 Self::Tokens(attribute, condition) => {
                     condition.read_index(*attribute, reader, segment).await
                 }

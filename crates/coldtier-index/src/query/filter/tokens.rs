@@ -6,15 +6,16 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 
 use super::bounds::{Bounds, Check, IndexResult};
-use super::try_any;
-use super::values::{read_key_rows, read_missing_rows, scan_key_rows};
+use super::prefix::compile_prefix;
+use super::values::{read_key_rows, read_missing_rows};
+use super::{CompiledFilter, try_any};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::AttributeRef;
-use crate::query::query_tokens::QueryTokens;
+use crate::query::query_tokens::find_prefix;
 use crate::query::row_set::RowSet;
-use crate::segment::{CommonTokens, Field, KeyRange, Segment, Term};
-use crate::text::{TokenRole, Tokenizer};
+use crate::segment::{CommonTokens, Field, Segment, Term};
+use crate::text::{Symbols, Tokenizer, is_whole_identifier};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -23,26 +24,93 @@ pub(super) enum TokenMode {
     Sequence,
 }
 
+/// `last_as_prefix` only adds matches.
+pub(super) fn compile_token_filter<'a>(
+    attribute: AttributeRef<'a>,
+    query: &TextQuery,
+    mode: TokenMode,
+) -> Result<CompiledFilter<'a>> {
+    use CompiledFilter::{And, Or, Tokens};
+    let (options, texts) = (attribute.get_text_options()?, query.input.get_texts());
+    let create_condition =
+        |last_word| Arc::new(TokenCondition::new(options, texts, last_word, mode));
+    let compile_complete = || Tokens(attribute, create_condition(None));
+    let Some((last_word, prefix)) = find_prefix(&Tokenizer::new(options), query) else {
+        return Ok(compile_complete());
+    };
+    let mut filter = compile_prefix(attribute, prefix)?;
+    if mode == TokenMode::Any {
+        return Ok(Or(vec![filter, compile_complete()]));
+    }
+    let preceding = create_condition(Some(last_word));
+    // An identifier also matches by its parts. The prefix covers any other complete word.
+    let mut has_parts = false;
+    preceding.tokenizer.for_each_token_with_role(last_word, |_, source, role| {
+        has_parts |= is_whole_identifier(source, role);
+    });
+    if !preceding.is_empty() {
+        filter = And(vec![filter, Tokens(attribute, preceding)]);
+    }
+    Ok(if has_parts { Or(vec![filter, compile_complete()]) } else { filter })
+}
+
 /// A missing value never matches. Without query tokens, `Any` matches no row, and the other modes
 /// match every row that has the attribute.
 pub(in crate::query) struct TokenCondition {
     tokenizer: Tokenizer,
     /// The tokens that may occur anywhere.
-    query: QueryTokens,
+    tokens: Vec<String>,
     sequences: Vec<Sequence>,
     mode: TokenMode,
     /// Each array element is one token, so a sequence spans elements.
     is_pre_tokenized: bool,
 }
 
-/// Two or more words that must be adjacent: a phrase, or the parts of an identifier.
+/// Words that must be adjacent: a phrase, or the parts of an identifier.
 struct Sequence {
     words: Vec<String>,
     /// An identifier and its parts. A value that has all of them matches, in any order.
     sufficient_tokens: Option<Vec<String>>,
+    /// If more than `words` must be adjacent, the output and the symbols of [`Tokenizer::for_each_part`].
+    parts: Option<(Vec<String>, Symbols)>,
 }
 
 impl Sequence {
+    /// Returns `None` if `identifier` is equivalent to one word, or has no token.
+    fn from_identifier(tokenizer: &Tokenizer, identifier: &str, symbols: Symbols) -> Option<Self> {
+        let ([leading, trailing], mut parts) = (symbols, Vec::new());
+        let text = [leading, identifier, trailing].concat();
+        tokenizer.for_each_part(&text, symbols, |part| parts.push(part.to_owned()));
+        let (words, has_symbol) = (list_words(tokenizer, identifier), symbols != [""; 2]);
+        let forms = match symbols {
+            ["", _] | [_, ""] => vec![text],
+            _ => vec![[leading, identifier].concat(), [identifier, trailing].concat()],
+        };
+        match (words.len(), parts.len()) {
+            (1, 1) => return None,
+            (0, _) if tokenizer.convert_token(&forms[0]).is_none() => return None,
+            // No part equals this token, so only the whole identifier matches.
+            (_, 0) => parts.extend(tokenizer.convert_token(identifier)),
+            _ => {}
+        }
+        let tokens = forms.iter().map(|form| tokenizer.convert_token(form));
+        let sufficient_tokens = tokens.chain(words.iter().cloned().map(Some)).collect();
+        let parts = (has_symbol || words.len() < 2).then_some((parts, symbols));
+        Some(Self { words, sufficient_tokens, parts })
+    }
+
+    fn create_matcher(&self) -> SequenceMatcher<'_> {
+        SequenceMatcher::new(self.parts.as_ref().map_or(&self.words, |(parts, _)| parts))
+    }
+
+    fn scan_text(&self, tokenizer: &Tokenizer, text: &str, matcher: &mut SequenceMatcher<'_>) {
+        let add_token = |token: &str| matcher.add_token(token);
+        match self.parts {
+            Some((_, symbols)) => tokenizer.for_each_part(text, symbols, add_token),
+            None => tokenizer.for_each_word(text, add_token),
+        }
+    }
+
     /// Returns the keys of the common pairs and of the other words, and whether they decide
     /// that the words are adjacent.
     fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, bool) {
@@ -54,7 +122,7 @@ impl Sequence {
                 is_paired[index..index + 2].fill(true);
             }
         }
-        let is_exact = is_paired == [true; 2];
+        let is_exact = is_paired == [true; 2] && self.parts.is_none();
         let unpaired = self.words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
         keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
         (keys, is_exact)
@@ -62,12 +130,33 @@ impl Sequence {
 }
 
 impl TokenCondition {
-    pub(super) fn new(options: &FullTextOptions, query: &TextQuery, mode: TokenMode) -> Self {
+    /// Leaves out the tokens that end with `last_word`, a slice of `texts` that may be incomplete.
+    fn new(
+        options: &FullTextOptions,
+        texts: &[String],
+        last_word: Option<&str>,
+        mode: TokenMode,
+    ) -> Self {
         let tokenizer = Tokenizer::new(options);
+        let get_end = |slice: &str| slice.as_bytes().as_ptr_range().end;
+        let is_complete = |source: &str| last_word.map(get_end) != Some(get_end(source));
+        let sequences = extract_sequences(&tokenizer, texts, mode, is_complete);
+        let words = sequences.iter().flat_map(|sequence| &sequence.words);
+        let (words, mut tokens) = (FxHashSet::from_iter(words.map(String::as_str)), Vec::new());
+        for text in texts {
+            tokenizer.for_each_token_with_role(text, |token, source, role| {
+                let is_replaced = mode != TokenMode::Any && is_whole_identifier(source, role);
+                if is_complete(source) && !is_replaced && !words.contains(token) {
+                    tokens.push(token.to_owned());
+                }
+            });
+        }
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
-        let mut tokens = QueryTokens::new(&tokenizer, query);
-        let sequences = extract_sequences(&tokenizer, query, mode, &mut tokens.exact);
-        Self { query: tokens, sequences, tokenizer, mode, is_pre_tokenized }
+        Self { tokens, sequences, tokenizer, mode, is_pre_tokenized }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.tokens.is_empty() && self.sequences.is_empty()
     }
 
     pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
@@ -77,22 +166,17 @@ impl TokenCondition {
             tokens
         });
         let has_tokens = |expected: &[String]| expected.iter().all(|token| tokens.contains(token));
-        let lacks_sequence = |Sequence { words, sufficient_tokens }: &Sequence| {
+        let lacks_sequence = |sequence: &Sequence| {
             reader.check_cancellation()?;
-            Ok(!self.matches_sequence(value, words)
-                && !sufficient_tokens.as_deref().is_some_and(has_tokens))
-        };
-        let mut positions = 0..self.query.count_tokens();
-        let is_present = |position: usize| match self.query.exact.get(position) {
-            Some(token) => tokens.contains(token),
-            None => tokens.iter().any(|token| self.query.matches_token(position, token)),
+            Ok(!self.matches_sequence(value, sequence)
+                && !sequence.sufficient_tokens.as_deref().is_some_and(has_tokens))
         };
         Ok(match self.mode {
-            TokenMode::Any => positions.any(is_present),
+            TokenMode::Any => self.tokens.iter().any(|token| tokens.contains(token)),
             TokenMode::All | TokenMode::Sequence => {
                 *value != Value::Null
                     && !try_any(&self.sequences, lacks_sequence)?
-                    && positions.all(is_present)
+                    && has_tokens(&self.tokens)
             }
         })
     }
@@ -100,7 +184,7 @@ impl TokenCondition {
     /// Like [`Self::matches_value`], for a row between the bounds of [`Self::read_index`].
     pub(super) fn matches_candidate(&self, reader: &Reader, value: &Value) -> Result<bool> {
         match &self.sequences[..] {
-            [sequence] => Ok(self.matches_sequence(value, &sequence.words)),
+            [sequence] => Ok(self.matches_sequence(value, sequence)),
             _ => self.matches_value(reader, value),
         }
     }
@@ -109,25 +193,23 @@ impl TokenCondition {
         self.sequences.len()
     }
 
-    fn matches_sequence(&self, value: &Value, sequence: &[String]) -> bool {
-        let mut matcher = SequenceMatcher::new(sequence);
+    fn matches_sequence(&self, value: &Value, sequence: &Sequence) -> bool {
+        let mut matcher = sequence.create_matcher();
         match value {
             Value::Array(elements) if !self.is_pre_tokenized => {
                 return elements.iter().any(|element| self.matches_sequence(element, sequence));
             }
             Value::String(text) if self.tokenizer.is_searchable(text) => {
-                self.search_text(text, &mut matcher);
+                self.search_text(text, sequence, &mut matcher);
             }
-            Value::String(text) => {
-                self.tokenizer.for_each_word(text, |word| matcher.add_token(word))
-            }
+            Value::String(text) => sequence.scan_text(&self.tokenizer, text, &mut matcher),
             _ => self.tokenizer.for_each_value_token(value, |token| matcher.add_token(token)),
         }
         matcher.is_match
     }
 
     /// Tokenizes only those pieces of `text`, between whitespace, that may start or continue a match.
-    fn search_text(&self, text: &str, matcher: &mut SequenceMatcher<'_>) {
+    fn search_text(&self, text: &str, sequence: &Sequence, matcher: &mut SequenceMatcher<'_>) {
         let (bytes, first_token) = (text.as_bytes(), matcher.sequence[0].as_bytes());
         let mut start = 0;
         while start < bytes.len() && !matcher.is_match {
@@ -141,7 +223,7 @@ impl TokenCondition {
             }
             let length = bytes[start..].iter().position(u8::is_ascii_whitespace);
             let end = length.map_or(bytes.len(), |length| start + length);
-            self.tokenizer.for_each_word(&text[start..end], |word| matcher.add_token(word));
+            sequence.scan_text(&self.tokenizer, &text[start..end], matcher);
             start = end + 1;
         }
     }
@@ -191,61 +273,48 @@ impl TokenCondition {
 
     /// Evaluates the tokens that may occur anywhere, in at most one round.
     async fn read_rows(&self, field: Field<'_>, row_count: u32) -> Result<RowSet> {
-        let keys = &Vec::from_iter(self.query.exact.iter().map(|token| token.as_bytes().to_vec()));
-        let exact_rows = async {
-            match self.mode {
-                TokenMode::Any => read_key_rows(field, keys, row_count).await,
-                _ if self.query.count_tokens() == 0 && self.sequences.is_empty() => {
-                    Ok(read_missing_rows(field, row_count).await?.into_complement())
-                }
-                _ => intersect_terms(field.find_terms(keys).await?, row_count),
+        match self.mode {
+            TokenMode::Any => read_key_rows(field, &self.tokens, row_count).await,
+            _ if self.is_empty() => {
+                Ok(read_missing_rows(field, row_count).await?.into_complement())
             }
-        };
-        let Some(prefix) = &self.query.prefix else { return exact_rows.await };
-        let (exact_rows, prefix_rows) =
-            futures::try_join!(exact_rows, read_prefix_rows(field, prefix, row_count))?;
-        Ok(match self.mode {
-            TokenMode::Any => exact_rows.into_union(&prefix_rows),
-            TokenMode::All | TokenMode::Sequence => exact_rows.into_intersection(&prefix_rows),
-        })
+            _ => intersect_terms(field.find_terms(&self.tokens).await?, row_count),
+        }
     }
 }
 
-/// Returns the sequences that `query` requires, and removes from `tokens` those that they replace.
+/// Returns the sequences that `texts` require. Only a complete identifier gives one.
 fn extract_sequences(
     tokenizer: &Tokenizer,
-    query: &TextQuery,
+    texts: &[String],
     mode: TokenMode,
-    tokens: &mut Vec<String>,
+    is_complete: impl Fn(&str) -> bool,
 ) -> Vec<Sequence> {
-    let list_words = |text: &str| {
-        let mut words = Vec::new();
-        tokenizer.for_each_word(text, |word| words.push(word.to_owned()));
-        words
-    };
-    let (texts, mut sequences) = (query.input.get_texts(), Vec::new());
+    let mut sequences = Vec::new();
     if mode == TokenMode::Any {
         return sequences;
     }
     for text in texts {
-        tokenizer.for_each_token_with_role(text, |identifier, source, role| {
-            if role == TokenRole::Compound
-                && let Some(index) = tokens.iter().position(|token| token == identifier)
-                && let parts @ [_, _, ..] = &list_words(source)[..]
-            {
-                let sufficient_tokens = Some([parts, &[tokens.swap_remove(index)]].concat());
-                sequences.push(Sequence { words: parts.to_vec(), sufficient_tokens });
+        tokenizer.for_each_identifier(text, |identifier, symbols @ [_, trailing]| {
+            if is_complete(identifier) || !trailing.is_empty() {
+                sequences.extend(Sequence::from_identifier(tokenizer, identifier, symbols));
             }
         });
     }
     if mode == TokenMode::Sequence {
-        let words = texts.iter().flat_map(|text| list_words(text)).collect();
-        sequences = vec![Sequence { words, sufficient_tokens: None }];
-        sequences.retain(|sequence| sequence.words.len() > 1);
+        sequences.retain(|sequence| sequence.parts.is_some());
+        let words = Vec::from_iter(texts.iter().flat_map(|text| list_words(tokenizer, text)));
+        if words.len() > 1 {
+            sequences.insert(0, Sequence { words, sufficient_tokens: None, parts: None });
+        }
     }
-    let words = FxHashSet::from_iter(sequences.iter().flat_map(|sequence| &sequence.words));
-    tokens.retain(|token| !words.contains(token));
     sequences
+}
+
+fn list_words(tokenizer: &Tokenizer, text: &str) -> Vec<String> {
+    let mut words = Vec::new();
+    tokenizer.for_each_word(text, |word| words.push(word.to_owned()));
+    words
 }
 
 /// Finds a sequence in a stream of tokens, in linear time (Knuth, Morris and Pratt).
@@ -285,15 +354,6 @@ impl<'a> SequenceMatcher<'a> {
     }
 }
 
-/// Returns the rows that have a token that starts with `prefix`.
-pub(in crate::query) async fn read_prefix_rows(
-    field: Field<'_>,
-    prefix: &str,
-    row_count: u32,
-) -> Result<RowSet> {
-    scan_key_rows(field, &KeyRange::from_prefix(prefix.as_bytes()), None, row_count).await
-}
-
 fn intersect_terms(terms: Vec<Option<Term>>, row_count: u32) -> Result<RowSet> {
     let terms: Option<Vec<_>> = terms.into_iter().collect();
     let Some(terms) = terms else { return Ok(RowSet::create_empty(row_count)) };
@@ -310,7 +370,6 @@ mod tests {
     use proptest::sample::{Index, select};
 
     use super::*;
-    use crate::model::TextInput;
 
     const KINDS: [TokenizerKind; 4] = [
         TokenizerKind::Code,
@@ -331,7 +390,7 @@ mod tests {
 
         #[test]
         fn searching_equals_tokenizing_the_whole_text(
-            text in "([aAtT1]{1,3}(y|ying|ies|bility|ization|ed|ively)?[ _.'\n\x0b]{0,2}){0,60}",
+            text in "([aAtT1]{1,3}(y|ying|ies|bility|ization|ed|ively)?([$#]|[+]{2})?[ _.'\n\x0b]{0,2}){0,60}",
             (kind, flags) in (select(&KINDS), any::<[bool; 3]>()),
             (start, length) in (any::<Index>(), 2..12usize),
         ) {
@@ -339,11 +398,10 @@ mod tests {
             let options =
                 FullTextOptions { case_sensitive, remove_stopwords, stemming, ..FullTextOptions::new(kind) };
             let phrase = text.chars().skip(start.index(text.len() + 1)).take(length).collect();
-            let query = TextQuery { input: TextInput::Text(phrase), last_as_prefix: false };
-            let condition = TokenCondition::new(&options, &query, TokenMode::Sequence);
-            for Sequence { words: sequence, .. } in &condition.sequences {
-                let mut expected = SequenceMatcher::new(sequence);
-                condition.tokenizer.for_each_word(&text, |token| expected.add_token(token));
+            let condition = TokenCondition::new(&options, &[phrase], None, TokenMode::Sequence);
+            for sequence in &condition.sequences {
+                let mut expected = sequence.create_matcher();
+                sequence.scan_text(&condition.tokenizer, &text, &mut expected);
                 prop_assert_eq!(condition.matches_sequence(&Value::String(text.clone()), sequence), expected.is_match);
             }
         }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+
 use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
 use crate::model::{Result, TextQuery};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::filter::read_prefix_rows;
 use crate::query::hits::request_id_ranks_up_to;
 use crate::query::query_tokens::QueryTokens;
-use crate::query::row_set::RowSet;
 use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Term};
 use crate::text::Tokenizer;
 
@@ -24,10 +25,9 @@ struct SegmentTerms {
     terms: Vec<Option<Term>>,
     lengths: ColumnValues,
     live_totals: FieldTotals,
-    prefix_rows: Option<RowSet>,
 }
 
-/// Returns a clause for each distinct token of `query`, in one round.
+/// Returns a clause for each distinct token of `query`. Only a stemmed prefix takes a second round.
 pub(super) async fn read_terms(
     context: Context<'_>,
     attribute: AttributeRef<'_>,
@@ -42,9 +42,12 @@ pub(super) async fn read_terms(
     let clause_size = size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
     let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
     context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
-    let segments = context
-        .join_segments(|live| read_segment(context, live, attribute, &tokens, prefix.as_deref()))
-        .await?;
+    let segments = context.join_segments(|live| read_segment(context, live, attribute, &tokens));
+    let prefix_rows = async {
+        let Some(prefix) = prefix else { return Ok(None) };
+        read_prefix_rows(context, attribute, prefix).boxed().await.map(Some)
+    };
+    let (segments, prefix_rows) = futures::try_join!(segments, prefix_rows)?;
 
     let totals = segments.iter().map(|segment| segment.live_totals);
     let document_count: f64 = totals.clone().map(|t| f64::from(t.document_count)).sum();
@@ -54,7 +57,6 @@ pub(super) async fn read_terms(
     let create_clause =
         |_| Clause { sources: Vec::with_capacity(segments.len()), ..Clause::default() };
     let mut clauses: Vec<_> = tokens.iter().map(create_clause).collect();
-    let mut prefix_matches = Vec::new();
     let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
     let norms = segments
         .iter()
@@ -70,16 +72,13 @@ pub(super) async fn read_terms(
             clause.row_count += count as usize;
             clause.sources.push(term.map(|term| Source::Term(term.postings, norms.clone())));
         }
-        prefix_matches.extend(segment.prefix_rows.map(|rows| rows.without_deleted_rows(live)));
     }
     for (clause, qf) in clauses.iter_mut().zip(query_frequencies) {
         let df = clause.row_count as f64;
         let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
         clause.weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
     }
-    if prefix.is_some() {
-        clauses.push(Clause::from_matches(prefix_matches));
-    }
+    clauses.extend(prefix_rows.map(Clause::from_matches));
     Ok(WeightedSum::new(clauses))
 }
 
@@ -104,19 +103,13 @@ async fn read_segment(
     live: &LiveSegment,
     attribute: AttributeRef<'_>,
     tokens: &[&str],
-    prefix: Option<&str>,
 ) -> Result<SegmentTerms> {
     let field = attribute.open_text_field(&live.segment, context.reader)?;
     let column = field.get_column();
-    let prefix_rows = async {
-        let Some(prefix) = prefix else { return Ok(None) };
-        read_prefix_rows(field, prefix, live.segment.get_row_count()).await.map(Some)
-    };
-    let (terms, lengths, live_totals, prefix_rows) = futures::try_join!(
+    let (terms, lengths, live_totals) = futures::try_join!(
         field.find_terms(tokens),
         column.read_all(),
         live.read_text_totals(context.reader, attribute.name, attribute.get_definition()?),
-        prefix_rows,
     )?;
-    Ok(SegmentTerms { terms, lengths, live_totals, prefix_rows })
+    Ok(SegmentTerms { terms, lengths, live_totals })
 }

@@ -10,6 +10,7 @@ mod properties;
 mod reference;
 mod rounds;
 mod semantics;
+mod text_matching;
 mod vector_distributions;
 mod vector_recall;
 mod widened_types;

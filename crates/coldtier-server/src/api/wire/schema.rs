@@ -176,10 +176,14 @@ pub(in crate::api) fn describe_restore_schema(
         if schema.inference.integer_ids.contains(&attribute.id) {
             description[name]["inferred"] = true.into();
         }
-        if let Some(revision) =
-            attribute.full_text.as_ref().and_then(|text| text.tokenizer.get_revision_name())
-        {
-            description[name]["full_text_search"]["tokenizer"] = revision.into();
+        let Some(text) = &attribute.full_text else { continue };
+        for (option, revision) in [
+            ("tokenizer", text.tokenizer.get_revision_name()),
+            ("language", text.language.get_revision_name()),
+        ] {
+            if let Some(revision) = revision {
+                description[name]["full_text_search"][option] = revision.into();
+            }
         }
     }
     for name in &schema.inference.untyped_names {

@@ -71,3 +71,29 @@ async fn rejects_invalid_highlights() {
         node.post(QUERY_PATH, query).await.assert_error(status, message);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fragments_have_the_tokens_of_the_whole_text() {
+    let long_text = format!("{}last", "filler words.\n".repeat(3000));
+    for (tokenizer, boundary, text, operand, expected) in [
+        ("whitespace", "sentence", "Go. Get /a?b=2 now. End.", "/a?b=2", &["Get /a?b=2 now."][..]),
+        ("whitespace", "word", "x = vec![] + vec![]", "vec![]", &["vec![]", "vec![]"]),
+        ("whitespace", "word", "x = vec![]", "vec", &[]),
+        ("code", "word", "in C++ or", "c++", &["C++"]),
+        ("word_v1", "word", "a 日本語 b", "日本語", &["日本語"]),
+        ("word_v4", "sentence", &long_text, "last", &["last"]),
+        ("pre_tokenized_array", "paragraph", "\u{A0}a\n\nb ", "\u{A0}a\n\nb ", &["\u{A0}a\n\nb "]),
+    ] {
+        let node = TestNode::start().await;
+        node.write(json!({
+            "schema": {"text": {"type": "[]string", "full_text_search": {"tokenizer": tokenizer}}},
+            "upsert_rows": [{"id": 1, "text": [text]}],
+        }))
+        .await;
+        let options =
+            json!({"fragment_by": boundary, "rank_fragments_by": ["$fragment", "BM25", [operand]]});
+        let response = node.query(build_query(json!(["id", "asc"]), "text", options)).await;
+        let expected = expected.iter().map(|text| json!({"text": text, "array_index": 0}));
+        assert_eq!(response["rows"][0]["marks"], Value::from_iter(expected), "{operand}");
+    }
+}

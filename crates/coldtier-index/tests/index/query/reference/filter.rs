@@ -77,7 +77,17 @@ impl Reference<'_> {
         predicate: &Predicate,
         text_query: &TextQuery,
     ) -> bool {
-        let query = self.tokenize_query(name, text_query);
+        let mut query = self.tokenize_query(name, text_query);
+        if let (Predicate::ContainsAllTokens(_), Some((prefix, true))) = (predicate, query.last()) {
+            let complete_query = TextQuery { last_as_prefix: false, ..text_query.clone() };
+            if self.match_tokens(name, value, predicate, &complete_query) {
+                return true;
+            }
+            // Otherwise the last part of an identifier is incomplete.
+            if self.list_words(name, prefix).len() > 1 {
+                query.remove(query.len() - 2);
+            }
+        }
         let is_match = |(expected, is_prefix): &(String, bool), token: &String| {
             token == expected || *is_prefix && token.starts_with(expected)
         };

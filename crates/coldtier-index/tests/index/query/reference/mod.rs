@@ -82,9 +82,8 @@ impl Reference<'_> {
         let (earlier_words, last_word) = text.rsplit_once(' ').unwrap_or(("", &text));
         let (mut last_tokens, mut prefix) = (tokenize(last_word), None);
         if query.last_as_prefix && !last_tokens.is_empty() {
-            // The whole word is the prefix, and its last part is incomplete.
+            // The whole word is the prefix.
             prefix = Some((last_tokens.remove(0), true));
-            last_tokens.pop();
         }
         let exact = tokenize(earlier_words).into_iter().chain(last_tokens);
         exact.map(|token| (token, false)).chain(prefix).collect()

@@ -1,0 +1,101 @@
+//! The condition that a word of a full-text attribute starts with a prefix.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::bounds::{Bounds, Check, IndexResult};
+use super::values::{read_key_rows, scan_key_rows};
+use super::{Candidates, CompiledFilter};
+use crate::model::{Result, Value};
+use crate::plan::{Reader, try_join_all};
+use crate::query::context::{AttributeRef, Context};
+use crate::query::row_set::RowSet;
+use crate::segment::{Field, KeyRange, Segment};
+use crate::text::{Prefix, Tokenizer};
+
+pub(in crate::query) struct PrefixCondition {
+    tokenizer: Tokenizer,
+    prefix: Prefix,
+}
+
+pub(super) fn compile_prefix(
+    attribute: AttributeRef<'_>,
+    prefix: Prefix,
+) -> Result<CompiledFilter<'_>> {
+    let tokenizer = Tokenizer::new(attribute.get_text_options()?);
+    Ok(CompiledFilter::Prefix(attribute, Arc::new(PrefixCondition { tokenizer, prefix })))
+}
+
+/// Returns, for each segment, the live rows that match `prefix`. It takes one round, and with
+/// stemming perhaps further ones.
+pub(in crate::query) async fn read_prefix_rows(
+    context: Context<'_>,
+    attribute: AttributeRef<'_>,
+    prefix: Prefix,
+) -> Result<Vec<RowSet>> {
+    let candidates = Candidates::read_compiled(context, compile_prefix(attribute, prefix)?).await?;
+    candidates.without_whole_rows().into_matches().await
+}
+
+impl PrefixCondition {
+    pub(super) fn matches_value(&self, value: &Value) -> bool {
+        let mut is_match = false;
+        for text in iter_texts(value) {
+            self.tokenizer.for_each_token_with_source(text, |token, source| {
+                is_match = is_match || self.prefix.matches_token(&self.tokenizer, token, source);
+            });
+        }
+        is_match
+    }
+
+    /// Like [`Self::matches_value`], for a row between the bounds of [`Self::read_index`].
+    pub(super) fn matches_candidate(&self, value: &Value) -> bool {
+        iter_texts(value).any(|text| self.prefix.matches_unstemmed_text(&self.tokenizer, text))
+    }
+
+    /// Takes at most one round. A stem that lacks the end of the prefix only makes its rows candidates.
+    pub(super) async fn read_index(
+        self: &Arc<Self>,
+        attribute: AttributeRef<'_>,
+        reader: &Reader,
+        segment: &Segment,
+    ) -> Result<IndexResult> {
+        let (field, row_count) =
+            (attribute.open_text_field(segment, reader)?, segment.get_row_count());
+        let tokens = std::slice::from_ref(&self.prefix.token);
+        let matches = read_rows(field, tokens, &self.prefix.spellings, row_count);
+        let Some(stems) = self.prefix.list_stem_candidates(&self.tokenizer) else {
+            return matches.await.map(IndexResult::Exact);
+        };
+        let tokens = Vec::from_iter(stems.tokens);
+        let (subset, candidates) =
+            futures::try_join!(matches, read_rows(field, &tokens, &stems.prefixes, row_count))?;
+        let check = Check::Prefix(attribute.get_definition()?.id, self.clone());
+        Ok(IndexResult::Bounded(Bounds { superset: candidates.into_union(&subset), subset, check }))
+    }
+}
+
+fn iter_texts(value: &Value) -> impl Iterator<Item = &str> {
+    value.get_elements().iter().filter_map(|element| match element {
+        Value::String(text) => Some(text.as_str()),
+        _ => None,
+    })
+}
+
+/// Returns the rows that have one of `tokens`, or a token that starts with one of `prefixes`.
+/// The empty prefix gives every row.
+async fn read_rows(
+    field: Field<'_>,
+    tokens: &[String],
+    prefixes: &BTreeSet<String>,
+    row_count: u32,
+) -> Result<RowSet> {
+    if prefixes.contains("") {
+        return Ok(RowSet::create_full(row_count));
+    }
+    let ranges = Vec::from_iter(prefixes.iter().map(|p| KeyRange::from_prefix(p.as_bytes())));
+    let scans = Vec::from_iter(ranges.iter().map(|r| scan_key_rows(field, r, None, row_count)));
+    let (rows, scanned_rows) =
+        futures::try_join!(read_key_rows(field, tokens, row_count), try_join_all(scans))?;
+    Ok(scanned_rows.iter().fold(rows, RowSet::into_union))
+}

@@ -1,0 +1,50 @@
+//! The identifiers of a text, with their parts and symbols, for the filters of the `code` tokenizer.
+
+use super::code::{self, Symbols};
+use super::{TokenRole, Tokenizer, locate_slice};
+use crate::model::TokenizerKind;
+
+impl Tokenizer {
+    /// Calls `emit` with each whole identifier, which is a slice of `text`, and its symbols.
+    pub(crate) fn for_each_identifier(&self, text: &str, mut emit: impl FnMut(&str, Symbols)) {
+        if !self.kind.is_code() {
+            return;
+        }
+        let mut previous_end = 0;
+        self.split_text(text, |raw, role| {
+            let range = locate_slice(text, raw);
+            if role != TokenRole::Refinement && !raw.is_empty() && range.start >= previous_end {
+                previous_end = range.end;
+                let has_symbols = self.kind != TokenizerKind::CodeV1
+                    && !raw.starts_with(code::is_unspaced_letter);
+                emit(raw, if has_symbols { code::find_symbols(text, raw) } else { [""; 2] });
+            }
+        });
+    }
+
+    /// Calls `emit` with each part in `text`, even a stop word, and with each of `symbols` that
+    /// is beside an identifier.
+    pub(crate) fn for_each_part(&self, text: &str, symbols: Symbols, mut emit: impl FnMut(&str)) {
+        self.for_each_identifier(text, |identifier, [leading, trailing]| {
+            if !leading.is_empty() && leading == symbols[0] {
+                emit(leading);
+            }
+            self.split_text(identifier, |raw, role| {
+                if role == TokenRole::Word
+                    && let part = self.stem_and_fold(&self.convert_case(raw))
+                    && self.has_valid_length(&part)
+                {
+                    emit(&part);
+                }
+            });
+            if !trailing.is_empty() && trailing == symbols[1] {
+                emit(trailing);
+            }
+        });
+    }
+}
+
+/// Reports whether a token of `role` from `source` is a whole identifier, with or without a symbol.
+pub(crate) fn is_whole_identifier(source: &str, role: TokenRole) -> bool {
+    role != TokenRole::Word && !source.starts_with(code::is_unspaced_letter)
+}

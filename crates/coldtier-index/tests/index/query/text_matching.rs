@@ -1,0 +1,256 @@
+//! Token filters, prefixes and highlights, with expectations from `docs/api.md`.
+
+use coldtier_index::model::*;
+use coldtier_index::query::Condition;
+use rand::prelude::*;
+
+use super::fixture::*;
+
+/// One row for each text, whose id is its index.
+struct Corpus<'a> {
+    namespace: Namespace,
+    texts: Vec<&'a str>,
+}
+
+impl<'a> Corpus<'a> {
+    fn new(options: FullTextOptions, texts: impl IntoIterator<Item = &'a str>) -> Self {
+        let (mut schema, texts) = (create_schema(ScalarType::Uint), Vec::from_iter(texts));
+        schema.attributes.get_mut("text").unwrap().full_text = Some(options);
+        let documents = Vec::from_iter(texts.iter().zip(0..).map(|(&text, id)| {
+            create_document(&schema, Id::Uint(id), vec![("text", Value::String(text.into()))])
+        }));
+        let mut namespace = Namespace::new(schema);
+        namespace.add_segment(&documents, &[], false);
+        Self { namespace, texts }
+    }
+
+    fn query_texts(&self, query: RowQuery) -> Vec<&'a str> {
+        let rows = self.namespace.query_rows(RowQuery { limit: 1000, ..query }).unwrap();
+        let get_text = |row: &ResultRow| match row.id {
+            Id::Uint(index) => self.texts[index as usize],
+            _ => unreachable!("the id type is uint"),
+        };
+        rows.iter().map(get_text).collect()
+    }
+
+    /// Also checks that a write condition matches the same rows.
+    fn filter_texts(&self, predicate: Predicate) -> Vec<&'a str> {
+        let (filter, reader) = (create_filter("text", predicate), create_reader());
+        let condition = Condition::compile(&self.namespace.snapshot.schema, &filter).unwrap();
+        let rows = self.namespace.documents.iter().zip(&self.texts);
+        let matches = rows.filter(|row| condition.matches_document(&reader, row.0, None).unwrap());
+        let texts = self.query_texts(create_query(create_ordering("id"), Some(filter.clone())));
+        assert_eq!(texts, Vec::from_iter(matches.map(|(_, &text)| text)), "{filter:?}");
+        texts
+    }
+
+    fn find_all(&self, operand: &str) -> Vec<&'a str> {
+        self.filter_texts(Predicate::ContainsAllTokens(create_text_query(operand)))
+    }
+
+    fn find_sequence(&self, operand: &str) -> Vec<&'a str> {
+        self.filter_texts(Predicate::ContainsTokenSequence(create_text_query(operand)))
+    }
+
+    fn find_prefix(&self, operand: &str) -> Vec<&'a str> {
+        self.filter_texts(Predicate::ContainsAllTokens(create_prefix_query(operand)))
+    }
+
+    fn rank_texts(&self, query: TextQuery) -> Vec<&'a str> {
+        self.query_texts(create_query(Ranking::Score(Score::Bm25("text".into(), query)), None))
+    }
+}
+
+fn create_prefix_query(text: &str) -> TextQuery {
+    TextQuery { last_as_prefix: true, ..create_text_query(text) }
+}
+
+fn create_stemming_options(language: Language) -> FullTextOptions {
+    let options = FullTextOptions::new(TokenizerKind::WordV4);
+    FullTextOptions { stemming: true, language, max_token_length: 254, ..options }
+}
+
+struct Identifier {
+    leading_symbol: &'static str,
+    parts: Vec<&'static str>,
+    trailing_symbol: &'static str,
+    text: String,
+}
+
+fn generate_identifier(random: &mut StdRng) -> Identifier {
+    let part_count = random.random_range(1..=3);
+    let mut choose_item = |items: &[&'static str]| *items.choose(random).unwrap();
+    let parts = Vec::from_iter((0..part_count).map(|_| choose_item(&["Get", "User", "Id"])));
+    let leading_symbol = choose_item(&["", "", "", "$", "@", "#"]);
+    let trailing_symbol = choose_item(&["", "", "++", "#"]);
+    let [start, separator, end] = [(); 3].map(|()| choose_item(&["", "", "_"]));
+    let text = [leading_symbol, start, &parts.join(separator), end, trailing_symbol].concat();
+    Identifier { leading_symbol, parts, trailing_symbol, text }
+}
+
+#[test]
+fn identifier_matches_by_its_parts_and_symbols() {
+    let mut random = StdRng::seed_from_u64(0);
+    let identifiers = Vec::from_iter((0..200).map(|_| generate_identifier(&mut random)));
+    let contains_operand = |stored: &Identifier, operand: &Identifier| {
+        stored.parts.windows(operand.parts.len()).enumerate().any(|(start, parts)| {
+            let is_last = start + parts.len() == stored.parts.len();
+            parts == operand.parts
+                && (operand.leading_symbol.is_empty()
+                    || start == 0 && operand.leading_symbol == stored.leading_symbol)
+                && (operand.trailing_symbol.is_empty()
+                    || is_last && operand.trailing_symbol == stored.trailing_symbol)
+        })
+    };
+    for kind in [TokenizerKind::Code, TokenizerKind::CodeV3] {
+        let corpus = Corpus::new(FullTextOptions::new(kind), identifiers.iter().map(|i| &*i.text));
+        for operand in &identifiers {
+            let matches = identifiers.iter().filter(|stored| contains_operand(stored, operand));
+            let expected = Vec::from_iter(matches.map(|stored| &*stored.text));
+            assert_eq!(corpus.find_all(&operand.text), expected, "{}", operand.text);
+            assert_eq!(corpus.find_sequence(&operand.text), expected, "{}", operand.text);
+        }
+    }
+}
+
+#[test]
+fn symbol_must_be_beside_its_identifier() {
+    let texts = ["$i++", "i = j++", "a@user_id", "@x user", "é @userId", "self._cache_size"];
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::Code), texts);
+    assert_eq!(corpus.find_all("i++"), ["$i++"]);
+    assert_eq!(corpus.find_all("@user"), ["é @userId"]);
+    assert_eq!(corpus.find_sequence("self._cache"), ["self._cache_size"]);
+}
+
+#[test]
+fn identifier_keeps_the_stop_words_that_make_it_a_sequence() {
+    let options =
+        FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::Code) };
+    let texts = ["is_valid", "x.isValid()", "not_valid", "isNotNull", "$i++", "i", "x_a"];
+    let corpus = Corpus::new(options, texts);
+    assert_eq!(corpus.find_all("is_valid"), texts[..2]);
+    assert_eq!(corpus.find_sequence("x.is_valid"), ["x.isValid()"]);
+    assert_eq!(corpus.find_all("is_not"), ["isNotNull"]);
+    assert_eq!(corpus.find_all("_a"), ["x_a"]);
+    assert_eq!(corpus.find_all("i++"), ["$i++"]);
+}
+
+#[test]
+fn last_as_prefix_only_adds_matches() {
+    let mut random = StdRng::seed_from_u64(1);
+    let identifiers = Vec::from_iter((0..100).map(|_| generate_identifier(&mut random).text));
+    let texts = identifiers.iter().map(String::as_str).chain(["数据", "据", "数据库", "库"]);
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::Code), texts);
+    for operand in &corpus.texts {
+        let [expected, actual] = [create_text_query, create_prefix_query].map(|create| {
+            [
+                corpus.filter_texts(Predicate::ContainsAllTokens(create(operand))),
+                corpus.filter_texts(Predicate::ContainsAnyToken(create(operand))),
+                corpus.rank_texts(create(operand)),
+            ]
+        });
+        for (expected, actual) in expected.iter().zip(actual) {
+            assert!(expected.iter().all(|text| actual.contains(text)), "{operand}: {actual:?}");
+        }
+    }
+}
+
+/// Checks that each prefix of each of `words` finds it, in a filter and in a ranking.
+fn assert_prefixes_find_words(options: FullTextOptions, words: &str) {
+    let corpus = Corpus::new(options, words.split_whitespace());
+    for word in &corpus.texts {
+        for (offset, character) in word.char_indices() {
+            let prefix = &word[..offset + character.len_utf8()];
+            assert!(corpus.find_prefix(prefix).contains(word), "{prefix} misses {word}");
+            let ranked_texts = corpus.rank_texts(create_prefix_query(prefix));
+            assert!(ranked_texts.contains(word), "BM25 of {prefix} misses {word}");
+        }
+    }
+}
+
+#[test]
+fn each_prefix_of_a_stemmed_word_finds_it() {
+    use Language::*;
+    for (language, words) in [
+        (English, "copyright queryset serialization running hoping dying skies possibility user's"),
+        (English, "happily frequencies operators internationalizationalisms controlling cafés"),
+        (Arabic, "والمكتبات الكتاب سيكتبون"),
+        (Danish, "undersøgelserne bestemmelse"),
+        (Dutch, "mogelijkheden maan ideeën bedden"),
+        (Finnish, "aukkoihin taloissamme kirkkojen"),
+        (French, "premières évidemment chevaux commençait complètement employé"),
+        (German, "Häusern größten Ergebnisse"),
+        (Greek, "άνθρωποι ΠΡΟΣΟΧΗ γεγονότων"),
+        (Hungarian, "almákat asszonnyal könyvekben"),
+        (Italian, "differenza perché guardandogli"),
+        (Norwegian, "hemmelighetene"),
+        (Portuguese, "configurações experiência começando"),
+        (Romanian, "posibilitatea organizaţiune socialismul"),
+        (Russian, "программирование ёлками"),
+        (Spanish, "configuración diferencia haciéndola"),
+        (Swedish, "möjligheterna"),
+        (Tamil, "மரங்களில் அக்காலம்"),
+        (TurkishV2, "İSTEKLER Işıkları kitabımızdakiler köpeği"),
+    ] {
+        for ascii_folding in [false, true] {
+            let options = FullTextOptions { ascii_folding, ..create_stemming_options(language) };
+            assert_prefixes_find_words(options, words);
+        }
+    }
+}
+
+#[test]
+fn each_prefix_of_a_word_finds_it_with_each_tokenizer() {
+    use TokenizerKind::*;
+    let words = "ΠΡΟΣΟΧΗ ΟΔΟΣ.Α getUserName parseURLs_v2 row_count++ 主数据库连接 ชื่อผู้ใช้งาน";
+    for kind in [WordV0, WordV1, WordV2, WordV4, Whitespace, CodeV1, Code, CodeV3] {
+        assert_prefixes_find_words(FullTextOptions::new(kind), words);
+    }
+    let options = FullTextOptions { stemming: true, ..FullTextOptions::new(Code) };
+    assert_prefixes_find_words(options, "jsonSerialization is_running copyrightHolders");
+}
+
+#[test]
+fn stemmed_prefix_matches_its_stem_and_its_continuations_only() {
+    let texts = ["used", "user", "serial", "serialization", "usingx"];
+    let corpus = Corpus::new(create_stemming_options(Language::English), texts);
+    for (prefix, expected) in [("using", &["used", "usingx"][..]), ("serializ", &texts[3..4])] {
+        assert_eq!(corpus.find_prefix(prefix), expected);
+        assert_eq!(corpus.rank_texts(create_prefix_query(prefix)), expected);
+    }
+}
+
+#[test]
+fn prefix_matches_both_forms_of_sigma() {
+    let texts = ["ΠΡΟΣ", "προσοχη", "ΠΡΟΒΑ"];
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::WordV4), texts);
+    for prefix in ["ΠΡΟΣ", "προσ", "προς"] {
+        assert_eq!(corpus.find_prefix(prefix), texts[..2], "{prefix}");
+    }
+}
+
+#[test]
+fn prefix_requires_each_character_pair() {
+    let texts = ["主数据库连接", "仓库里的主数据"];
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::Code), texts);
+    for prefix in ["据库", "数据库", "主数据库"] {
+        assert_eq!(corpus.find_prefix(prefix), texts[..1], "{prefix}");
+    }
+}
+
+#[test]
+fn word_on_which_the_stemmer_fails_finds_itself() {
+    let corpus = Corpus::new(create_stemming_options(Language::Greek), ["αντίθετε", "ισαισα"]);
+    for &word in &corpus.texts {
+        assert_eq!(corpus.find_all(word), [word]);
+    }
+}
+
+#[test]
+fn long_word_is_dropped_without_stemming() {
+    // The stemmer removes each tatweel, so only a stemmed word is short enough to be a token.
+    let words = [200, 2000].map(|count| format!("كت{}اب", "\u{640}".repeat(count)));
+    let options = create_stemming_options(Language::Arabic);
+    let corpus = Corpus::new(options, words.iter().map(String::as_str));
+    assert_eq!(corpus.find_all("كتاب").len(), 1);
+}

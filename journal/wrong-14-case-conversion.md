@@ -1,0 +1,11 @@
+# Case conversion missed a final sigma and the Turkish I
+
+- **Found by** the independent test of keyword and filter results.
+- **Symptom.** The prefix `ΠΡΟΣ` missed `ΠΡΟΣΟΧΗ`. With `language: turkish`, `istek` missed `İstek`, and `ısı` missed `Isı`.
+- **Cause.** `str::to_lowercase` gives `ς` at the end of any string, and knows no language.
+- **Fix.** A prefix has both forms of sigma. The revision `turkish_v2` converts `I` to `ı` and `İ` to `i`.
+- **Rejected.** Trying both spellings in Turkish queries: a stored `sik` may come from `SIK` or `sik`, which are different words, so BM25 would stay
+  wrong.
+- **Cost.** `turkish_v2` needs format version 3. An existing index keeps its tokens until its `language` is set to that name.
+- **Test.** `prefix_matches_both_forms_of_sigma` in `crates/coldtier-index/tests/index/query/text_matching.rs`. The API test
+  `turkish_capital_letters_follow_the_revision_of_the_index`.

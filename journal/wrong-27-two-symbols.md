@@ -1,0 +1,10 @@
+# `i++` missed `$i++`
+
+- **Found by** the independent test of keyword and filter results.
+- **Symptom.** A token filter for `i++` missed the row, and BM25 ranked it like any `i`.
+- **Cause.** The tokenizer emitted only the first symbol of an identifier.
+- **Fix.** Filters verify the symbol in the rows that have the word, which repairs stored indexes. The revision `code_v3` emits both tokens, for BM25.
+- **Rejected.** Adding the token to `code_v2`: its segments would differ from each other in tokens and lengths.
+- **Cost.** `code_v3` needs format version 3.
+- **Test.** `symbol_must_be_beside_its_identifier` in `crates/coldtier-index/tests/index/query/text_matching.rs`. The API test
+  `a_new_index_has_a_token_for_each_symbol`.
