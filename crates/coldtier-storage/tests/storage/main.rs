@@ -4,6 +4,7 @@
 mod cache_loss;
 mod conformance;
 mod congestion;
+mod copy_memory;
 mod copy_verification;
 mod disk_cache;
 mod fetch;
