@@ -57,3 +57,28 @@ async fn upgrades_keep_to_their_byte_rate() {
         assert_eq!(list_object_versions(&second).await, [expected_version]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn version_1_stores_no_row_without_one_of_its_vectors() {
+    let node = TestNode::start_owner().await;
+    let mut new_column = create_upsert(1..1);
+    new_column.schema.insert("embedding".into(), new_column.schema["vector"].clone());
+    let mut missing_vector = create_upsert(1..2);
+    missing_vector.upserts[0].attributes.retain(|(name, _)| name != "vector");
+    missing_vector.allow_missing_vectors = true;
+    let mut one_of_two_vectors = new_column.clone();
+    one_of_two_vectors.upserts = create_upsert(0..1).upserts;
+    let other = node.select_namespace("other");
+    let writes = [(&node, new_column), (&node, missing_vector), (&other, one_of_two_vectors)];
+
+    node.set_write_version(FormatVersion::V1);
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    for (node, request) in writes.clone() {
+        let message = node.write_rows(request).await.map(drop).unwrap_err().to_string();
+        assert!(message.contains("format version 2"), "{message}");
+    }
+    node.set_write_version(FormatVersion::V2);
+    for (node, request) in writes {
+        node.write_rows(request).await.unwrap();
+    }
+}

@@ -28,7 +28,29 @@ pub fn bind_write(
         None => BoundWrite::default(),
     };
     check_unique_ids(&write)?;
+    if version < FormatVersion::V2 {
+        check_complete_vectors(current, &schema, &write.upserts)?;
+    }
     Ok((schema, write))
+}
+
+/// Fails if a row could lack a vector of `schema`, which readers of version 1 report as corrupt.
+fn check_complete_vectors(
+    current: Option<&Schema>,
+    schema: &Schema,
+    upserts: &[Document],
+) -> Result<()> {
+    const REQUIREMENT: &str = "requires that every node reads format version 2";
+    for (name, id, _) in schema.iter_vector_columns() {
+        // Existing documents imply an id type.
+        if current.is_some_and(|old| old.id_type.is_some() && id.0 >= old.next_attribute_id) {
+            reject!("adding vector attribute {name:?} {REQUIREMENT}");
+        }
+        if let Some(document) = upserts.iter().find(|document| document.get_value(id).is_none()) {
+            reject!("upsert of id {} without vector attribute {name:?} {REQUIREMENT}", document.id);
+        }
+    }
+    Ok(())
 }
 
 /// Checks the result of a patch, which may be larger than the patch and the earlier document.
