@@ -12,6 +12,9 @@ pub struct EngineConfig {
     /// Where large segment builds spill. Without it they stay in memory. With it they upload while
     /// they run, which requires a platform whose blocking functions have threads of their own.
     pub scratch_directory: Option<PathBuf>,
+    /// The largest segment that a merge builds if the scratch disk fails. It needs over twice as
+    /// much memory.
+    pub memory_merge_bytes_max: u64,
     /// Makes every strong query read the head, which costs one storage round trip and removes the
     /// assumption that clock rates differ by under 10%. See `journal/lease.md`.
     pub validate_reads: bool,
@@ -69,6 +72,7 @@ impl Default for EngineConfig {
         Self {
             head_cache_bytes: 128 * MIB,
             scratch_directory: None,
+            memory_merge_bytes_max: 512 * MIB,
             validate_reads: false,
             query_timeout: Duration::from_secs(30),
             tail_bytes: 512 * KIB,

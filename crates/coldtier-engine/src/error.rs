@@ -30,6 +30,9 @@ pub enum EngineError {
     /// A query asked for a snapshot that is neither current nor pinned on this node.
     #[error("snapshot_version {0} is not pinned: its pin has expired, or the namespace has moved")]
     SnapshotExpired(u64),
+    /// A query of a pinned snapshot needs an index that only later snapshots get.
+    #[error("snapshot_version {0} predates the index of attribute {1:?}; pin a new snapshot")]
+    SnapshotLacksIndex(u64, String),
     /// Compaction did not make room for the write before its deadline.
     #[error("namespace '{0}' has too many writes awaiting compaction")]
     CompactionBehind(NamespaceName),

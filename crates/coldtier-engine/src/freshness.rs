@@ -8,8 +8,9 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
 use futures::future::{BoxFuture, FutureExt, WeakShared, pending};
 
+use crate::compaction::policy;
 use crate::head::{Head, StoredHead};
-use crate::namespace::{CachedHead, Namespace};
+use crate::namespace::{CachedHead, Namespace, SwapState};
 use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
 
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
@@ -18,6 +19,9 @@ pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
 /// Overlapping reads of one head start at least this far apart. Without a lease, each query of a
 /// burst would otherwise transfer the whole head. See `journal/failover.md`.
 const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
+
+/// With `validate_reads`, no lease keeps a head recent for eventual queries in an outage.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A read of the head that later requests may share. It is cancelled when its last waiter is.
 pub(crate) struct SharedRead {
@@ -92,7 +96,35 @@ impl Engine {
                 consistency.max_staleness.and(self.get_leased_activation(namespace))
             })
         };
-        self.load_leased_head(namespace, get_activation, consistency, context).await
+        let loaded = self.load_leased_head(namespace, get_activation, consistency, context).await?;
+        if loaded.round_trip_count > 0 {
+            if policy::is_unsettled(&loaded.stored.head, &self.config)
+                && self.ownership.get_confirmed_period(namespace.slot).is_some()
+                && *namespace.swap_state.lock() == SwapState::NotSent
+            {
+                self.resume_maintenance(&namespace.name);
+            }
+        } else if self.config.validate_reads {
+            self.start_head_refresh(namespace);
+        }
+        Ok(loaded)
+    }
+
+    /// Reads the head in the background if its confirmation is older than [`REFRESH_INTERVAL`].
+    fn start_head_refresh(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        let confirmed_at = namespace.get_cached_head().confirmed_at.unwrap_or_default();
+        if self.runtime.now() - confirmed_at > REFRESH_INTERVAL
+            && let Ok(refresh_guard) = namespace.refresh_lock.clone().try_lock_owned()
+        {
+            let (engine, namespace) = (self.clone(), namespace.clone());
+            self.runtime.spawn(async move {
+                let context = engine.create_query_context(&namespace.name);
+                if engine.read_head(&namespace, &context).await.is_err() {
+                    engine.runtime.sleep(REFRESH_INTERVAL).await;
+                }
+                drop(refresh_guard);
+            });
+        }
     }
 
     /// Like [`Self::load_head`], where a head that was confirmed after `get_activation()` is current.

@@ -39,12 +39,16 @@ pub(crate) struct Namespace {
     pub(crate) swap_state: Mutex<SwapState>,
     /// Held by the task that fences earlier tenures.
     pub(crate) fence_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the task that reads the head for eventual queries.
+    pub(crate) refresh_lock: Arc<tokio::sync::Mutex<()>>,
     /// Orders the namespaces of a handover.
     pub(crate) query_rate: Mutex<MovingRate<300>>,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
     /// Signalled when a newer head is installed.
     pub(crate) head_changed: Notify,
+    /// Signalled when a write finds the object limit reached.
+    pub(crate) write_blocked: Notify,
     pub(crate) commit_queue: Mutex<CommitQueue>,
     /// Held for the duration of a group commit, and while choosing compaction inputs.
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
@@ -90,9 +94,11 @@ impl Namespace {
             unknown_sequence: AtomicU64::new(0),
             swap_state: Mutex::default(),
             fence_lock: Arc::default(),
+            refresh_lock: Arc::default(),
             query_rate: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
+            write_blocked: Notify::new(),
             commit_queue: Mutex::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),

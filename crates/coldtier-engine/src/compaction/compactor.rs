@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use coldtier_runtime::{BlockingClass, Instant};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -27,6 +28,9 @@ pub(crate) struct Compactor {
     medium_permits: Semaphore,
     medium_budget_mib: u64,
     large_permits: Semaphore,
+    /// Lets a small or medium merge that a write waits for pass the queue of its class.
+    reserved_permits: Semaphore,
+    waiter_count: AtomicU64,
     /// The earliest start of the next format upgrade.
     pub(super) next_upgrade_at: Mutex<Option<Instant>>,
     pub(super) backlog: AtomicU64,
@@ -41,6 +45,8 @@ impl Compactor {
             medium_permits: Semaphore::new(concurrency * MEDIUM_BUDGET_MIB),
             medium_budget_mib: (concurrency.max(1) * MEDIUM_BUDGET_MIB) as u64,
             large_permits: Semaphore::new(concurrency.div_ceil(2)),
+            reserved_permits: Semaphore::new(concurrency.min(1)),
+            waiter_count: AtomicU64::new(0),
             next_upgrade_at: Mutex::default(),
             backlog: AtomicU64::new(0),
             compacted_bytes: AtomicU64::new(0),
@@ -48,9 +54,11 @@ impl Compactor {
     }
 
     /// Waits until a merge of `live_bytes` may start, and returns its permit and its pool.
+    /// `write_blocked` completes when a write waits for the merge.
     pub(super) async fn admit_merge(
         &self,
         live_bytes: u64,
+        write_blocked: impl Future<Output = ()>,
     ) -> (SemaphorePermit<'_>, BlockingClass) {
         let (permits, permit_count, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
             (&self.small_permits, 1, BlockingClass::Flush)
@@ -64,8 +72,24 @@ impl Compactor {
         } else {
             (&self.large_permits, 1, BlockingClass::LongRunning)
         };
-        let permit = permits.acquire_many(permit_count as u32).await;
+        self.waiter_count.fetch_add(1, Ordering::Relaxed);
+        scopeguard::defer! { self.waiter_count.fetch_sub(1, Ordering::Relaxed); }
+        let acquire_reserved = write_blocked.then(|()| self.reserved_permits.acquire());
+        let (permit, pool) = tokio::select! {
+            biased;
+            permit = permits.acquire_many(permit_count as u32) => (permit, pool),
+            // The running merges of the class may occupy every thread of `pool`.
+            permit = acquire_reserved, if live_bytes <= MEDIUM_MERGE_BYTES_MAX => {
+                let has_large_merge = self.large_permits.available_permits() == 0;
+                (permit, if has_large_merge { pool } else { BlockingClass::LongRunning })
+            }
+        };
         (permit.expect("the semaphore is never closed"), pool)
+    }
+
+    /// Reports whether a merge waits for a permit.
+    pub(super) fn has_waiters(&self) -> bool {
+        self.waiter_count.load(Ordering::Relaxed) > 0
     }
 
     /// Returns the number of unfinished compactions, and the bytes that finished ones wrote.

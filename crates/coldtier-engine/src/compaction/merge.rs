@@ -1,5 +1,6 @@
 //! Rewrites the live rows of several segments as one, and substitutes it for them in a head.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,18 +29,19 @@ const READ_TASK_COUNT_MAX: usize = 24;
 /// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
 
-/// If the scratch disk fails, a merge up to this size is repeated in memory, where it needs over
-/// twice as much. A larger one waits for the disk.
-const MEMORY_FALLBACK_BYTES_MAX: u64 = 512 << 20;
+/// The most outputs of a merge without a scratch disk. More would leave writes no room for objects.
+const OUTPUT_COUNT_MAX: u64 = 8;
 
-/// The inputs of a merge, as they were when it began, and its output.
+/// The inputs of a merge, as they were when it began, and its outputs.
 pub(super) struct Merge {
     inputs: Vec<HeadSegment>,
-    pub(super) output: NewSegment,
+    /// Each has the next live rows of `inputs`.
+    pub(super) outputs: Vec<NewSegment>,
 }
 
 impl Engine {
-    /// Builds and stores a segment of the live rows of `inputs`, of which there must be some.
+    /// Builds and stores a segment of the live rows of `inputs`, of which there must be some. If the
+    /// scratch disk fails, it builds as many as are needed for each to fit in memory.
     pub(super) async fn merge_segments(
         &self,
         namespace: &Namespace,
@@ -49,20 +51,35 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<Merge> {
         let live_bytes = count_live_bytes(&inputs);
-        let merge = |scratch_directory| {
-            self.build_merged_segment(namespace, &schema, &inputs, scratch_directory, pool, context)
-        };
         let scratch_directory =
             self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
-        let may_fall_back = scratch_directory.is_some() && live_bytes <= MEMORY_FALLBACK_BYTES_MAX;
-        let output = match merge(scratch_directory).await {
+        let output_count = live_bytes.div_ceil(self.config.memory_merge_bytes_max);
+        // Several outputs do not reduce the object count, so they must serve another purpose.
+        let needs_rewrite = inputs.iter().any(|input| !input.live.segment.is_built_for(&schema))
+            || inputs.iter().all(|input| !input.live.deleted.is_empty());
+        let may_fall_back = scratch_directory.is_some()
+            && output_count <= if needs_rewrite { OUTPUT_COUNT_MAX } else { 1 };
+        let merge = self.build_merged_segment(
+            namespace,
+            &schema,
+            &inputs,
+            scratch_directory,
+            pool,
+            context,
+        );
+        let mut outputs = Vec::new();
+        match merge.await {
             Err(error) if may_fall_back && is_scratch_failure(&error) => {
                 tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
-                merge(None).await?
+                for part in partition_rows(&inputs, output_count) {
+                    let merge =
+                        self.build_merged_segment(namespace, &schema, &part, None, pool, context);
+                    outputs.push(merge.await?);
+                }
             }
-            result => result?,
-        };
-        Ok(Merge { inputs, output })
+            result => outputs.push(result?),
+        }
+        Ok(Merge { inputs, outputs })
     }
 
     async fn build_merged_segment(
@@ -123,6 +140,26 @@ impl Engine {
         let ordinals = restore_input_order(&output.ordinals, &staging_order, &row_counts);
         Ok(NewSegment { ordinals, ..output })
     }
+}
+
+/// Splits the live rows of `inputs` into at most `part_count` consecutive parts of similar size.
+fn partition_rows(inputs: &[HeadSegment], part_count: u64) -> Vec<Vec<HeadSegment>> {
+    let part_bytes = count_live_bytes(inputs).div_ceil(part_count);
+    let (mut parts, mut offset) = (BTreeMap::<u64, Vec<_>>::new(), 0);
+    for input in inputs {
+        let live_ordinals = input.list_live_ordinals();
+        let mut ordinals_by_part = BTreeMap::<u64, RoaringBitmap>::new();
+        for ordinal in &live_ordinals {
+            ordinals_by_part.entry(offset / part_bytes).or_default().insert(ordinal);
+            offset += input.get_stored_bytes() / input.count_rows();
+        }
+        for (part_index, ordinals) in ordinals_by_part {
+            let mut subset = input.clone();
+            subset.delete_rows(&(&live_ordinals - ordinals));
+            parts.entry(part_index).or_default().push(subset);
+        }
+    }
+    parts.into_values().collect()
 }
 
 fn is_scratch_failure(error: &EngineError) -> bool {
@@ -201,20 +238,32 @@ async fn stage_batches(
 #[async_trait]
 impl Mutation for Merge {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        check_generation(head, [&self.output.segment])?;
+        check_generation(head, self.outputs.iter().map(|output| &output.segment))?;
+        if head.contents.as_ref().is_some_and(|contents| self.removes_index(&contents.schema)) {
+            return Err(CommitError::Stale);
+        }
         self.replace_inputs(scope, head).map(|()| WriteOutcome::default())
     }
 }
 
 impl Merge {
-    /// Substitutes the output for the inputs, and deletes from it the rows that died meanwhile.
+    /// Reports whether an output lacks an index of `schema` that all inputs have, as it does if the
+    /// index was disabled when the merge began.
+    fn removes_index(&self, schema: &Schema) -> bool {
+        let list_missing =
+            |segment: &HeadSegment| segment.live.segment.list_missing_indexes(schema);
+        let missing_before = Vec::from_iter(self.inputs.iter().flat_map(list_missing));
+        (self.outputs.iter().flat_map(|output| list_missing(&output.segment)))
+            .any(|index| !missing_before.contains(&index))
+    }
+
+    /// Substitutes the outputs for the inputs, and deletes from them the rows that died meanwhile.
     pub(super) fn replace_inputs(
         &self,
         scope: &CommitScope<'_>,
         head: &mut Head,
     ) -> CommitResult<()> {
-        let NewSegment { mut segment, ordinals } = self.output.clone();
-        let mut dead_rows = RoaringBitmap::new();
+        let mut dead_ranks = Vec::new();
         let mut input_offset = 0;
         for input in &self.inputs {
             // Segment ids are never reused, so this also detects a new incarnation.
@@ -222,15 +271,20 @@ impl Merge {
             let old_deleted = &*input.live.deleted;
             for ordinal in &*current.ok_or(CommitError::Stale)?.live.deleted - old_deleted {
                 let live_rank = u64::from(ordinal) - old_deleted.rank(ordinal);
-                dead_rows.insert(ordinals[(input_offset + live_rank) as usize]);
+                dead_ranks.push((input_offset + live_rank) as usize);
             }
             input_offset += input.count_live_rows();
         }
-        segment.delete_rows(&dead_rows);
         head.remove_segments(scope.now_ms, |old| {
             self.inputs.iter().any(|input| input.id == old.id)
         });
-        head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
+        let mut output_offset = 0;
+        for NewSegment { mut segment, ordinals } in self.outputs.iter().cloned() {
+            let find_ordinal = |rank: &usize| ordinals.get(rank.checked_sub(output_offset)?);
+            segment.delete_rows(&dead_ranks.iter().filter_map(find_ordinal).collect());
+            output_offset += ordinals.len();
+            head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
+        }
         Ok(())
     }
 }

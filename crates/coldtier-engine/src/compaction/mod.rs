@@ -14,20 +14,29 @@ use std::time::Duration;
 
 use coldtier_index::model::Schema;
 use coldtier_runtime::{BlockingClass, catch_panic};
-use coldtier_storage::RequestClass;
+use coldtier_storage::{RequestClass, StorageError};
 use futures::future::join;
 
 pub(crate) use self::compactor::Compactor;
 use self::merge::Merge;
 use self::policy::{WriteKind, count_live_bytes};
-use crate::Engine;
-use crate::commit::{CommitError, CommitResult, CommitScope};
+use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
+use crate::{Engine, EngineError};
 
-/// A merge may take this long, and another second for each MiB.
-const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(60);
+/// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
+const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
+
+/// The longest wait of a merge for the lease.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The interval at which a merge that delays others checks its bucket.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Such a merge outlasts an outage for its number of checks divided by this.
+const OUTAGE_TOLERANCE_DIVISOR: u32 = 8;
 
 /// The time that waiting writes get to join the commit of a merge.
 const REQUEUE_DELAY: Duration = Duration::from_millis(1);
@@ -57,6 +66,7 @@ impl Engine {
             !segment.is_inline() || tail_bytes > 2 * self.config.tail_bytes
         };
         if self.is_at_object_limit(namespace, head) && new_segments.iter().any(needs_object) {
+            namespace.write_blocked.notify_waiters();
             return Err(CommitError::Backpressure);
         }
         Ok(())
@@ -129,25 +139,74 @@ impl Compaction {
     async fn run(&mut self) -> CommitResult<()> {
         let (engine, namespace) = (&self.engine.clone(), &self.namespace.clone());
         let compactor = &engine.compactor;
+        if self.inputs.iter().all(|input| input.count_live_rows() == 0) {
+            self.release_inputs();
+            return engine.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop);
+        }
         let merge = {
-            let (_permit, pool) = compactor.admit_merge(count_live_bytes(&self.inputs)).await;
+            let (live_bytes, write_blocked) =
+                (count_live_bytes(&self.inputs), self.wait_for_blocked_write());
+            let (_permit, pool) = compactor.admit_merge(live_bytes, write_blocked).await;
             self.extend_inputs();
-            let live_bytes = count_live_bytes(&self.inputs);
-            let deadline =
-                engine.runtime.now() + MERGE_TIMEOUT_MIN + Duration::from_secs(live_bytes >> 20);
-            engine.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
-            let context = create_context(&namespace.name, RequestClass::Bulk, deadline);
+            let now = engine.runtime.now();
+            engine.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
+            let context = create_context(&namespace.name, RequestClass::Bulk, now + MERGE_TIMEOUT);
             let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
-            Arc::new(engine.merge_segments(namespace, schema, inputs, pool, &context).await?)
+            tokio::select! {
+                biased;
+                merge = engine.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
+                error = self.wait_for_outage() => return Err(error.into()),
+            }
         };
-        let output = merge.output.segment.clone();
-        compactor.compacted_bytes.fetch_add(output.get_stored_bytes(), Ordering::Relaxed);
-        engine.stage_segments(&namespace.name, std::slice::from_ref(&output)).await;
+        let outputs = Vec::from_iter(merge.outputs.iter().map(|output| output.segment.clone()));
+        compactor.compacted_bytes.fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
+        engine.stage_segments(&namespace.name, &outputs).await;
         let result = self.commit_merge(merge).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
-            engine.discard_segments(&namespace.name, std::slice::from_ref(&output));
+            engine.discard_segments(&namespace.name, &outputs);
         }
-        result.map(|()| self.evict_loaded_segments(&output))
+        result.map(|()| self.evict_loaded_segments(&outputs))
+    }
+
+    /// Completes when a write waits for the namespace to have fewer objects.
+    async fn wait_for_blocked_write(&self) {
+        let Self { engine, namespace, .. } = self;
+        let write_blocked = namespace.write_blocked.notified();
+        let is_idle = namespace.write_activity.lock().is_idle();
+        if is_idle
+            || !engine.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head)
+        {
+            write_blocked.await;
+        }
+    }
+
+    /// Completes when other merges wait for a permit while the namespace's bucket is unavailable.
+    async fn wait_for_outage(&self) -> EngineError {
+        let Self { engine, namespace, .. } = self;
+        let (mut check_count, mut failure_count) = (0, 0);
+        loop {
+            engine.runtime.sleep(OUTAGE_CHECK_INTERVAL).await;
+            check_count += 1;
+            let context = engine.create_query_context(&namespace.name);
+            if engine.compactor.has_waiters()
+                && let Err(error @ EngineError::Storage(StorageError::Unavailable { .. })) =
+                    engine.read_head(namespace, &context).await
+            {
+                failure_count += 1;
+                if failure_count * OUTAGE_TOLERANCE_DIVISOR >= check_count {
+                    return error;
+                }
+            } else {
+                failure_count = 0;
+            }
+        }
+    }
+
+    fn release_inputs(&mut self) {
+        let mut compacting_ids = self.namespace.compacting_ids.lock();
+        for input in self.inputs.drain(..) {
+            compacting_ids.remove(&input.id);
+        }
     }
 
     /// Commits `merge`. The writes that wait for it retry in the same swap, instead of the next.
@@ -189,7 +248,7 @@ impl Compaction {
     }
 
     /// Keeps a bulk load from filling the memory cache with objects that no query reads.
-    fn evict_loaded_segments(&self, output: &HeadSegment) {
+    fn evict_loaded_segments(&self, outputs: &[HeadSegment]) {
         let Self { engine, namespace, inputs, .. } = self;
         let is_loading = {
             let activity = namespace.write_activity.lock();
@@ -201,8 +260,10 @@ impl Compaction {
         if namespace.query_rate.lock().get_rate(engine.runtime.now()) > UNQUERIED_RATE_MAX {
             return;
         }
-        let names =
-            inputs.iter().chain(is_loading.then_some(output)).filter_map(HeadSegment::get_name);
+        let names = inputs
+            .iter()
+            .chain(outputs.iter().filter(|_| is_loading))
+            .filter_map(HeadSegment::get_name);
         for name in names {
             engine
                 .block_cache
@@ -213,8 +274,7 @@ impl Compaction {
 
 impl Drop for Compaction {
     fn drop(&mut self) {
-        let is_input = |id: &u128| self.inputs.iter().any(|input| input.id == *id);
-        self.namespace.compacting_ids.lock().retain(|id| !is_input(id));
+        self.release_inputs();
         self.engine.compactor.backlog.fetch_sub(1, Ordering::Relaxed);
     }
 }

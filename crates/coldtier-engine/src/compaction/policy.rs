@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use coldtier_index::model::Schema;
 
 use crate::EngineConfig;
-use crate::head::{Contents, HeadSegment};
+use crate::head::{Contents, Head, HeadSegment};
 
 /// Each segment of the tail costs a query a few microseconds.
 const TAIL_SEGMENT_COUNT_MAX: usize = 4;
@@ -169,9 +169,11 @@ pub(crate) fn select_idle_inputs<'a>(
         return Vec::new();
     }
     let (mut inputs, objects) = partition_available(contents, &BTreeSet::new());
-    let is_tail_full = count_stored_bytes(&inputs) > config.tail_bytes;
+    // A commit rebuilds the tail, unless a merge had reserved it.
+    let needs_tail_merge = count_stored_bytes(&inputs) > config.tail_bytes
+        || inputs.iter().any(|input| !input.live.segment.is_built_for(&contents.schema));
     let Some((&base, small_objects)) = objects.split_last() else {
-        return if is_tail_full { inputs } else { Vec::new() };
+        return if needs_tail_merge { inputs } else { Vec::new() };
     };
     inputs.extend(small_objects);
     let is_base_outgrown = !small_objects.is_empty()
@@ -182,10 +184,15 @@ pub(crate) fn select_idle_inputs<'a>(
     };
     if is_base_outgrown || is_outdated(&[base]) {
         inputs.push(base);
-    } else if !is_tail_full && small_objects.len() <= 1 && !is_outdated(small_objects) {
+    } else if !needs_tail_merge && small_objects.len() <= 1 && !is_outdated(small_objects) {
         inputs.clear();
     }
     inputs
+}
+
+/// Reports whether `head` needs a merge even if no write follows.
+pub(crate) fn is_unsettled(head: &Head, config: &EngineConfig) -> bool {
+    head.contents.as_ref().is_some_and(|contents| !select_idle_inputs(contents, config).is_empty())
 }
 
 /// Returns the inline segments and the objects that no compaction reads, smallest first.

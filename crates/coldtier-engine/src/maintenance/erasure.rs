@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
 
 use super::garbage::CollectionLimits;
 use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
-use crate::commit::{CommitError, CommitResult, HeadRewrite};
+use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite, Mutation};
 use crate::engine::create_context;
-use crate::head::{Head, HeadSegment};
+use crate::head::{Garbage, Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, PurgeOutcome, Result};
+use crate::{Engine, EngineError, NamespaceName, PurgeOutcome, Result, WriteOutcome};
 
 impl Engine {
     /// Removes from the store what was deleted from namespace `name` before this call, except for
@@ -46,6 +47,10 @@ impl Engine {
         }
         let (name, grace_period) = (&namespace.name, Duration::ZERO);
         self.snapshot_pins.remove_pins(name);
+        let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
+        if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
+            self.commit(namespace, Arc::new(GarbageExpiry), None).await?;
+        }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
         let stored = namespace.get_cached_head().stored;
         self.collect_garbage(namespace, &stored.head.log, limits).await?;
@@ -131,6 +136,17 @@ impl Engine {
         self.block_cache
             .erase_directory(&keys::get_object_key(name.as_str(), ""), stored_keys)
             .await
+    }
+}
+
+/// Ends the grace period of a branch's garbage, in which collection counts it as used.
+struct GarbageExpiry;
+
+#[async_trait]
+impl Mutation for GarbageExpiry {
+    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = i64::MIN);
+        Ok(WriteOutcome::default())
     }
 }
 

@@ -142,8 +142,11 @@ impl Engine {
         self.get_remaining_time(garbage.replaced_at_ms, grace_period).is_zero()
     }
 
-    /// Returns the objects of `head` that are live, or were within `grace_period`.
+    /// Returns the objects of `head` that are live, or were within `grace_period`. Only the
+    /// configured period protects the pins of another namespace, so a purge cannot shorten it.
     pub(super) fn list_used_objects(&self, head: &Head, grace_period: Duration) -> Vec<ObjectName> {
+        let grace_period =
+            if head.contents.is_some() { self.config.garbage_grace_period } else { grace_period };
         let recent = head.log.garbage.iter().filter(|g| !self.is_expired(g, grace_period));
         head.list_live_objects().chain(recent.map(|garbage| garbage.object.clone())).collect()
     }

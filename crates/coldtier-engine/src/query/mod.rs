@@ -50,9 +50,7 @@ impl Engine {
                 loaded.stored = self.renew_pin(name, version, loaded.stored)?;
             }
             let wait_until_visible = || async {
-                let sequence = Some(loaded.stored.head.log.sequence);
-                if consistency.max_staleness.is_none() && consistency.confirmed_sequence < sequence
-                {
+                if consistency.max_staleness.is_none() {
                     self.wait_until_visible(&namespace, &loaded.stored).await;
                 }
             };
@@ -86,14 +84,14 @@ impl Engine {
                 }
                 Err(error) => error,
             };
-            if let EngineError::Index(IndexError::IndexNotReady { .. }) = &error {
+            if let EngineError::Index(IndexError::IndexNotReady { attribute }) = &error {
                 self.resume_maintenance(name);
                 let current = namespace.get_cached_head().stored;
                 if let Some(version) = consistency.pinned_version
                     && current.head.log.sequence > loaded.stored.head.log.sequence
                 {
                     if current.head.log.snapshot_version != version {
-                        return Err(EngineError::SnapshotExpired(version));
+                        return Err(EngineError::SnapshotLacksIndex(version, attribute.clone()));
                     }
                     self.snapshot_pins.insert_pin(name, current, self.runtime.now());
                     continue;

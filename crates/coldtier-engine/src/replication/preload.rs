@@ -5,6 +5,7 @@ use std::time::Duration;
 use coldtier_storage::{CachedObject, RequestClass};
 use serde::{Deserialize, Serialize};
 
+use crate::compaction::policy;
 use crate::engine::create_context;
 use crate::head::HeadSegment;
 use crate::{Engine, NamespaceName, Result};
@@ -14,8 +15,8 @@ const PREFETCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The query rate of a namespace 15 minutes after its only query.
 const ACTIVE_QUERY_RATE_MIN: f64 = 1.0 / 6000.0;
 
-/// A namespace that was queried recently. Writes do not count, since a bulk load touches many
-/// namespaces that nobody reads.
+/// A namespace that was queried recently, or awaits a merge. Earlier writes do not count, since a
+/// bulk load touches many namespaces that nobody reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ActiveNamespace {
     /// The name of the namespace.
@@ -25,14 +26,15 @@ pub struct ActiveNamespace {
 }
 
 impl Engine {
-    /// Returns the cached namespaces that were queried recently.
+    /// Returns the cached namespaces that were queried recently, or await a merge.
     pub fn list_active_namespaces(&self) -> Vec<ActiveNamespace> {
         let now = self.runtime.now();
         (self.registry.list_namespaces().iter())
             .filter_map(|namespace| {
                 let query_rate = namespace.query_rate.lock().get_rate(now);
-                let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN
-                    && namespace.get_cached_head().stored.head.contents.is_some();
+                let head = &namespace.get_cached_head().stored.head;
+                let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN && head.contents.is_some()
+                    || policy::is_unsettled(head, &self.config);
                 is_listed.then(|| ActiveNamespace { name: namespace.name.clone(), query_rate })
             })
             .collect()

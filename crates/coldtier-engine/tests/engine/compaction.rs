@@ -1,5 +1,7 @@
 //! The bounds that every committed state keeps, and the settled form.
 
+mod liveness;
+
 use coldtier_engine::{Consistency, EngineConfig, EngineError, NamespaceMetadata};
 use coldtier_index::model::*;
 use futures::future::join_all;

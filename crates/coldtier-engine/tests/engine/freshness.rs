@@ -145,3 +145,15 @@ async fn query_does_not_inherit_the_deadline_of_a_joined_read() {
     assert!(first_result.is_err());
     assert_eq!(late_result.unwrap(), [0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn eventual_queries_outlast_an_outage_with_validated_reads() {
+    let config = EngineConfig { validate_reads: true, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    for second in 0..100 {
+        *node.store.is_unreachable.lock() = second >= 50;
+        assert_eq!(node.query_ids(EVENTUAL).await.unwrap(), [0]);
+        sleep_seconds(1).await;
+    }
+}

@@ -129,6 +129,24 @@ async fn a_pin_does_not_wait_for_an_index_that_it_will_never_have() {
     node.write_rows(create_upsert(300..301)).await.unwrap();
     sleep_seconds(10).await;
     let result = node.query_rows(query, pinned).await;
-    assert!(matches!(result, Err(EngineError::SnapshotExpired { .. })), "{result:?}");
+    assert!(matches!(result, Err(EngineError::SnapshotLacksIndex(..))), "{result:?}");
     assert_eq!(node.query_ids(pinned).await.unwrap().len(), 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_outlasts_the_purge_of_a_namespace_that_shares_its_objects() {
+    for is_source_pinned in [true, false] {
+        let source = TestNode::start_owner().await;
+        source.write_rows(create_upsert(0..300)).await.unwrap();
+        let branch = source.select_namespace("branch");
+        branch.clone_namespace(&source, coldtier_engine::CloneMode::Branch).await.unwrap();
+        let (node, purged) = if is_source_pinned { (source, branch) } else { (branch, source) };
+        let version = node.engine.pin_snapshot(&node.name).await.unwrap().snapshot_version;
+        node.write_rows(create_upsert(0..301)).await.unwrap();
+        purged.delete_namespace().await.unwrap();
+        purged.engine.purge_namespace(&purged.name).await.unwrap();
+        node.engine.drop_caches().await;
+        let pinned = Consistency { pinned_version: Some(version), ..Consistency::default() };
+        assert_eq!(node.query_ids(pinned).await.unwrap().len(), 300);
+    }
 }

@@ -114,6 +114,20 @@ impl Segment {
         vec![rows_end..self.get_data_length(), 0..rows_end]
     }
 
+    /// Returns the indexes of `schema` whose use fails with [`IndexError::IndexNotReady`]: the id of
+    /// the attribute, and whether the index is its full-text one.
+    pub fn list_missing_indexes(&self, schema: &Schema) -> Vec<(AttributeId, bool)> {
+        let mut missing = Vec::new();
+        for attribute in schema.attributes.values() {
+            if let Some(layout) = self.root.attributes.get(&attribute.id) {
+                missing
+                    .extend((!layout.has_value_index(attribute)).then_some((attribute.id, false)));
+                missing.extend((!layout.has_text_index(attribute)).then_some((attribute.id, true)));
+            }
+        }
+        missing
+    }
+
     /// Reports whether the segment has every index of `schema` and none of its dropped attributes.
     pub fn is_built_for(&self, schema: &Schema) -> bool {
         let is_current = |attribute: &&Attribute| {

@@ -80,10 +80,20 @@ impl AttributeLayout {
     }
 
     pub(super) fn is_built_for(&self, attribute: &Attribute) -> bool {
-        let replaces_values = self.extensions.patterns.is_some() && !attribute.filterable;
-        (self.values.is_some() || replaces_values || !needs_value_field(attribute))
+        self.has_value_index(attribute)
             && self.get_key_conversion(attribute).is_none()
-            && attribute.full_text.iter().all(|options| self.get_text_field(options).is_some())
+            && self.has_text_index(attribute)
+    }
+
+    /// Reports whether the values are indexed, if `attribute` needs that.
+    pub(super) fn has_value_index(&self, attribute: &Attribute) -> bool {
+        let replaces_values = self.extensions.patterns.is_some() && !attribute.filterable;
+        self.values.is_some() || replaces_values || !needs_value_field(attribute)
+    }
+
+    /// Reports whether the tokens are indexed, if `attribute` needs that.
+    pub(super) fn has_text_index(&self, attribute: &Attribute) -> bool {
+        attribute.full_text.iter().all(|options| self.get_text_field(options).is_some())
     }
 }
 

@@ -22,7 +22,8 @@ impl Routing {
         let (map, deadline) = (self.cluster.get_map(), self.runtime.now() + ERASURE_TIMEOUT);
         let erasures = map.get_members().iter().map(|member| async move {
             let is_erased = if member.incarnation == self.cluster.get_incarnation() {
-                self.engine.erase_cached_objects(name, stored_keys).await.is_ok()
+                let erasure = self.engine.erase_cached_objects(name, stored_keys);
+                matches!(self.runtime.run_until(deadline, erasure).await, Ok(Ok(())))
             } else {
                 self.erase_peer_cache(member, message, deadline).await
             };

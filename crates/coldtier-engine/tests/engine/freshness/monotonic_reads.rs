@@ -91,6 +91,42 @@ async fn swap_with_a_delayed_response_stays_visible() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_confirms_no_head_that_a_replica_has_read_ahead_of_it() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..1)).await.unwrap();
+    let replica = owner.start_peer(create_config());
+    owner.store.swap_faults.lock().push_back(SwapFault::DroppedResponse(Duration::from_secs(2)));
+    let query_during_swap = async {
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(replica.query_ids(EVENTUAL).await.unwrap(), [0, 1]);
+        let request = replica.engine.create_head_request(&replica.name);
+        let update =
+            owner.engine.export_current_head(&owner.name, &request.get_known_version()).await;
+        let confirmed_sequence = Some(request.apply_update(update.unwrap()).unwrap());
+        let consistency = Consistency { confirmed_sequence, ..Consistency::default() };
+        owner.assert_ids(replica.query_ids(consistency).await.unwrap()).await;
+    };
+    join(owner.write_rows(create_upsert(1..2)), query_during_swap).await.0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_rounds_overlap_the_wait_of_a_node_without_the_lease() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..300)).await.unwrap();
+    // The second delay stands for two more rounds of 80 ms.
+    for (delay_ms, duration_ms_max) in [(0, 305), (160, 325)] {
+        let (peer, started_at) = (owner.start_peer(create_config()), owner.runtime.now());
+        let delay_second_round = async {
+            sleep(Duration::from_millis(50)).await;
+            *owner.store.next_response_delay.lock() = Duration::from_millis(delay_ms);
+        };
+        join(peer.assert_ids(0..300), delay_second_round).await;
+        let duration = owner.runtime.now() - started_at;
+        assert!(duration <= Duration::from_millis(duration_ms_max), "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrupt_reads_do_not_end_the_doubt_after_an_unknown_outcome() {
     let owner = TestNode::start_owner().await;
     owner.write_rows(create_upsert(0..1)).await.unwrap();

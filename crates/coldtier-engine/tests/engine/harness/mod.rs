@@ -67,7 +67,7 @@ impl TestNode {
         self.start_peer(create_config()).activate().await
     }
 
-    fn start(
+    pub(crate) fn start(
         store: Arc<TestStore>,
         runtime: Runtime,
         config: EngineConfig,

@@ -39,7 +39,8 @@ async fn partial_patch_rewrites_no_row_that_already_has_its_values() {
 #[tokio::test]
 async fn large_patch_commits_with_a_working_or_a_failed_scratch_disk() {
     let directory = tempfile::tempdir().unwrap();
-    for path in [directory.path().to_owned(), directory.path().join("missing")] {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for path in [directory.path().to_owned(), file.path().join("missing")] {
         let mut node = TestNode::start_owner().await;
         node.runtime = Runtime::new(SystemPlatform::start(CORE_COUNT).unwrap());
         let config = EngineConfig { scratch_directory: Some(path), ..create_config() };

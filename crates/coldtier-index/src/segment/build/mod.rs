@@ -16,6 +16,7 @@ mod row_encoding;
 mod rows;
 mod run;
 mod scratch_file;
+mod scratch_timeout;
 mod spill;
 mod staging;
 mod term_table;

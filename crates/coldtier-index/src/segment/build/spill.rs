@@ -2,9 +2,11 @@
 
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::ScratchFile;
+use super::scratch_timeout::run_with_timeout;
 use crate::vector::prefetch_bytes;
 
 const MEMORY_LIMIT: usize = 1 << 20;
@@ -12,6 +14,14 @@ const MEMORY_LIMIT: usize = 1 << 20;
 /// Ranges share a read across a gap that takes less time to copy than a system call.
 const READ_GAP_MAX: u64 = 6 << 10;
 const READ_LENGTH_MAX: u64 = 64 << 10;
+
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Also creates `directory`, which may have been deleted, or absent since the disk was full.
+fn create_file(directory: &Path) -> io::Result<ScratchFile> {
+    std::fs::create_dir_all(directory)?;
+    tempfile::tempfile_in(directory).map(ScratchFile::new)
+}
 
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {
@@ -33,12 +43,14 @@ impl SpillBuffer {
         if let Some(directory) = &self.directory
             && self.memory.len() + record.len() > MEMORY_LIMIT
         {
-            let file = match &mut self.file {
-                Some(file) => file,
-                None => self.file.insert(ScratchFile::new(tempfile::tempfile_in(directory)?)),
-            };
-            file.write_all(&self.memory)?;
-            file.write_all(record)?;
+            let (file, path) = (self.file.take(), directory.clone());
+            let (memory, record) = (std::mem::take(&mut self.memory), record.to_vec());
+            (self.file, self.memory) = run_with_timeout(directory, WRITE_TIMEOUT, move || {
+                let mut file = file.map_or_else(|| create_file(&path), Ok)?;
+                file.write_all(&memory)?;
+                file.write_all(&record)?;
+                Ok((Some(file), memory))
+            })?;
             self.memory.clear();
         } else {
             self.memory.extend_from_slice(record);
@@ -134,5 +146,18 @@ impl Read for RecordReader<'_> {
         self.spill.read_at(self.remaining.start, &mut output[..length as usize])?;
         self.remaining.start += length;
         Ok(length as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn creates_a_missing_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        let mut spill = SpillBuffer::new(Some(parent.path().join("cache/scratch")));
+        spill.append(&vec![7; MEMORY_LIMIT + 1]).unwrap();
+        assert_eq!(spill.get_file_length(), MEMORY_LIMIT as u64 + 1);
     }
 }

@@ -160,3 +160,16 @@ async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
     let mean_gap = gaps.iter().sum::<usize>() / gaps.len();
     assert!(mean_gap < 26, "the mean of {gaps:?} ms is not below a third of a storage round trip");
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_settles_a_namespace_that_nobody_queries() {
+    let cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;
+    let client = cluster.create_client(0, &cluster.find_namespace(1));
+    for id in 0..3 {
+        client.send_write(serde_json::json!({"upsert_rows": [{"id": id}]})).await.unwrap();
+    }
+    cluster.get_node(1).drain().await;
+    sleep(Duration::from_secs(200)).await;
+    let keys = cluster.list_data_keys();
+    assert_eq!(keys.len(), 3, "expected a head, a segment and a marker: {keys:?}");
+}

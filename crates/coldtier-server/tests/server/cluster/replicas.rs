@@ -293,13 +293,24 @@ async fn replicas_keep_their_queries_while_they_lack_a_small_object() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_reads_storage_before_a_slow_check_ends() {
+    read_during_slow_checks(Duration::from_millis(525)).await;
+}
+
+/// The replica must wait 223 ms after it has read a new head.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Elapsed")]
 async fn replica_reads_storage_while_its_owner_answers_checks_slowly() {
+    read_during_slow_checks(Duration::from_millis(300)).await;
+}
+
+async fn read_during_slow_checks(read_timeout: Duration) {
     let (cluster, clients) = start_cluster().await;
     make_hot(&clients).await;
     *cluster.environment.forwarding_delay.lock() = Duration::from_millis(700);
     for value in 1..10 {
         clients[0].write_value(value).await.unwrap();
-        let read = timeout(Duration::from_millis(525), clients[1].read_value());
+        let read = timeout(read_timeout, clients[1].read_value());
         assert_eq!(read.await, Ok(Ok(value)));
     }
 }

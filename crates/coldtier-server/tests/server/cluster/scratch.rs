@@ -10,8 +10,8 @@ use crate::cluster::harness::TestCluster;
 
 #[tokio::test(start_paused = true)]
 async fn compaction_completes_without_its_scratch_directory() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("absent");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let path = file.path().join("absent");
     let cluster = TestCluster::start_configured(1, move |config| {
         config.engine.scratch_directory = Some(path.clone());
     })
