@@ -262,7 +262,11 @@ impl Engine {
         let now_ms = self.runtime.get_unix_time_ms();
         let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
             options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
-            self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await
+            let result =
+                self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await;
+            // If the receipt has expired meanwhile, the write may touch any row.
+            options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+            result
         } else {
             let mutation = Arc::new(prepare(stored).await?);
             self.stage_segments(&namespace.name, &mutation.get_new_segments()).await;
