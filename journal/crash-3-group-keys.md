@@ -4,6 +4,7 @@
 - **Symptom.** Grouping one row by a 1 MB string and an array of 10,000 integers needed 10 GB.
 - **Cause.** Each group of each segment held a copy of its key, and no limit counted groups.
 - **Fix.** Groups hold ranks. A merge decodes one key for each segment at a time, and counts each returned group against the result limit.
+  Sort keys and those of `limit.per` had the same copies; long ones are now shared, and count as working memory.
 - **Not chosen.** Counting keys as each segment creates its groups would refuse a small page for groups that are not on it.
 - **Cost.** Groups above 64 MiB are a 400.
-- **Test.** `group_keys_count_against_the_result_limit`.
+- **Tests.** `group_keys_count_against_the_result_limit`, `sort_keys_are_shared_between_rows`.

@@ -1,5 +1,7 @@
 //! Ranked rows, and the order of those with equal scores.
 
+use rustc_hash::FxHashSet;
+
 use super::context::Context;
 use crate::model::{Id, Result};
 use crate::plan::try_join_all;
@@ -80,6 +82,34 @@ pub(super) async fn read_by_segment<'a, T, F: Future<Output = Result<Vec<T>>>>(
     Ok(segments.restore_order(try_join_all(reads).await?))
 }
 
+/// Splits `hits` into batches whose row blocks fit in memory together.
+pub(super) fn split_hits<'a>(context: Context<'_>, hits: &'a [Hit]) -> Vec<&'a [Hit]> {
+    let size_max = context.get_row_batch_size();
+    let (mut batches, mut blocks, mut start, mut size) = (Vec::new(), FxHashSet::default(), 0, 0);
+    for (index, hit) in hits.iter().enumerate() {
+        let (block, block_size) =
+            context.get_segment(hit.segment_index).open_rows().find_block(hit.ordinal);
+        if blocks.contains(&(hit.segment_index, block)) {
+            continue;
+        }
+        if size + block_size > size_max && index > start {
+            batches.push(&hits[start..index]);
+            blocks.clear();
+            (start, size) = (index, 0);
+        }
+        blocks.insert((hit.segment_index, block));
+        size += block_size;
+    }
+    batches.push(&hits[start..]);
+    batches
+}
+
+/// Reads the rows of the first batch of `hits`, so that a later read of them needs no round.
+pub(super) async fn prefetch_rows(context: Context<'_>, hits: &[Hit]) -> Result<()> {
+    read_rows(context, split_hits(context, hits)[0]).await.map(drop)
+}
+
+/// `hits` must be a batch of [`split_hits`].
 pub(super) async fn read_rows<'a>(context: Context<'a>, hits: &[Hit]) -> Result<Vec<Row<'a>>> {
     read_by_segment(context, hits, |segment, ordinals| async move {
         segment.read_rows(context.reader, &ordinals).await
@@ -93,7 +123,13 @@ pub(super) async fn read_ids(
     source: IdSource,
 ) -> Result<Vec<Id>> {
     if source == IdSource::Rows {
-        return read_rows(context, hits).await?.iter().map(Row::get_id).collect();
+        let mut ids = Vec::with_capacity(hits.len());
+        for batch in split_hits(context, hits) {
+            for row in read_rows(context, batch).await? {
+                ids.push(row.get_id()?);
+            }
+        }
+        return Ok(ids);
     }
     read_by_segment(context, hits, |segment, ordinals| async move {
         segment.read_ids(context.reader, &ordinals).await
@@ -137,6 +173,7 @@ pub(super) async fn order_ties_by_id_rank(
 ) -> Result<Vec<Hit>> {
     let is_selected = |group: &[Hit]| group.len() > 1;
     let tied_hits = collect_tied_hits(hits, is_selected);
+    context.reserve_hit_memory(3 * size_of_val(hits)).await?;
     let ranks = read_by_segment(context, &tied_hits, |segment, ordinals| async move {
         segment.open_id_field(context.reader).get_column().read_values(&ordinals).await
     })

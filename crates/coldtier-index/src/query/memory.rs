@@ -20,6 +20,9 @@ const BATCH_OPERATOR_COUNT_MAX: usize = 1024;
 /// The futures and ranges of an operator that waits for a round, in one segment.
 const PENDING_OPERATOR_BYTES: usize = 2 << 10;
 
+/// The most row bytes that the hits of all subqueries read in one round.
+const ROUND_ROW_BYTES_MAX: usize = 128 << 20;
+
 /// The state that all subqueries of a request share.
 #[derive(Default)]
 pub(super) struct RequestMemory {
@@ -27,6 +30,8 @@ pub(super) struct RequestMemory {
     result_overhead_bytes: AtomicUsize,
     /// The memory of the running subqueries that grows with their operands.
     working_bytes: AtomicUsize,
+    /// The subqueries that share rounds; 0 counts as 1.
+    joined_query_count: AtomicUsize,
     pub(super) columns: SharedColumns,
 }
 
@@ -60,6 +65,20 @@ impl Context<'_> {
         self.reader.check_cancellation()
     }
 
+    /// Like [`Self::reserve_memory`], for memory that the row count bounds. Only joined subqueries fail.
+    pub(super) async fn reserve_hit_memory(self, size: usize) -> Result<()> {
+        if self.memory.joined_query_count.load(Ordering::Relaxed) > 1 {
+            return self.reserve_memory(size).await;
+        }
+        self.reader.reserve_memory(size).await;
+        Ok(())
+    }
+
+    /// Returns the row bytes that one subquery may read at once.
+    pub(super) fn get_row_batch_size(self) -> u64 {
+        (ROUND_ROW_BYTES_MAX / self.memory.joined_query_count.load(Ordering::Relaxed).max(1)) as u64
+    }
+
     /// Runs `evaluate` for each index of `sizes` in shared rounds, or one at a time if they
     /// do not fit the working memory together.
     pub(super) async fn join_subqueries<T, F: Future<Output = Result<T>>>(
@@ -67,8 +86,13 @@ impl Context<'_> {
         sizes: &[ExpressionSize],
         evaluate: impl Fn(usize) -> F,
     ) -> Result<Vec<T>> {
-        let RequestMemory { result_bytes, result_overhead_bytes, working_bytes, columns } =
-            self.memory;
+        let RequestMemory {
+            result_bytes,
+            result_overhead_bytes,
+            working_bytes,
+            joined_query_count,
+            columns,
+        } = self.memory;
         let evaluate = |index: usize| {
             let ExpressionSize { operator_count, pattern_bytes } = sizes[index];
             let pending_count = operator_count.min(BATCH_OPERATOR_COUNT_MAX);
@@ -80,10 +104,12 @@ impl Context<'_> {
             self.reserve_memory(size).and_then(move |()| evaluate(index))
         };
         let query_count = sizes.len();
+        joined_query_count.store(query_count, Ordering::Relaxed);
         let joined = try_join_all((0..query_count).map(&evaluate)).await;
         if query_count == 1 || self.check_working_memory().is_ok() {
             return joined;
         }
+        joined_query_count.store(1, Ordering::Relaxed);
         result_bytes.store(0, Ordering::Relaxed);
         result_overhead_bytes.store(0, Ordering::Relaxed);
         let mut results = Vec::new();

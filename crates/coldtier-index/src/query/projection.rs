@@ -2,7 +2,7 @@
 
 use super::context::{AttributeRef, Context};
 use super::highlight::Highlighter;
-use super::hits::{Hit, IdSource, read_ids, read_rows};
+use super::hits::{Hit, IdSource, read_ids, read_rows, split_hits};
 use super::ranking::is_vector_ranking;
 use super::score::Scorer;
 use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
@@ -165,6 +165,24 @@ impl<'a> Computation<'a> {
 
 /// Returns the result of each hit, with the attributes of all `projectors`.
 pub(super) async fn read_result_rows(
+    context: Context<'_>,
+    hits: &[Hit],
+    id_source: IdSource,
+    has_scores: bool,
+    projectors: &[Projector<'_>],
+) -> Result<Vec<ResultRow>> {
+    let batches = match id_source {
+        IdSource::Index => vec![hits],
+        IdSource::Rows => split_hits(context, hits),
+    };
+    let mut results = Vec::new();
+    for batch in batches {
+        results.extend(read_result_batch(context, batch, id_source, has_scores, projectors).await?);
+    }
+    Ok(results)
+}
+
+async fn read_result_batch(
     context: Context<'_>,
     hits: &[Hit],
     id_source: IdSource,

@@ -61,7 +61,7 @@ pub(super) async fn rank_rows(
         None => find_first_hits(context, query, count, id_source, prefetch_range).await?,
         Some(limit_per_key) => {
             let hits = find_capped_hits(context, query, limit_per_key, count).await?;
-            hits::read_rows(context, slice_hits(&hits, prefetch_range)).await?;
+            hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;
             hits
         }
     };
@@ -151,7 +151,11 @@ pub(super) async fn order_ties_with_prefetch(
     if let Poll::Ready(result) = futures::poll!(&mut ordering) {
         return result;
     }
-    Ok(futures::try_join!(ordering, hits::read_rows(context, slice_hits(&hits, prefetch_range)))?.0)
+    Ok(futures::try_join!(
+        ordering,
+        hits::prefetch_rows(context, slice_hits(&hits, prefetch_range))
+    )?
+    .0)
 }
 
 /// Returns the first `count` hits that satisfy `limit_per_key`, by ranking more candidates until

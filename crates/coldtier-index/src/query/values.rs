@@ -1,8 +1,9 @@
 //! Attribute values as keys, which order and group rows across segments.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
@@ -18,7 +19,31 @@ const SMALL_FIELD_SIZE: u64 = 4 << 20;
 const BATCH_TUPLE_COUNT_MAX: usize = 1 << 16;
 
 /// The order-preserving keys of a row's values. `None`, a missing value, sorts lowest.
-pub(super) type KeyTuple = Vec<Option<Vec<u8>>>;
+pub(super) type KeyTuple = Vec<Option<Arc<[u8]>>>;
+
+/// A key up to this length is copied for each hit, since that is faster than sharing it.
+const UNSHARED_KEY_LENGTH_MAX: usize = 128;
+
+/// Holds each long key once, and counts it as working memory.
+#[derive(Default)]
+struct KeyInterner(FxHashSet<Arc<[u8]>>);
+
+impl KeyInterner {
+    async fn intern_key(
+        &mut self,
+        context: Context<'_>,
+        key: Option<Vec<u8>>,
+    ) -> Result<Option<Arc<[u8]>>> {
+        let Some(key) = key else { return Ok(None) };
+        if key.len() <= UNSHARED_KEY_LENGTH_MAX {
+            return Ok(Some(key.into()));
+        }
+        context.reader.charge_work(key.len()).await;
+        let is_new = !self.0.contains(&key[..]) && self.0.insert(key[..].into());
+        context.reserve_memory(if is_new { key.len() } else { 0 }).await?;
+        Ok(self.0.get(&key[..]).cloned())
+    }
+}
 
 /// Adds the small fields of `attributes` to the next round, so that [`read_key_tuples`] needs none.
 pub(super) fn request_small_fields(
@@ -46,15 +71,22 @@ pub(super) async fn read_key_tuples<'a>(
         read_by_segment(context, hits, move |segment, ordinals| async move {
             let field = attribute.open_value_field(segment, context.reader)?;
             if segment.request_cheaper_field(field, ordinals.len()) {
-                return read_keys(field, &ordinals, attribute.get_key_conversion(segment)).await;
+                return read_keys(context, field, &ordinals, attribute.get_key_conversion(segment))
+                    .await;
             }
             let decode_key = |row: &Row| {
                 let document = row.decode_document(|id| attribute.get_id() == Some(id))?;
-                Ok(encode_key(
+                Result::<_>::Ok(encode_key(
                     &attribute.widen_value(attribute.visit_value(&document, Value::clone)),
                 ))
             };
-            segment.read_rows(context.reader, &ordinals).await?.iter().map(decode_key).collect()
+            let (mut keys, mut interner) = (KeyTuple::new(), KeyInterner::default());
+            for batch in segment.split_scan(&ordinals) {
+                for row in segment.read_rows(context.reader, batch).await? {
+                    keys.push(interner.intern_key(context, decode_key(&row)?).await?);
+                }
+            }
+            Ok(keys)
         })
     };
     let mut tuples = vec![KeyTuple::new(); hits.len()];
@@ -109,18 +141,23 @@ pub(super) async fn remove_rows_by_key<'a>(
 }
 
 async fn read_keys(
+    context: Context<'_>,
     field: Field<'_>,
     ordinals: &[u32],
     conversion: Option<KeyConversion>,
 ) -> Result<KeyTuple> {
     let ranks = field.get_column().read_values(ordinals).await?;
     let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
-    let mut keys = field.read_keys(&present_ranks).await?;
-    if let Some(conversion) = conversion {
-        keys = keys.iter().map(|key| conversion.widen_key(key)).collect::<Result<_>>()?;
+    let mut stored_keys = field.open_keys(&present_ranks).await?;
+    let (mut keys, mut interner) = (KeyTuple::with_capacity(ranks.len()), KeyInterner::default());
+    for rank in ranks {
+        let key = match (rank.and_then(|_| stored_keys.next()).transpose()?, conversion) {
+            (Some(key), Some(conversion)) => Some(conversion.widen_key(&key)?),
+            (key, _) => key,
+        };
+        keys.push(interner.intern_key(context, key).await?);
     }
-    let mut keys = keys.into_iter();
-    Ok(ranks.iter().map(|rank| rank.and_then(|_| keys.next())).collect())
+    Ok(keys)
 }
 
 /// Compares tuples lexicographically, and reverses the components for which `descending` is true.

@@ -181,9 +181,18 @@ impl<'a> Field<'a> {
 
     /// Returns the key of each rank.
     pub(crate) async fn read_keys(&self, ranks: &[u32]) -> Result<Vec<Vec<u8>>> {
+        self.open_keys(ranks).await?.collect()
+    }
+
+    /// Like [`Self::read_keys`], but decodes each key only when the caller takes it.
+    pub(crate) async fn open_keys(
+        &self,
+        ranks: &[u32],
+    ) -> Result<impl Iterator<Item = Result<Vec<u8>>> + Send> {
         let indexes = ranks.iter().map(|&rank| self.layout.blocks.find_block_by_rank(rank));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
-        ranks.iter().zip(blocks.iter()).map(|(&rank, block)| block.get_key(rank)).collect()
+        Ok((0..ranks.len())
+            .map(move |position| blocks.get_block(position).get_key(ranks[position])))
     }
 
     fn find_blocks(&self, range: &KeyRange) -> Result<Range<u32>> {
@@ -222,7 +231,11 @@ struct LoadedBlocks {
 
 impl LoadedBlocks {
     fn iter(&self) -> impl Iterator<Item = &TermBlock> {
-        let find_position = |index| self.distinct_indexes.partition_point(|other| other < index);
-        self.indexes.iter().map(move |index| &self.blocks[find_position(index)])
+        (0..self.indexes.len()).map(|position| self.get_block(position))
+    }
+
+    fn get_block(&self, position: usize) -> &TermBlock {
+        let index = self.indexes[position];
+        &self.blocks[self.distinct_indexes.partition_point(|&other| other < index)]
     }
 }

@@ -75,6 +75,12 @@ impl<'a> RowSection<'a> {
         self.layout.split_scan(ordinals)
     }
 
+    /// Returns the index and the approximate size of the block that holds `ordinal`.
+    pub(crate) fn find_block(self, ordinal: u32) -> (u32, u64) {
+        let block = ordinal / self.layout.rows_per_block;
+        (block, self.layout.estimate_block_size(block))
+    }
+
     pub(crate) async fn read_rows(self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'a>>> {
         self.layout.read_rows(reader.open(self.location), self.start, ordinals).await
     }
@@ -112,17 +118,32 @@ impl RowLayout {
 
     /// Splits ascending `ordinals` into batches whose blocks have about [`SCAN_BATCH_SIZE`] bytes.
     pub(super) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
-        let block_count_max =
-            SCAN_BATCH_SIZE * u64::from(self.get_block_count()) / self.size.max(1);
-        let (rows_per_block, mut block_count) = (self.rows_per_block, 0);
-        ordinals.chunk_by(move |a, b| {
-            block_count += u64::from(a / rows_per_block != b / rows_per_block);
-            let is_same_batch = block_count < block_count_max.max(1);
-            if !is_same_batch {
-                block_count = 0;
+        let get_block = |ordinal: &u32| ordinal / self.rows_per_block;
+        let mut size =
+            ordinals.first().map_or(0, |first| self.estimate_block_size(get_block(first)));
+        let batches = ordinals.chunk_by(|a, b| {
+            if self.size <= SCAN_BATCH_SIZE || get_block(a) == get_block(b) {
+                return true;
             }
+            let block_size = self.estimate_block_size(get_block(b));
+            let is_same_batch = size + block_size <= SCAN_BATCH_SIZE;
+            size = block_size + if is_same_batch { size } else { 0 };
             is_same_batch
-        })
+        });
+        Vec::from_iter(batches).into_iter()
+    }
+
+    /// Returns the exact size if the root has the offsets, and otherwise the mean.
+    fn estimate_block_size(&self, block: u32) -> u64 {
+        let [start, end] = match &self.offsets {
+            _ if block >= self.get_block_count() => return 0,
+            BlockOffsets::Root(offsets) => [block, block + 1].map(|index| offsets.get(index)),
+            BlockOffsets::Interpolated(offsets) => {
+                [block, block + 1].map(|index| offsets.get(index))
+            }
+            BlockOffsets::Data(_) => return self.size / u64::from(self.get_block_count()),
+        };
+        end.saturating_sub(start).min(self.size)
     }
 
     pub(super) async fn read_rows(

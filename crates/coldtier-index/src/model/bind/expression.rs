@@ -303,7 +303,8 @@ impl<'a> ExpressionBinder<'a> {
     fn check_reference(&self, name: &str, new_name: &str) -> Result<()> {
         let expected = find_scalar_type(self.schema, name)?;
         let actual = find_scalar_type(self.schema, new_name)?;
-        if actual != expected {
+        let is_numeric = |t| matches!(t, ScalarType::Int | ScalarType::Uint | ScalarType::Float);
+        if actual != expected && !(is_numeric(actual) && is_numeric(expected)) {
             reject!("$ref_new {new_name:?} has type {actual}, expected {expected}");
         }
         Ok(())
@@ -382,7 +383,8 @@ fn check_scalar(operand: &Value) -> Result<()> {
     Ok(())
 }
 
-fn bind_comparison(
+/// Returns the comparison with an operand of `scalar_type`, or an empty `In` if no value matches.
+pub(crate) fn bind_comparison(
     create_predicate: fn(Comparison, Value) -> Predicate,
     comparison: Comparison,
     operand: &Value,

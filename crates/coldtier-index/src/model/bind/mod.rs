@@ -27,6 +27,7 @@ mod write;
 use std::fmt::Display;
 
 pub use expression::ExpressionSize;
+pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};

@@ -1,6 +1,6 @@
 //! Binds queries.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::expression::{
     ExpressionBinder, ExpressionSize, find_attribute, find_column_type, find_scalar_type,
@@ -13,7 +13,7 @@ use crate::model::limits::{
 };
 use crate::model::{
     Aggregate, AggregateQuery, ComputedAttribute, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, SortKey,
+    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, Score, SortKey,
     ValueType, VectorQuery,
 };
 
@@ -43,7 +43,11 @@ pub fn bind_query(
             _ => add_context(error, format_args!("queries[{index}]")),
         })
     });
-    Ok(QueryRequest { queries: queries.collect::<Result<_>>()?, fusion: request.fusion.clone() })
+    let queries: Vec<_> = queries.collect::<Result<_>>()?;
+    if request.fusion.is_some() {
+        check_fused_labels(schema, &queries).map_err(|error| add_context(error, "rerank_by"))?;
+    }
+    Ok(QueryRequest { queries, fusion: request.fusion.clone() })
 }
 
 fn check_count(quantity: &str, count: usize, maximum: usize) -> Result<()> {
@@ -70,6 +74,39 @@ fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
     }
     check_range("rank_constant", fusion.rank_constant, 0.0, SCORE_PARAMETER_MAX)?;
     check_page(fusion.limit.unwrap_or(1), fusion.offset)
+}
+
+/// A fused row has the attributes of all subqueries, so each name must have one definition.
+fn check_fused_labels(schema: &Schema, queries: &[Query]) -> Result<()> {
+    let queries = queries.iter().filter_map(|query| match query {
+        Query::Rows(query) => Some(query),
+        Query::Aggregate(_) => None,
+    });
+    let mut definitions = FxHashMap::default();
+    for query in queries.clone() {
+        for (label, computed) in &query.computed_attributes {
+            let texts = match computed {
+                ComputedAttribute::Highlight(highlight) => highlight.list_queries(&query.ranking),
+                _ => Vec::new(),
+            };
+            let definition = (computed, texts);
+            if *definitions.entry(label).or_insert_with(|| definition.clone()) != definition
+                || queries
+                    .clone()
+                    .any(|other| is_attribute_returned(schema, &other.projection, label))
+            {
+                reject!("label {label:?} names different values in two subqueries; rename one");
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_attribute_returned(schema: &Schema, projection: &Projection, name: &String) -> bool {
+    match projection {
+        Projection::Include(names) => names.contains(name),
+        Projection::Exclude(names) => schema.attributes.contains_key(name) && !names.contains(name),
+    }
 }
 
 fn bind_row_query(
@@ -128,6 +165,19 @@ fn bind_ranking(
             check_key_attributes(schema, keys.iter().map(|key| &key.attribute))?;
             return Ok(Ranking::Attributes(keys));
         }
+        // The parser cannot tell this score from an ordering by an attribute named `Attribute`.
+        Ranking::Score(Score::Attribute(name))
+            if matches!(name.as_str(), "asc" | "desc")
+                && schema.attributes.contains_key("Attribute") =>
+        {
+            if schema.attributes.contains_key(name) {
+                reject!(
+                    "[\"Attribute\", {name:?}] is ambiguous; put it in a list of orderings, or in a Sum"
+                );
+            }
+            let key = SortKey { attribute: "Attribute".into(), descending: name == "desc" };
+            return bind_ranking(schema, binder, &Ranking::Attributes(vec![key]));
+        }
         Ranking::Score(score) => return binder.bind_score(score).map(Ranking::Score),
     }
     Ok(ranking.clone())
@@ -167,13 +217,7 @@ fn bind_computed_attributes(
     check_limit("the attribute count", computed_attributes.len(), COMPUTED_ATTRIBUTE_COUNT_MAX)?;
     check_labels(computed_attributes.iter().map(|(label, _)| label))?;
     let bound = computed_attributes.iter().map(|(label, computed)| {
-        let is_returned = match projection {
-            Projection::Include(names) => names.contains(label),
-            Projection::Exclude(names) => {
-                schema.attributes.contains_key(label) && !names.contains(label)
-            }
-        };
-        if is_returned || label == ID_ATTRIBUTE {
+        if is_attribute_returned(schema, projection, label) || label == ID_ATTRIBUTE {
             reject!("label {label:?} is also the name of a returned attribute");
         }
         let computed = match computed {

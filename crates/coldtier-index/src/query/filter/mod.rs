@@ -24,6 +24,7 @@ use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::memory::split_operands;
 use super::row_set::RowSet;
+use crate::model::bind::bind_comparison;
 use crate::model::{Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value};
 use crate::plan::Reader;
 use crate::segment::Segment;
@@ -125,10 +126,26 @@ impl<'a> CompiledFilter<'a> {
             Self::Or(filters) => try_any(filters, is_match),
             Self::Not(filter) => Ok(!is_match(filter)?),
             Self::CompareWithNew(attribute, comparison, source) => {
-                let compare =
-                    |operand: &Value| ValueCondition::from_comparison(*comparison, operand);
-                let condition = new
-                    .map_or_else(|| compare(&Value::Null), |new| source.visit_value(new, compare));
+                let scalar_type = attribute.unwrap_or(*source).get_scalar_type()?;
+                let compare = |operand: &Value| {
+                    Result::<_>::Ok(
+                        match bind_comparison(
+                            Predicate::Compare,
+                            *comparison,
+                            operand,
+                            scalar_type,
+                        )? {
+                            Predicate::Compare(comparison, bound) => {
+                                ValueCondition::from_comparison(comparison, &bound)
+                            }
+                            _ => ValueCondition::from_list(&[]),
+                        },
+                    )
+                };
+                let condition = new.map_or_else(
+                    || compare(&Value::Null),
+                    |new| source.visit_value(new, compare),
+                )?;
                 let is_match = |value: &Value| condition.matches_value(reader, value);
                 attribute
                     .map_or_else(|| is_match(&Value::Null), |a| a.visit_value(document, is_match))

@@ -6,7 +6,7 @@
 use super::compute_score;
 use crate::model::{RankFusion, RowQuery};
 use crate::query::context::Context;
-use crate::query::hits::{Hit, SegmentBatches};
+use crate::query::hits::{Hit, SegmentBatches, split_hits};
 use crate::query::ranking::is_vector_ranking;
 
 pub(super) struct RowPrefetch<'a> {
@@ -36,7 +36,8 @@ impl RowPrefetch<'_> {
         {
             return;
         }
-        let batches = SegmentBatches::new(&page[..page.len().min(self.count_eligible_hits(query))]);
+        let eligible_hits = &page[..page.len().min(self.count_eligible_hits(query))];
+        let batches = SegmentBatches::new(split_hits(context, eligible_hits)[0]);
         let unread_ranges = batches.batches.iter().map(|(segment_index, ordinals)| {
             context.get_segment(*segment_index).locate_unread_rows(context.reader, ordinals)
         });

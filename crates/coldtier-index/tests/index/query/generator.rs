@@ -261,7 +261,15 @@ impl Generator {
             });
             return QueryRequest { queries, fusion: None };
         }
-        let queries = self.generate_list(2..=3, |g| Query::Rows(g.generate_row_query()));
+        let mut queries = self.generate_list(2..=3, |g| g.generate_row_query());
+        // A label has one definition in a fusion.
+        for (index, query) in queries.iter_mut().enumerate() {
+            query
+                .computed_attributes
+                .iter_mut()
+                .for_each(|(label, _)| *label += &index.to_string());
+        }
+        let queries = Vec::from_iter(queries.into_iter().map(Query::Rows));
         let fusion = RankFusion {
             rank_constant: 60.0,
             weights: queries.iter().map(|_| self.choose_item(&[1.0, 1.0, 2.5])).collect(),

@@ -1,7 +1,9 @@
 //! Query evaluation, compared with a linear scan and checked for its storage rounds.
 
+mod cancellation;
 mod fixture;
 mod generator;
+mod large_rows;
 mod optional_indexes;
 mod ordered_copy;
 mod paging;

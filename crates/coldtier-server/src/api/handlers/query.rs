@@ -21,6 +21,9 @@ use crate::api::wire::{
 const RESULT_ROW_BYTES: u64 = 12 << 10;
 /// A smaller result is encoded within a poll or two, so the threads bound its memory.
 const LARGE_RESULT_ROW_COUNT: usize = 1000;
+const UNRESERVED_BODY_BYTES_MAX: usize = 512 << 10;
+/// A list element of 7 bytes takes 32 in each of its three forms.
+const OPERAND_BYTES_PER_BODY_BYTE: u64 = 14;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +46,7 @@ pub(super) async fn execute_query(
 ) -> Result<Vec<u8>> {
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
-        scope.parse_body(parse_query).await?;
+        parse_reserved_body(scope, parse_query).await?;
     let confirmed_sequence = scope.confirmed_sequence;
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
     if let Some(byte_count) = estimate_large_result(&request) {
@@ -62,6 +65,18 @@ pub(super) async fn execute_query(
         encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
     };
     run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
+}
+
+/// Parses the body. A large one first reserves the memory of its operands.
+async fn parse_reserved_body<T: Send + 'static>(
+    scope: &RequestScope<'_>,
+    parse: fn(&[u8]) -> Result<T>,
+) -> Result<T> {
+    if scope.body.len() > UNRESERVED_BODY_BYTES_MAX {
+        let byte_count = scope.body.len() as u64 * OPERAND_BYTES_PER_BODY_BYTE;
+        scope.ticket.reserve_miss_memory(byte_count).await?;
+    }
+    scope.parse_body(parse).await
 }
 
 /// Returns the memory that the result of `request` may take, if it needs a reservation.
@@ -94,7 +109,7 @@ pub(super) async fn explain_query(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let request = scope.parse_body(parse_query).await?.request;
+    let request = parse_reserved_body(scope, parse_query).await?.request;
     encode_json(&json!({"plan_text": scope.api.engine.explain_query(name, request).await?}))
 }
 
@@ -124,7 +139,7 @@ pub(super) async fn measure_recall(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let (request, includes_ground_truth) = scope.parse_body(parse_recall).await?;
+    let (request, includes_ground_truth) = parse_reserved_body(scope, parse_recall).await?;
     let samples = scope.api.engine.measure_recall(name, request).await?;
     let compute_mean = |measure: fn(&RecallSample) -> f64| {
         samples.iter().map(measure).sum::<f64>() / samples.len().max(1) as f64

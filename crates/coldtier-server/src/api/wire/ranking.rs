@@ -59,7 +59,10 @@ pub(super) fn parse_ranking(Expression(items): &Expression) -> Result<Ranking> {
         (Some("kNN"), [attribute, _, vector]) => {
             parse_vector_query(attribute, vector).map(Ranking::ExactNearest)
         }
-        (Some(_), [_, _]) if !matches!(get_string(0), Some("Attribute" | "Highlight")) => {
+        (Some(direction), [_, _])
+            if get_string(0) != Some("Attribute")
+                && (get_string(0) != Some("Highlight") || matches!(direction, "asc" | "desc")) =>
+        {
             Ok(Ranking::Attributes(vec![parse_sort_key(items)?]))
         }
         (_, [Json::Array(_), ..]) => {

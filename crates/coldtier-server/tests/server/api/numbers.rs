@@ -95,3 +95,21 @@ async fn a_duration_that_overflows_is_refused() {
         node.post(QUERY_PATH, query).await.assert_error(422, "a duration");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_condition_compares_attributes_of_different_numeric_types() {
+    let node = TestNode::start().await;
+    for (integer, float, operator, expected) in
+        [(2, 2.0, "Eq", [1, 1]), (2, 2.5, "Lt", [1, 0]), (LARGE + 1, LARGE as f64, "Gte", [1, 0])]
+    {
+        let rows = json!([{"id": 1, "integer": integer, "float": float}]);
+        node.write(json!({"upsert_rows": rows})).await;
+        for ([name, new_name], expected) in
+            [["integer", "float"], ["float", "integer"]].iter().zip(expected)
+        {
+            let condition = json!([name, operator, {"$ref_new": new_name}]);
+            let response = node.write(json!({"upsert_rows": rows, "upsert_condition": condition}));
+            assert_eq!(response.await["rows_upserted"], expected, "{condition} on {rows}");
+        }
+    }
+}

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode, collect_ids, encode_vector};
 
@@ -185,4 +185,41 @@ async fn last_as_prefix_applies_to_the_last_word() {
         let response = node.query(json!({"filters": filter, "top_k": 2})).await;
         assert_eq!(collect_ids(&response["rows"]), json!([1]), "{prefix:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fusion_refuses_one_name_for_two_values() {
+    let node = TestNode::start_with_documents().await;
+    let fuse = async |first: &Value, second: &Value| {
+        let body = json!({"queries": [first, second], "rerank_by": ["RRF"]});
+        node.post(QUERY_PATH, body).await
+    };
+    let compute_size = |text: &str, expression: Value| json!({"rank_by": ["text", "BM25", text], "top_k": 1, "compute_attributes": {"size": expression}});
+    let queries = [
+        json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true}),
+        compute_size("user", json!(["vector", "VectorDist", [0, 0]])),
+        compute_size("user", json!(["Highlight", "text"])),
+        compute_size("server", json!(["Highlight", "text"])),
+    ];
+    for (first, second) in queries.iter().flat_map(|a| queries.iter().map(move |b| (a, b))) {
+        let reply = fuse(first, second).await;
+        if first == second {
+            reply.expect_json();
+        } else {
+            reply.assert_error(400, "label \"size\" names different values");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn orders_by_an_attribute_with_the_name_of_an_operator() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": [1, 2], "Attribute": [1, 2], "Highlight": [1, 2], "asc": [1, 2]});
+    node.write(json!({"upsert_columns": columns})).await;
+    for name in ["Attribute", "Highlight"] {
+        let response = node.query(json!({"rank_by": [name, "desc"], "top_k": 1})).await;
+        assert_eq!(response["rows"], json!([{"id": 2}]));
+    }
+    let query = json!({"rank_by": ["Attribute", "asc"], "top_k": 1});
+    node.post(QUERY_PATH, query).await.assert_error(400, "ambiguous");
 }

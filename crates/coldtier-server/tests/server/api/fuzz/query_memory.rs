@@ -130,6 +130,38 @@ async fn subqueries_that_do_not_fit_together_run_in_turn() {
     send_bounded_query(&node, &build_query(16), 160).await.assert_error(400, "bytes of memory");
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_lists_of_a_query_are_parsed_in_bounded_memory() {
+    let node = TestNode::start_with_documents().await;
+    for (list_count, length, status) in [(16, 100_000, 200), (120, 65_536, 413)] {
+        let filter = format!(r#"["id","In",[{}1]]"#, "1,".repeat(length - 1));
+        let body =
+            format!(r#"{{"top_k":1,"filters":["Or",[{}]]}}"#, vec![filter; list_count].join(","));
+        let request = node.send_unchecked_request("POST", QUERY_PATH, &[], body);
+        let (reply, peak_mib) = measure_peak_memory(request).await;
+        assert!(peak_mib <= 256, "{peak_mib} MiB");
+        assert_eq!(reply.status, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sort_keys_are_shared_between_rows() {
+    let node = TestNode::start().await;
+    // Each row compresses to an eighth of its key.
+    for ids in Vec::from_iter(0..200).chunks(100) {
+        let columns = json!({"id": ids, "key": vec!["x".repeat(100_000); ids.len()]});
+        node.write(json!({"upsert_columns": columns})).await;
+    }
+    let limit = json!({"total": 200, "per": {"attributes": vec!["key"; 8], "limit": 1}});
+    for (query, expected_count) in [
+        (json!({"rank_by": vec![["key", "asc"]; 8], "top_k": 200}), 200),
+        (json!({"rank_by": ["id", "asc"], "limit": limit}), 1),
+    ] {
+        let response = send_bounded_query(&node, &query, 32).await.expect_json();
+        assert_eq!(response["rows"].as_array().unwrap().len(), expected_count);
+    }
+}
+
 fn generate_filter(random: &mut StdRng, index: usize, length: usize) -> Value {
     let words = Vec::from_iter((index..index + length.min(1000)).map(|n| format!("w{n}")));
     match random.random_range(0..6) {
