@@ -135,6 +135,10 @@ const READ_BYTES_PER_NANOSECOND: usize = 4;
 /// The memory that a plan may allocate without a reservation.
 const UNRESERVED_BYTES_MAX: usize = 16 << 20;
 
+/// Once the large reads of a round have this many bytes, further ones wait for a later round.
+const ROUND_BYTES_MAX: u64 = 96 << 20;
+const LARGE_READ_BYTES_MIN: u64 = 1 << 20;
+
 /// The ranges supplied to a plan, by start offset. No range contains another.
 #[derive(Default)]
 struct SuppliedRanges(BTreeMap<u64, Bytes>);
@@ -167,6 +171,8 @@ struct ReaderState {
     /// The starts of the ranges of [`SegmentReader::request_range`], which no branch holds.
     requested_starts: BTreeSet<(SegmentName, u64)>,
     next_round: Round,
+    /// The bytes of the large reads in `next_round`.
+    next_round_bytes: u64,
     /// The rounds that [`Plan::advance`] has returned.
     started_round_count: u32,
     /// Those of them whose ranges have been supplied.
@@ -364,7 +370,7 @@ impl SegmentReader<'_> {
         Ok(self.read_ranges(&[range]).await?.swap_remove(0))
     }
 
-    /// Reads all `ranges` in at most one round.
+    /// Reads all `ranges` in at most one round, unless other large reads have filled it.
     pub async fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let mut results = self.get_cached_ranges(ranges);
         while let Some(missing_index) = results.iter().position(Option::is_none) {
@@ -398,7 +404,13 @@ impl SegmentReader<'_> {
     async fn wait_for_round(&self, name: SegmentName, ranges: Vec<Range<u64>>) {
         let round_index = {
             let mut state = self.reader.state.lock();
-            state.next_round.entry(name).or_default().extend(ranges);
+            let byte_count: u64 =
+                ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
+            let is_large = byte_count >= LARGE_READ_BYTES_MIN;
+            if !is_large || state.next_round_bytes < ROUND_BYTES_MAX {
+                state.next_round_bytes += if is_large { byte_count } else { 0 };
+                state.next_round.entry(name).or_default().extend(ranges);
+            }
             state.started_round_count
         };
         self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
@@ -489,6 +501,7 @@ impl<'a, T> Plan<'a, T> {
         if state.supplied_bytes > RETAINED_BYTES_MAX {
             state.release_supplied_ranges();
         }
+        state.next_round_bytes = 0;
         // The driver assembles each range, and many operands may read the same column.
         for ranges in state.next_round.values_mut() {
             ranges.sort_unstable_by_key(|range| (range.start, range.end));
@@ -627,6 +640,20 @@ mod tests {
         });
         drop(plan.create_cancellation_guard());
         assert_eq!(plan.run(read_offsets).0, Err(IndexError::Cancelled));
+    }
+
+    #[test]
+    fn large_reads_wait_while_a_round_is_full() {
+        let length = ROUND_BYTES_MAX / 3;
+        let block = Bytes::from(vec![0; length as usize]);
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let location = LOCATION;
+            let segment = reader.open(&location);
+            let starts = [0, 1, 2, 3, 0, 4].map(|index| index * length);
+            try_join_all(starts.map(|start| segment.read_range(start..start + length))).await
+        });
+        let rounds = plan.run(|_, _| block.clone()).1;
+        assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [3, 2]);
     }
 
     #[test]
