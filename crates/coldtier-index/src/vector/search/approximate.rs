@@ -13,10 +13,9 @@ use super::column::{Column, MatchingRows};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
-use crate::model::Result;
+use crate::model::{DistanceMetric, Result};
 use crate::plan::try_join_all;
 use crate::vector::depth::NEIGHBOR_COUNTS;
-use crate::vector::simd::Simd;
 use crate::vector::space::convert_to_squared_distance;
 
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
@@ -40,8 +39,8 @@ const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
 const ERROR_FACTOR_MAX: f32 = 100.0;
 
 /// If the unread clusters are expected to hold more than the first share of the neighbors, the search
-/// reads as many as leave the second. The expectation ignores replicas, and exceeds the true share.
-const MISSED_SHARE_MAX: f32 = 0.08;
+/// reads as many as leave the second.
+const MISSED_SHARE_MAX: f32 = 0.04;
 const EXTENDED_MISSED_SHARE: f32 = 0.01;
 
 /// Equal vectors may lie in any cluster, and only their ids order them. So a result in which this
@@ -52,8 +51,11 @@ const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
 const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
 const TIED_CODES_LENGTH: u64 = 8_000_000;
 
-/// The rounding error of an estimated distance, relative to it and to the query's norm.
-const ROUNDING_ERROR_RATIO: f32 = 1e-6;
+/// The rounding error of an estimated distance, relative to it.
+const ROUNDING_ERROR_RATIO: f32 = 2e-5;
+
+/// The rounding error of an exact cosine distance, as a squared distance.
+const COSINE_ROUNDING_ERROR: f32 = 5e-7;
 
 /// Estimates of smaller squared distances lose their precision to underflow.
 const ESTIMATED_DISTANCE_MIN: f32 = 1e-30;
@@ -200,9 +202,16 @@ impl<'a> ApproximateSearch<'a> {
     /// neighbors are missing.
     fn compute_distance_bound(&self, progress: &Progress) -> f32 {
         let last = self.iterate_squared_distances(progress).nth(progress.neighbor_count - 1);
-        let distance = last.unwrap_or(f32::INFINITY).sqrt();
-        let query_norm = Simd::detect().compute_dot_product(self.query, self.query).sqrt();
-        (distance + ROUNDING_ERROR_RATIO * (distance + query_norm)).powi(2) + ESTIMATED_DISTANCE_MIN
+        last.map_or(f32::INFINITY, |distance| distance + self.compute_rounding_error(distance))
+    }
+
+    /// Returns how far an estimate without quantization error may be from the exact squared `distance`.
+    fn compute_rounding_error(&self, distance: f32) -> f32 {
+        let error_min = match self.search.metric {
+            DistanceMetric::CosineDistance => COSINE_ROUNDING_ERROR,
+            DistanceMetric::EuclideanSquared => ESTIMATED_DISTANCE_MIN,
+        };
+        ROUNDING_ERROR_RATIO * distance + error_min
     }
 
     /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
@@ -319,7 +328,7 @@ impl<'a> ApproximateSearch<'a> {
     fn detect_large_errors(&self, progress: &mut Progress) -> bool {
         let square_error = |(neighbor, candidate): &(Neighbor, Candidate)| {
             let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
-            let error = candidate.error + ROUNDING_ERROR_RATIO * distance + ESTIMATED_DISTANCE_MIN;
+            let error = candidate.error + self.compute_rounding_error(distance);
             ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
         };
         let sum: f32 = progress.estimates.iter().map(square_error).sum();

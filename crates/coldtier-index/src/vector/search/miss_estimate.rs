@@ -29,6 +29,9 @@ const SPREAD_RATIO_MAX: f64 = 2.0;
 /// which are longer than a normal one. The spread then counts this many times.
 const EXCLUSION_SPREAD_FACTOR: f32 = 1.25;
 
+/// In a segment with replicas, the probed clusters lack about this share of the neighbors of the others.
+const UNREPLICATED_SHARE: f32 = 0.5;
+
 /// A cluster with matches that a probe has not read.
 pub(super) struct UnreadCluster {
     pub(super) cluster_index: u32,
@@ -119,13 +122,15 @@ impl ClusterStatistics {
         probed.iter().for_each(|cluster| chances[cluster.cluster_index as usize] = 0.0);
 
         let (header, mut clusters) = (&rows.column.index.header, Vec::new());
+        let share =
+            if header.extensions.replica_block_count > 0 { UNREPLICATED_SHARE } else { 1.0 };
         for (cluster_index, chance) in (0..).zip(chances).filter(|&(_, chance)| chance > 0.0) {
             let positions = directory.get_positions(
                 cluster_index,
                 header.clustered_count,
                 header.block_count,
             )?;
-            let miss_count = chance * rows.count_matches(positions) as f32;
+            let miss_count = share * chance * rows.count_matches(positions) as f32;
             if miss_count > 0.0 {
                 clusters.push(UnreadCluster { cluster_index, miss_count });
             }
