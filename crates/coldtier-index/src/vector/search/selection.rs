@@ -61,7 +61,7 @@ const CLUSTER_COUNT_MIN: usize = 8;
 const TEMPERATURE_MARGIN: f32 = 1.15;
 
 /// The number of results of [`find_enclosing_clusters`].
-const ENCLOSING_CLUSTER_COUNT: usize = 4;
+const ENCLOSING_CLUSTER_COUNT: usize = 12;
 
 /// A centroid's squared norm seldom exceeds this multiple of what the scale of its code implies.
 const CENTROID_NORM_MARGIN: f32 = 1.1;

@@ -22,6 +22,8 @@ pub(super) enum Distribution {
     SimilarMajority,
     /// Each vector occurs 50 times, with 1% of noise.
     NearDuplicates,
+    /// Vectors occur once to thousands of times. A third of the copies have 10% of noise.
+    ZipfDuplicates,
     /// Five groups, whose spread is a thousandth of their distance.
     DenseGroups,
     /// The mean and the main directions change with the id.
@@ -32,13 +34,14 @@ pub(super) enum Distribution {
     TinyElements,
 }
 
-pub(super) const DISTRIBUTIONS: [Distribution; 10] = [
+pub(super) const DISTRIBUTIONS: [Distribution; 11] = [
     Distribution::Topics,
     Distribution::LogNormalNorms,
     Distribution::UnnormalizedMinority,
     Distribution::CauchyElements,
     Distribution::SimilarMajority,
     Distribution::NearDuplicates,
+    Distribution::ZipfDuplicates,
     Distribution::DenseGroups,
     Distribution::Drift,
     Distribution::Sparse,
@@ -128,6 +131,10 @@ impl VectorGenerator {
             }
             Distribution::NearDuplicates => {
                 (self.generate_center(random.random_range(0..self.row_count / 50)), 0.01)
+            }
+            Distribution::ZipfDuplicates => {
+                let rank = (self.row_count as f32).powf(random.random()) as usize;
+                (self.generate_center(rank), if id.is_multiple_of(3) { 0.1 } else { 0.0 })
             }
             Distribution::DenseGroups => (self.generate_center(random.random_range(0..5)), 1e-3),
             Distribution::Drift => {
