@@ -164,18 +164,29 @@ fn limit_per_key_continues_beyond_the_deepest_search() {
     }
 }
 
+/// Asserts that no result omits a lower id with the vector of one of its rows, among 30,000 rows.
+fn assert_equal_vectors_are_ordered(distinct_count: u64, first_segment_size: u64) {
+    let generator = VectorGenerator::new(Distribution::LogNormalNorms, 30_000, 384);
+    let get_values = |id| (generator.generate_row((id % distinct_count) as usize), 0);
+    let id_ranges = [0..first_segment_size, first_segment_size..30_000];
+    let namespace = create_wide_namespace(384, id_ranges, get_values);
+    for index in 0..400 {
+        let query = create_vector_query(generator.generate_query(QueryKind::Unrelated, index));
+        let ids = list_paged_ids(&namespace, &query, 1);
+        let lacks_lower_id = |id: &Id| matches!(*id, Id::Uint(id) if id >= distinct_count && !ids.contains(&Id::Uint(id - distinct_count)));
+        assert!(!ids.iter().any(lacks_lower_id), "modulo {distinct_count}: {ids:?}");
+    }
+}
+
 #[test]
 fn equal_vectors_in_any_cluster_or_segment_are_ordered_by_id() {
-    let generator = VectorGenerator::new(Distribution::LogNormalNorms, 30_000, 384);
-    for (distinct_count, first_segment_size) in [(300, 29_999), (10_000, 20_000)] {
-        let get_values = |id| (generator.generate_row((id % distinct_count) as usize), 0);
-        let id_ranges = [0..first_segment_size, first_segment_size..30_000];
-        let namespace = create_wide_namespace(384, id_ranges, get_values);
-        for index in 0..400 {
-            let query = create_vector_query(generator.generate_query(QueryKind::Unrelated, index));
-            let ids = list_paged_ids(&namespace, &query, 1);
-            let lacks_lower_id = |id: &Id| matches!(*id, Id::Uint(id) if id >= distinct_count && !ids.contains(&Id::Uint(id - distinct_count)));
-            assert!(!ids.iter().any(lacks_lower_id), "modulo {distinct_count}: {ids:?}");
-        }
-    }
+    assert_equal_vectors_are_ordered(300, 29_999);
+    assert_equal_vectors_are_ordered(10_000, 20_000);
+}
+
+/// A known issue: a result with few ties gives no sign of a copy that the search missed.
+#[test]
+#[should_panic(expected = "modulo 27000")]
+fn isolated_pairs_of_equal_vectors_are_ordered_by_id() {
+    assert_equal_vectors_are_ordered(27_000, 27_000);
 }
