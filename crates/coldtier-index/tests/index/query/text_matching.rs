@@ -254,3 +254,21 @@ fn long_word_is_dropped_without_stemming() {
     let corpus = Corpus::new(options, words.iter().map(String::as_str));
     assert_eq!(corpus.find_all("كتاب").len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "istek misses İstek")]
+fn first_turkish_revision_ignores_case() {
+    let options = FullTextOptions::new(TokenizerKind::WordV4);
+    let corpus =
+        Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, ["İstek"]);
+    assert!(!corpus.find_all("istek").is_empty(), "istek misses İstek");
+}
+
+#[test]
+#[should_panic(expected = "configuracion misses configuración")]
+fn stemmed_word_matches_its_ascii_form() {
+    let options =
+        FullTextOptions { ascii_folding: true, ..create_stemming_options(Language::Spanish) };
+    let corpus = Corpus::new(options, ["configuración"]);
+    assert!(!corpus.find_all("configuracion").is_empty(), "configuracion misses configuración");
+}
