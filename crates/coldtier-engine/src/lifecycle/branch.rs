@@ -9,7 +9,7 @@ use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{join, join3};
 
 use super::clone::{PreparedClone, replace_segments};
-use crate::commit::{CommitResult, HeadRewrite};
+use crate::commit::CommitResult;
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::maintenance::branch_references::BranchReference;
@@ -94,12 +94,7 @@ impl Engine {
         // depend on a lease, so even the owner reads the head.
         let marker = self.store_marker(&destination.name, destination_head, context);
         // With a tombstone, the swap and the confirmation of the marker share a round trip.
-        let store_tombstone = async {
-            if destination_head.log.sequence == 0 {
-                let commit = self.commit(destination, Arc::new(HeadRewrite), None);
-                let _ = self.runtime.run_until(context.deadline, commit).await;
-            }
-        };
+        let store_tombstone = self.store_first_tombstone(destination, destination_head, context);
         let (stored, marker_result, ()) =
             join3(self.read_head(source, context), marker, store_tombstone).await;
         let stored = marker_result.and(stored)?;

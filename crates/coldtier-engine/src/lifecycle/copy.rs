@@ -1,11 +1,12 @@
 //! Creates a namespace with its own copies of its source's segment objects.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::Segment;
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::{join, join_all, try_join};
+use futures::future::{FutureExt, join, join_all, try_join};
 
 use super::clone::{PreparedClone, check_empty, replace_segments};
 use crate::commit::{CommitError, CommitResult};
@@ -13,6 +14,8 @@ use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::{Engine, OwnershipError, Result, WriteOptions, WriteOutcome};
+
+const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
 
 impl Engine {
     pub(super) async fn copy_namespace(
@@ -22,6 +25,9 @@ impl Engine {
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
+        let destinations = &self.maintenance_timers.copy_destinations;
+        destinations.lock().push(name.clone());
+        scopeguard::defer!(drop(destinations.lock().extract_if(.., |other| other == name).next()));
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let (source_head, _) =
             try_join(self.read_head(source, context), self.load_current_head(destination, context))
@@ -40,7 +46,7 @@ impl Engine {
         self: &Arc<Self>,
         source: &Namespace,
         source_head: &StoredHead,
-        destination: &Namespace,
+        destination: &Arc<Namespace>,
         destination_head: &Head,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
@@ -66,8 +72,16 @@ impl Engine {
                 () = self.wait_until_moved(destination) => Some(OwnershipError::NotOwner.into()),
             }
         };
-        let marker = self.store_marker(&destination.name, destination_head, context);
-        let (copy_error, marker_result) = join(copy_objects, marker).await;
+        let copy_objects = copy_objects.shared();
+        let marker = async {
+            // The sweep fences a marker without a head, which would restart a long copy.
+            let deadline = self.runtime.now() + SHORT_COPY_DURATION_MAX;
+            if self.runtime.run_until(deadline, copy_objects.clone()).await.is_err() {
+                self.store_first_tombstone(destination, destination_head, context).await;
+            }
+            self.store_marker(&destination.name, destination_head, context).await
+        };
+        let (copy_error, marker_result) = join(copy_objects.clone(), marker).await;
         let Some(error) = copy_error.or(marker_result.err()) else {
             return Ok(replace_segments(contents, segments));
         };

@@ -15,7 +15,7 @@ use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{join, ready};
 use tokio::sync::oneshot;
 
-use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
+use crate::commit::{CommitResult, CommitScope, HeadRewrite, Mutation, PreparedMutation};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, ObjectName};
 use crate::maintenance::branch_references::is_damaged_head;
@@ -113,6 +113,19 @@ impl Engine {
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |_| ready(Ok(ReadOnlyChange { read_only }));
         self.commit_write(&namespace, &options, &context, prepare).await
+    }
+
+    /// Tries to commit a tombstone if `head` is absent.
+    async fn store_first_tombstone(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        head: &Head,
+        context: &RequestContext,
+    ) {
+        if head.log.sequence == 0 {
+            let commit = self.commit(namespace, Arc::new(HeadRewrite), None);
+            let _ = self.runtime.run_until(context.deadline, commit).await;
+        }
     }
 
     /// Stores the listing marker that a mutation needs before it may create the namespace.

@@ -38,6 +38,8 @@ pub(crate) struct MaintenanceTimers {
     due_times: Mutex<BTreeMap<NamespaceName, Instant>>,
     /// The namespaces whose garbage collection is running, or waits for its retry.
     collecting_names: Mutex<BTreeSet<NamespaceName>>,
+    /// The destination of each running copy, whose objects the sweep must not fence.
+    pub(crate) copy_destinations: Mutex<Vec<NamespaceName>>,
 }
 
 /// Returns the mean delay before the retry that follows `retry_count` others.

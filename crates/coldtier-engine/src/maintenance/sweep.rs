@@ -93,6 +93,11 @@ impl Engine {
         let context = self.create_sweep_context();
         let stored = self.read_uncached_head(name, &context).await?;
         let head = &stored.head;
+        if head.get_segments().is_empty()
+            && self.maintenance_timers.copy_destinations.lock().contains(name)
+        {
+            return Ok(());
+        }
         let is_unsettled = (head.contents.iter())
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
         if is_unsettled || !head.log.garbage.is_empty() || self.get_trim_delay(head).is_some() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{Consistency, EngineConfig};
+use coldtier_engine::{CloneMode, Consistency, EngineConfig};
 use coldtier_storage::keys;
 use futures::future::{join, join3, try_join_all};
 
@@ -198,4 +198,25 @@ async fn hanging_bucket_does_not_delay_the_sweep_of_another() {
     }
     sleep_seconds(65).await;
     assert_eq!(node.store.list_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_outlasts_several_sweeps_commits() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let copy = source.select_namespace("copy");
+    *copy.store.copy_duration.lock() = Duration::from_secs(6);
+    let run_sweeps = async {
+        for index in 0..5 {
+            sleep_seconds(1).await;
+            // Stands for a smaller segment, whose copy has ended.
+            let key = keys::get_object_key("copy", &format!("0-{index:032x}"));
+            copy.store.objects.put_object(&key, Default::default());
+            let shard = copy.name.compute_slot() % keys::MARKER_SHARD_COUNT;
+            copy.engine.sweep_marker_shard(shard).await.unwrap();
+            sweep_namespace(&copy).await;
+        }
+    };
+    join(copy.clone_namespace(&source, CloneMode::Copy), run_sweeps).await.0.unwrap();
+    copy.assert_ids(0..300).await;
 }
