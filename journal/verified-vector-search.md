@@ -28,7 +28,7 @@ A probe has at least 8 clusters, and the 12 that are nearest in units of their o
 | A normal tail behind deleted nearest rows | Cauchy elements had 0.94, so the spread counts 1.25 times there |
 | A temperature of 1.0, not 1.15 times the fitted one | 14% fewer bytes for prose, but twice the further rounds and a recall of 0.975 |
 
-All 4,880 classes of the test now have at least 0.95. Two runs on data that had not been tuned on preceded the last adjustments:
+All classes of the test now have at least 0.95. Two runs on data that had not been tuned on preceded the last adjustments:
 
 | Data | Classes of 40 queries | Below 0.95 | Lowest |
 |---|--:|--:|--:|

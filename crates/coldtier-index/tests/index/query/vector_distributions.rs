@@ -20,6 +20,8 @@ pub(super) enum Distribution {
     CauchyElements,
     /// The majority is near one point, and varies in other directions than the minority.
     SimilarMajority,
+    /// The tenth of the rows whose id ends in 1 is near one point.
+    SimilarCategory,
     /// Each vector occurs 50 times, with 1% of noise.
     NearDuplicates,
     /// Vectors occur once to thousands of times. A third of the copies have 10% of noise.
@@ -34,12 +36,13 @@ pub(super) enum Distribution {
     TinyElements,
 }
 
-pub(super) const DISTRIBUTIONS: [Distribution; 11] = [
+pub(super) const DISTRIBUTIONS: [Distribution; 12] = [
     Distribution::Topics,
     Distribution::LogNormalNorms,
     Distribution::UnnormalizedMinority,
     Distribution::CauchyElements,
     Distribution::SimilarMajority,
+    Distribution::SimilarCategory,
     Distribution::NearDuplicates,
     Distribution::ZipfDuplicates,
     Distribution::DenseGroups,
@@ -129,6 +132,8 @@ impl VectorGenerator {
                 noise.reverse();
                 (self.generate_center(0), 0.3)
             }
+            Distribution::SimilarCategory if id % 10 != 1 => (zero, 1.0),
+            Distribution::SimilarCategory => (self.generate_center(0), 0.1),
             Distribution::NearDuplicates => {
                 (self.generate_center(random.random_range(0..self.row_count / 50)), 0.01)
             }
