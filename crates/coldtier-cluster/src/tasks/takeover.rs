@@ -11,7 +11,8 @@ use futures::future::join_all;
 
 use crate::context::Context;
 use crate::map::{Change, Member, RoutingMap};
-use crate::timing::{LEASE_DURATION, PROBE_TIMEOUT, TAKEOVER_DELAY};
+use crate::peer::Message;
+use crate::timing::{LEASE_DURATION, LINK_CHECK_TIMEOUT, PROBE_TIMEOUT, TAKEOVER_DELAY};
 
 /// Takes the next step of a takeover, if one is due. Called repeatedly while no majority answers.
 /// Returns whether that step stored a request of this node.
@@ -76,8 +77,10 @@ async fn can_join_through(
 ) -> bool {
     let Context { peers, runtime, .. } = context;
     let return_trip = peers.links.exchange_heartbeat(map, Some(node), identity);
-    peers.probe(map, node).await.is_some_and(|status| status.is_isolated && status.is_healthy())
-        && runtime.run_until(runtime.now() + LEASE_DURATION, return_trip).await == Ok(true)
+    // A first contact needs a connection and a read of the proof, which can outlast a probe.
+    let status = peers.send(map, node, &Message::Heartbeat, LINK_CHECK_TIMEOUT).await;
+    status.is_some_and(|status| status.is_isolated && status.is_healthy())
+        && runtime.run_until(runtime.now() + LINK_CHECK_TIMEOUT, return_trip).await == Ok(true)
 }
 
 /// Removes the members of `map` that do not answer, and adds this node, if `is_permitted` accepts the
