@@ -21,8 +21,17 @@ cached head, did not.
 **Rejected.** Making the owner's reads wait for each swap in flight needs no timeout, but adds up to 80 ms to warm queries of every namespace
 that is being written. Skipping the wait for a head with an old `updated_at` would make strong reads depend on wall clocks.
 
+**Failed attempts.**
+
+- A replica skipped the wait for a sequence that the owner's reply had confirmed. But that sequence is the replica's newest, which it may have read from storage
+  ahead of the owner. The simulation found this. The wait now depends only on where the head came from.
+- The wait at first followed the 350 ms in which a read leaves a paused owner, which took such a read from under 550 ms to 671 ms in virtual time. Now the successor reads
+  the head once a probe is 50 ms late, and the read is under 550 ms again.
+
 **Cost.** One PUT for each reused namespace and tenure, and one round trip for its queries until then. A strong query of an absent namespace
-always reads storage. In virtual time, a one-round read during a pause of its owner took 671 ms, against under 550 ms before. So the limit of that
-test is now the promised 750 ms, and that of a replica with a slow owner 525 ms instead of 300 ms. No format or message changes.
+always reads storage. There is one new peer message, `PrefetchHead`, whose refusal by an older node costs only time.
+
+A replica whose owner answers slowly no longer shows a new write within 300 ms, but within 525 ms. Even a read that it sent at once would need 80 + 223 ms.
+A shorter wait would make the owner validate during ordinary swaps. `replica_reads_storage_while_its_owner_answers_checks_slowly` keeps the 300 ms as an expected failure.
 
 **Tests.** `freshness::monotonic_reads`, and the simulation's `NonMonotonicRead`, which the quick seeds broke before the fix.

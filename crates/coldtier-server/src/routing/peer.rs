@@ -43,6 +43,8 @@ pub(crate) enum PeerMessage {
     EraseCache { name: NamespaceName, stored_keys: Vec<String> },
     /// Asks for the receiver's wall clock. The reply is an `i64` of milliseconds.
     GetUnixTime,
+    /// Announces a read that may fall back to the receiver. The reply is `()`.
+    PrefetchHead { name: NamespaceName },
 }
 
 pub(super) async fn handle_peer_message(
@@ -87,6 +89,10 @@ async fn answer_message(
             encode_message(&routing.export_tenure_head(&name, &known, epoch))
         }
         PeerMessage::GetUnixTime => encode_message(&routing.runtime.get_unix_time_ms()),
+        PeerMessage::PrefetchHead { name } => {
+            routing.engine.confirm_head(&name).await?;
+            encode_message(&())
+        }
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),
         PeerMessage::CheckHead(check) => encode_message(&routing.answer_head_check(check).await?),

@@ -20,13 +20,17 @@ use http::StatusCode;
 
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::ArrivalState;
-use super::{ClientConnection, NamespaceRequest, Routing};
+use super::{ClientConnection, NamespaceRequest, PeerMessage, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
 use crate::replication::{CheckOutcome, SERVERS_HEADER, ServerList};
 
 /// The interval at which the receiver of an unanswered read is probed. With the probe's 250 ms, a
 /// read leaves a paused node after 350 ms, so that a cold query still ends within 750 ms.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// After this long without the owner's answer to a probe, its successor reads the head. It may show
+/// that head only 223 ms later, and the rest of the probe's timeout covers most of that.
+const HEAD_PREFETCH_DELAY: Duration = Duration::from_millis(50);
 
 /// The reads in flight of those that clients sent while this node was paused. Forwarded at once, they
 /// would overload the other nodes; this many delay another read by about 30 ms of one core.
@@ -307,7 +311,7 @@ impl<'a> Read<'a> {
         let response = tokio::select! {
             biased;
             response = &mut read => response,
-            () = routing.wait_until_unavailable(&peer) => return Attempt::Stalled(read),
+            () = self.wait_for_stall(&peer) => return Attempt::Stalled(read),
         };
         let Some(response) = response else { return Attempt::Failed };
         let now = routing.runtime.now();
@@ -326,6 +330,45 @@ impl<'a> Read<'a> {
             }
         }
         Attempt::Failed
+    }
+
+    /// Completes when `peer` has failed a probe.
+    async fn wait_for_stall(&mut self, peer: &Member) {
+        let Routing { runtime, cluster, .. } = &**self.routing;
+        loop {
+            runtime.sleep(STALL_CHECK_INTERVAL).await;
+            let is_available = tokio::select! {
+                biased;
+                is_available = cluster.is_available(peer) => is_available,
+                never = async {
+                    runtime.sleep(HEAD_PREFETCH_DELAY).await;
+                    self.start_head_prefetch(peer);
+                    std::future::pending().await
+                } => never,
+            };
+            if !is_available {
+                return;
+            }
+        }
+    }
+
+    /// Makes the slot's successor read the head, if `peer` is its owner.
+    fn start_head_prefetch(&mut self, peer: &Member) {
+        let (key_slot, name) = (self.request.key_slot, self.request.name.clone());
+        if self.map.get_slot(key_slot).owner != Some(peer.incarnation) {
+            return;
+        }
+        let (routing, map) = (self.routing.clone(), self.map.clone());
+        self.routing.runtime.spawn(async move {
+            match routing.cluster.find_successor(&map, key_slot).await {
+                Some(member) if member.incarnation != routing.cluster.get_incarnation() => {
+                    let deadline = routing.runtime.now() + LEASE_DURATION;
+                    let message = PeerMessage::PrefetchHead { name };
+                    routing.send_message::<()>(&member, &message, deadline).await;
+                }
+                _ => drop(routing.engine.confirm_head(&name).await),
+            }
+        });
     }
 
     async fn answer_as_replica(&mut self) -> Attempt<'a> {

@@ -82,8 +82,7 @@ async fn reads_continue_and_writes_resume_when_the_owner_is_killed_or_paused() {
                 "{state:?}: gap {:?}, read {:?}",
                 report.max_write_gap, report.max_read_latency
             );
-            // 350 ms to leave the owner, a read of the head, and 223 ms until that is visible.
-            assert!(report.max_read_latency < Duration::from_millis(750));
+            assert!(report.max_read_latency < Duration::from_millis(550));
             assert!(report.max_write_gap < Duration::from_secs(5));
             assert!(report.failed_write_count <= 1);
         }
