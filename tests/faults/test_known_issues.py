@@ -1,0 +1,76 @@
+"""Expected failures for the README's known issues. Each is a script of this directory, on real processes."""
+
+import os
+import queue
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parent
+BINARY = os.environ.get("COLDTIER_BINARY", str(DIRECTORY / "../../target/debug/coldtier"))
+CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
+TIMEOUT_SECONDS = 240
+
+# These show their issue in every run, so a pass means that it is fixed.
+DETERMINISTIC_SCRIPTS = [
+    "responses_lack_snapshot_version.py",
+    "unusable_cache_directory_raises_no_alert.py",
+]
+# The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
+TIMED_SCRIPTS = [
+    "periodic_restarts_skip_sweep_of_same_slots.py",
+    "pin_outlasts_erasure_deadline.py",
+    "bucket_outage_blocks_creation_in_other_buckets.py",
+    "cache_loss_exceeds_limits.py",
+    "cache_loss_exceeds_limits.py --throttled",
+    "cold_scan_exceeds_latency_limit.py",
+    "limit_per_with_few_keys_ranks_all_rows.py",
+    "minio_paused_upload_blocks_failover.py",
+    "purge_ignores_disabled_disk_cache.py",
+    "purge_misses_blocks_of_read_in_flight.py",
+    "purge_of_deleted_namespace_ignores_running_merge.py",
+    "purge_omits_branch_that_has_deleted_row_in_head.py",
+    "purge_skips_cache_of_evicted_node.py",
+    "purge_skips_cache_of_evicted_node.py --audit",
+    "read_only_backup_stops_sharing_segments.py",
+    "restores_accumulate_branch_references.py",
+]
+
+Result = subprocess.CompletedProcess[str]
+
+
+@pytest.fixture(scope="module")
+def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]]]:
+    """Runs the selected scripts side by side, each with its own ports."""
+    job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)
+    first_ports: queue.SimpleQueue[int] = queue.SimpleQueue()
+    for index in range(job_count):
+        first_ports.put(FIRST_PORT + index * PORTS_PER_SCRIPT)
+
+    def run_script(script: str) -> Result:
+        (name, *options), port = script.split(), first_ports.get()
+        command = ["timeout", str(TIMEOUT_SECONDS), sys.executable, str(DIRECTORY / name), BINARY, *options]
+        environment = os.environ | {"COLDTIER_PORTS": f"{port}-{port + PORTS_PER_SCRIPT - 1}"}
+        try:
+            return subprocess.run(command, env=environment, capture_output=True, text=True)
+        finally:
+            first_ports.put(port)
+
+    items = [item for item in request.session.items if isinstance(item, pytest.Function) and item.path == request.path]
+    scripts = [str(item.callspec.params["script"]) for item in items]
+    with ThreadPoolExecutor(job_count) as executor:
+        yield {script: executor.submit(run_script, script) for script in scripts}
+
+
+@pytest.mark.parametrize("script", TIMED_SCRIPTS + DETERMINISTIC_SCRIPTS)
+def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future[Result]], script: str) -> None:
+    result, is_deterministic = results[script].result(), script in DETERMINISTIC_SCRIPTS
+    if result.returncode > 1 and not is_deterministic:
+        pytest.xfail(f"no verdict, exit status {result.returncode}: {result.stderr[-300:]}")
+    assert result.returncode == 0 or "BROKEN" in result.stdout, result.stderr
+    request.applymarker(pytest.mark.xfail(reason=result.stdout.strip(), strict=is_deterministic))
+    assert result.returncode == 0
