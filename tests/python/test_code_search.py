@@ -88,6 +88,19 @@ def test_sync_has_submodules_and_any_name_but_nothing_behind_a_link(
     assert [match.is_current(root) for match in find_matches(namespace, "text")] == [True, True]
 
 
+def test_submodule_is_listed_in_a_git_hook(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
+    for path in [tmp_path / "library/util.py", tmp_path / "main.py"]:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("text")
+        for arguments in (["init"], ["add", "--all"], commit):
+            checkout.run_git(path.parent, *arguments)
+    git_directory = tmp_path / ".git"
+    monkeypatch.setenv("GIT_DIR", str(git_directory))
+    monkeypatch.setenv("GIT_INDEX_FILE", str(git_directory / "index"))
+    assert sorted(checkout.list_paths(tmp_path)) == ["library/util.py", "main.py"]
+
+
 def test_sync_deletes_more_files_than_one_filter_lists(namespace: Namespace) -> None:
     paths = [f"{number}.js" for number in range(100_001)]
     uploads = index.Changes([checkout.SourceFile(paths[-1], "text")], [], 0)

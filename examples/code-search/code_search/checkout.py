@@ -14,6 +14,8 @@ FILE_BYTES_MAX = 512 * 1024
 CHUNK_CHARACTERS_MAX = 800
 # From this length on, a chunk ends at the next paragraph.
 CHUNK_CHARACTERS_MIN = 400
+# In a git hook, these describe the outer repository.
+REPOSITORY_VARIABLES = ("GIT_DIR", "GIT_COMMON_DIR", "GIT_INDEX_FILE", "GIT_WORK_TREE")
 
 
 class CheckoutError(Exception):
@@ -85,14 +87,16 @@ def read_source_files(root: Path) -> Iterator[SourceFile]:
     return filter(None, (read_source_file(root, path) for path in sorted(list_paths(root))))
 
 
-def list_paths(root: Path) -> Iterator[str]:
+def list_paths(root: Path, is_in_submodule: bool = False) -> Iterator[str]:
     """Yields the paths that git does not ignore, also in submodules."""
     options = ["-z", "--deduplicate", "--cached", "--others", "--exclude-standard"]
-    for path in filter(None, run_git(root, "ls-files", *options).split("\0")):
+    listing = run_git(root, "ls-files", *options, is_in_submodule=is_in_submodule)
+    for path in filter(None, listing.split("\0")):
         # Git lists a nested repository that is no submodule with a final slash.
         is_submodule = not path.endswith("/") and (root / path / ".git").exists()
         if is_submodule and not has_link(root, path):
-            yield from (f"{path}/{inner_path}" for inner_path in list_paths(root / path))
+            inner_paths = list_paths(root / path, is_in_submodule=True)
+            yield from (f"{path}/{inner_path}" for inner_path in inner_paths)
         else:
             yield path
 
@@ -118,8 +122,12 @@ def read_source_file(root: Path, path: str) -> SourceFile | None:
     return SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
 
 
-def run_git(directory: Path, *arguments: str) -> str:
-    result = subprocess.run(["git", "-C", directory, *arguments], capture_output=True)
+def run_git(directory: Path, *arguments: str, is_in_submodule: bool = False) -> str:
+    ignored_names = REPOSITORY_VARIABLES if is_in_submodule else ()
+    environment = {name: value for name, value in os.environ.items() if name not in ignored_names}
+    result = subprocess.run(
+        ["git", "-C", directory, *arguments], capture_output=True, env=environment
+    )
     if result.returncode != 0:
         cause = os.fsdecode(result.stderr).strip()
         raise CheckoutError(f"cannot read a git checkout at {directory.resolve()}: {cause}")

@@ -17,7 +17,7 @@ use super::compression::Compression;
 use super::format::{FileFormat, MISSING_VECTORS_SETTING, STANDARD_STREAM};
 use super::output_file::{OutputFile, resolve_regular_file};
 use super::parquet_writer::ParquetWriter;
-use super::{create_progress_bar, parse_json};
+use super::{create_progress_bar, parse_json, print_notice};
 
 const PAGE_ROW_COUNT: usize = 2000;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -91,7 +91,7 @@ pub(super) async fn export_rows(args: ExportArgs) -> Result<()> {
         {
             return Err(error);
         }
-        eprintln!("warning: {error}; restarting the export");
+        print_notice(format_args!("warning: {error}; restarting the export"));
         restart_count += 1;
     }
     Ok(())
@@ -193,6 +193,8 @@ async fn scan_pages(
     }
     let row_count = progress_bar.position();
     progress_bar.finish_and_clear();
-    eprintln!("Exported {row_count} rows of {namespace} at snapshot_version {snapshot_version}.");
+    print_notice(format_args!(
+        "Exported {row_count} rows of {namespace} at snapshot_version {snapshot_version}."
+    ));
     Ok(())
 }

@@ -12,8 +12,8 @@ use tokio::sync::mpsc;
 use super::api::{ApiClient, ApiError, ConnectionArgs};
 use super::columns::{ColumnMapping, MappedRow};
 use super::format::{FileFormat, SourceRow};
-use super::import_schema::{merge_schemas, take_missing_vector_marks};
-use super::{create_progress_bar, json_lines, parquet_reader, parse_json};
+use super::import_schema::{merge_schemas, replace_metric, take_missing_vector_marks};
+use super::{create_progress_bar, json_lines, parquet_reader, parse_json, print_notice};
 
 /// The number of rows from which vector columns are detected.
 const SAMPLE_ROW_COUNT: usize = 100;
@@ -69,6 +69,9 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     };
     let mut source = source.with_context(|| format!("cannot read {}", file.display()))?;
     let declared_schema = args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema);
+    if let (Some(schema), Some(metric)) = (&mut source.schema, &args.distance_metric) {
+        replace_metric(schema, metric);
+    }
     let mut schema = merge_schemas(source.schema, declared_schema);
     let has_missing_vectors = take_missing_vector_marks(&mut schema);
     let client = ApiClient::new(args.connection)?;
@@ -140,7 +143,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         client.send_write(&namespace, body.into()).await?;
     }
     progress_bar.finish_and_clear();
-    eprintln!("Imported {row_count} rows into {namespace}.");
+    print_notice(format_args!("Imported {row_count} rows into {namespace}."));
     Ok(())
 }
 
@@ -180,9 +183,9 @@ fn build_write_options(
         columns.detect_vector_columns(sample.iter().flatten(), &declared_types)?
     {
         let vector_type = format!("[{dimension_count}]f32");
-        eprintln!(
+        print_notice(format_args!(
             "Column {name:?} is imported as {vector_type}; --schema can declare another type."
-        );
+        ));
         let attributes = schema.get_or_insert(json!({})).as_object_mut();
         let attributes = attributes.context("the schema is not a JSON object")?;
         attributes.insert(name, json!({"type": vector_type, "ann": true}));

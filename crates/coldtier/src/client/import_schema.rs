@@ -16,9 +16,37 @@ pub(super) fn merge_schemas(stored: Option<Value>, declared: Option<Value>) -> O
         if attribute["type"].is_string() && schema[name]["inferred"] == true {
             attribute["inferred"] = json!(attribute["inferred"] == true);
         }
+        if let Some(type_name) = attribute["type"].as_str()
+            && schema[name]["type"] != type_name
+        {
+            remove_settings_of_old_type(&mut schema[name], type_name);
+        }
         merge_settings(&mut schema[name], attribute);
     }
     Some(schema)
+}
+
+fn remove_settings_of_old_type(attribute: &mut Value, new_type: &str) {
+    let Value::Object(settings) = attribute else { return };
+    let is_vector = new_type.starts_with('[') && !new_type.starts_with("[]");
+    // A text index turns `filterable` off by default.
+    let has_text_index =
+        ["full_text_search", "glob", "regex"].iter().any(|name| settings.contains_key(*name));
+    settings.retain(|name, _| match name.as_str() {
+        "ann" | MISSING_VECTORS_SETTING => is_vector,
+        "filterable" => !is_vector && new_type != "bytes" && !has_text_index,
+        _ => false,
+    });
+}
+
+/// Gives `metric` to the vector columns of a file's `schema`, unless one of them has it already.
+pub(super) fn replace_metric(schema: &mut Value, metric: &str) {
+    let attributes = schema.as_object_mut().into_iter().flatten();
+    let metrics = attributes.filter_map(|(_, options)| options.pointer_mut("/ann/distance_metric"));
+    let metrics = Vec::from_iter(metrics);
+    if metrics.iter().all(|current| **current != metric) {
+        metrics.into_iter().for_each(|current| *current = metric.into());
+    }
 }
 
 fn merge_settings(current: &mut Value, change: Value) {

@@ -16,6 +16,8 @@ mod query;
 mod report;
 mod table;
 
+use std::io::Write;
+
 use anyhow::Result;
 
 #[derive(clap::Subcommand)]
@@ -49,6 +51,11 @@ pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
 
 fn parse_json(text: &str) -> serde_json::Result<serde_json::Value> {
     serde_json::from_str(text)
+}
+
+/// Unlike `eprintln!`, this does not panic if standard error is on a full disk or a closed pipe.
+fn print_notice(message: std::fmt::Arguments) {
+    writeln!(std::io::stderr(), "{message}").ok();
 }
 
 /// Returns a progress bar on standard error, which is hidden unless that is a terminal.

@@ -1,17 +1,19 @@
 //! An output of `export`, which replaces an earlier file only when it is complete and synced.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 
 use super::format::STANDARD_STREAM;
+use super::print_notice;
 
 /// The limit of Linux.
 const LINK_COUNT_MAX: usize = 40;
+const OWNER_WRITE_MODE: u32 = 0o200;
 
 pub(super) struct OutputFile {
     pub(super) file: File,
@@ -42,9 +44,19 @@ impl OutputFile {
     /// Gives the file its final name, durably.
     pub(super) fn publish_file(self) -> Result<()> {
         let Some(path) = &self.final_path else { return Ok(()) };
-        fs::rename(get_partial_path(path), path)
-            .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
-            .with_context(|| format!("cannot replace {}", path.display()))
+        let replace_file = || {
+            let earlier = path.metadata();
+            fs::rename(get_partial_path(path), path)?;
+            earlier.and_then(|earlier| self.file.set_permissions(earlier.permissions())).ok();
+            match File::open(path.with_file_name(".")) {
+                // Only a readable directory can be synced.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    self.file.sync_all()
+                }
+                directory => directory?.sync_all(),
+            }
+        };
+        replace_file().with_context(|| format!("cannot replace {}", path.display()))
     }
 }
 
@@ -88,7 +100,10 @@ fn lock_partial_file(final_path: &Path) -> io::Result<File> {
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                eprintln!("Waiting for another export to {}.", final_path.display());
+                print_notice(format_args!(
+                    "Waiting for another export to {}.",
+                    final_path.display()
+                ));
                 file.lock()?;
             }
             result => result?,
@@ -101,8 +116,10 @@ fn lock_partial_file(final_path: &Path) -> io::Result<File> {
             file.set_len(0)?;
         }
         if let Ok(earlier) = final_path.metadata() {
+            // The next export must be able to open the file of a killed one.
+            let mode = earlier.mode() | OWNER_WRITE_MODE;
             // Some file systems have no permissions.
-            file.set_permissions(earlier.permissions()).ok();
+            file.set_permissions(Permissions::from_mode(mode)).ok();
         }
         return Ok(file);
     }
