@@ -51,6 +51,24 @@ async fn format_version_rises_when_the_last_node_is_upgraded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn format_version_2_lasts_until_the_last_node_is_upgraded() {
+    let mut cluster =
+        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
+    cluster.configure_node = Box::new(|_| ());
+    for index in 0..3 {
+        assert_eq!(cluster.read_map().get_format_version(), 2);
+        let client = cluster.create_client(index, &cluster.find_namespace(index));
+        client.write_value(1).await.unwrap();
+        cluster.kill_node(index);
+        cluster.start_nodes(index..index + 1);
+        cluster.wait_until_converged().await;
+        assert_eq!(client.read_value().await, Ok(1));
+        client.write_value(2).await.unwrap();
+    }
+    assert_eq!(cluster.read_map().get_format_version(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn older_node_does_not_join_an_upgraded_cluster_and_reports_why() {
     let mut cluster = TestCluster::start(2).await;
     cluster.configure_node = Box::new(|config| config.cluster.format_version_max = 1);
