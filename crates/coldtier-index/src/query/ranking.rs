@@ -14,7 +14,9 @@ use super::neighbors::{
 };
 use super::score::Scorer;
 use super::sort::sort_rows;
-use super::values::{KeyTuple, read_key_tuples, remove_rows_by_key, request_small_fields};
+use super::values::{
+    KeyTuple, LongKeyForm, read_key_tuples, remove_rows_by_key, request_small_fields,
+};
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
 use crate::plan::try_join_all;
@@ -218,7 +220,8 @@ struct CappedHits<'a> {
 
 impl<'a> CappedHits<'a> {
     async fn add_candidates(&mut self, context: Context<'a>, candidates: Vec<Hit>) -> Result<()> {
-        let keys = read_key_tuples(context, self.attributes, &candidates).await?;
+        let keys =
+            read_key_tuples(context, self.attributes, &candidates, LongKeyForm::Digest).await?;
         let capped = candidates.into_iter().zip(keys).filter_map(|(hit, key)| {
             let key_count = self.counts_by_key.entry(key).or_insert(0);
             *key_count += 1;

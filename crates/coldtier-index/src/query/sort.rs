@@ -6,7 +6,7 @@ use super::context::{AttributeRef, Context};
 use super::filter::Candidates;
 use super::hits::Hit;
 use super::row_set::{RowSet, WORD_ROW_COUNT};
-use super::values::{compare_tuples, read_key_tuples, request_small_fields};
+use super::values::{compare_tuples, read_sort_tuples, request_small_fields};
 use crate::model::{Filter, Result, SortKey};
 use crate::plan::try_join_all;
 use crate::segment::ColumnValues;
@@ -112,7 +112,7 @@ async fn merge_segments(
     keys: &[SortKey],
     hits: Vec<Hit>,
 ) -> Result<Vec<Hit>> {
-    let tuples = read_key_tuples(context, attributes, &hits).await?;
+    let tuples = read_sort_tuples(context, attributes, &hits).await?;
     let mut entries: Vec<_> = tuples.into_iter().zip(hits).collect();
     entries.sort_by(|(left, _), (right, _)| {
         compare_tuples(left.iter().zip(right), keys.iter().map(|key| key.descending))

@@ -1,9 +1,11 @@
 //! Attribute values as keys, which order and group rows across segments.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use sha2::{Digest, Sha256};
 
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
@@ -24,11 +26,24 @@ pub(super) type KeyTuple = Vec<Option<Arc<[u8]>>>;
 /// A key up to this length is copied for each hit, since that is faster than sharing it.
 const UNSHARED_KEY_LENGTH_MAX: usize = 128;
 
-/// Holds each long key once, and counts it as working memory.
-#[derive(Default)]
-struct KeyInterner(FxHashSet<Arc<[u8]>>);
+/// What a [`KeyTuple`] holds of a key above [`UNSHARED_KEY_LENGTH_MAX`].
+#[derive(Clone, Copy)]
+pub(super) enum LongKeyForm {
+    Whole,
+    /// Its start, of that length.
+    Truncated,
+    /// Its hash, which preserves only equality.
+    Digest,
+}
+
+/// Holds each whole long key once, and counts it as working memory.
+struct KeyInterner(FxHashSet<Arc<[u8]>>, LongKeyForm);
 
 impl KeyInterner {
+    fn new(form: LongKeyForm) -> Self {
+        Self(FxHashSet::default(), form)
+    }
+
     async fn intern_key(
         &mut self,
         context: Context<'_>,
@@ -39,6 +54,12 @@ impl KeyInterner {
             return Ok(Some(key.into()));
         }
         context.reader.charge_work(key.len()).await;
+        context.reader.check_cancellation()?;
+        match self.1 {
+            LongKeyForm::Whole => {}
+            LongKeyForm::Truncated => return Ok(Some(key[..UNSHARED_KEY_LENGTH_MAX].into())),
+            LongKeyForm::Digest => return Ok(Some(Sha256::digest(key)[..].into())),
+        }
         let is_new = !self.0.contains(&key[..]) && self.0.insert(key[..].into());
         context.reserve_memory(if is_new { key.len() } else { 0 }).await?;
         Ok(self.0.get(&key[..]).cloned())
@@ -61,18 +82,50 @@ pub(super) fn request_small_fields(
     Ok(())
 }
 
+/// Returns tuples that order `hits` as their keys do. A long key whose start is unique is truncated.
+pub(super) async fn read_sort_tuples<'a>(
+    context: Context<'a>,
+    attributes: &[AttributeRef<'a>],
+    hits: &[Hit],
+) -> Result<Vec<KeyTuple>> {
+    let mut tuples = read_key_tuples(context, attributes, hits, LongKeyForm::Truncated).await?;
+    let tied_indexes = find_truncated_ties(&tuples);
+    if !tied_indexes.is_empty() {
+        let tied_hits = Vec::from_iter(tied_indexes.iter().map(|&index| hits[index]));
+        let whole = read_key_tuples(context, attributes, &tied_hits, LongKeyForm::Whole).await?;
+        tied_indexes.into_iter().zip(whole).for_each(|(index, tuple)| tuples[index] = tuple);
+    }
+    Ok(tuples)
+}
+
+/// Returns the indexes of the `tuples` that share a possibly truncated key of one attribute.
+fn find_truncated_ties(tuples: &[KeyTuple]) -> BTreeSet<usize> {
+    let (mut indexes_by_key, mut tied_indexes) = (FxHashMap::default(), BTreeSet::new());
+    for (index, tuple) in tuples.iter().enumerate() {
+        for (position, key) in tuple.iter().enumerate() {
+            if key.as_ref().is_some_and(|key| key.len() == UNSHARED_KEY_LENGTH_MAX)
+                && let Some(other_index) = indexes_by_key.insert((position, key), index)
+            {
+                tied_indexes.extend([other_index, index]);
+            }
+        }
+    }
+    tied_indexes
+}
+
 /// Returns the keys of scalar `attributes` for each hit.
 pub(super) async fn read_key_tuples<'a>(
     context: Context<'a>,
     attributes: &[AttributeRef<'a>],
     hits: &[Hit],
+    form: LongKeyForm,
 ) -> Result<Vec<KeyTuple>> {
     let read_column = |attribute: AttributeRef<'a>| {
         read_by_segment(context, hits, move |segment, ordinals| async move {
             let field = attribute.open_value_field(segment, context.reader)?;
             if segment.request_cheaper_field(field, ordinals.len()) {
-                return read_keys(context, field, &ordinals, attribute.get_key_conversion(segment))
-                    .await;
+                let conversion = attribute.get_key_conversion(segment);
+                return read_keys(context, field, &ordinals, conversion, form).await;
             }
             let decode_key = |row: &Row| {
                 let document = row.decode_document(|id| attribute.get_id() == Some(id))?;
@@ -80,7 +133,7 @@ pub(super) async fn read_key_tuples<'a>(
                     &attribute.widen_value(attribute.visit_value(&document, Value::clone)),
                 ))
             };
-            let (mut keys, mut interner) = (KeyTuple::new(), KeyInterner::default());
+            let (mut keys, mut interner) = (KeyTuple::new(), KeyInterner::new(form));
             for batch in segment.split_scan(&ordinals) {
                 for row in segment.read_rows(context.reader, batch).await? {
                     keys.push(interner.intern_key(context, decode_key(&row)?).await?);
@@ -128,7 +181,7 @@ pub(super) async fn remove_rows_by_key<'a>(
                 break;
             }
         }
-        let keys = read_key_tuples(context, attributes, &hits).await?;
+        let keys = read_key_tuples(context, attributes, &hits, LongKeyForm::Digest).await?;
         let removals = Vec::from_iter(keys.iter().map(&is_removed));
         for (&ordinal, &hit_index) in ordinals.iter().zip(&hit_indexes) {
             if removals[hit_index as usize] {
@@ -145,11 +198,12 @@ async fn read_keys(
     field: Field<'_>,
     ordinals: &[u32],
     conversion: Option<KeyConversion>,
+    form: LongKeyForm,
 ) -> Result<KeyTuple> {
     let ranks = field.get_column().read_values(ordinals).await?;
     let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
     let mut stored_keys = field.open_keys(&present_ranks).await?;
-    let (mut keys, mut interner) = (KeyTuple::with_capacity(ranks.len()), KeyInterner::default());
+    let (mut keys, mut interner) = (KeyTuple::with_capacity(ranks.len()), KeyInterner::new(form));
     for rank in ranks {
         let key = match (rank.and_then(|_| stored_keys.next()).transpose()?, conversion) {
             (Some(key), Some(conversion)) => Some(conversion.widen_key(&key)?),

@@ -42,9 +42,11 @@ impl Tokenizer {
             }
         });
     }
-}
 
-/// Reports whether a token of `role` from `source` is a whole identifier, with or without a symbol.
-pub(crate) fn is_whole_identifier(source: &str, role: TokenRole) -> bool {
-    role != TokenRole::Word && !source.starts_with(code::is_unspaced_letter)
+    /// Reports whether a token of `role` from `source` is a whole identifier, with or without a symbol.
+    pub(crate) fn is_whole_identifier(&self, source: &str, role: TokenRole) -> bool {
+        let has_character_pairs = self.kind != TokenizerKind::CodeV1;
+        role != TokenRole::Word
+            && !(has_character_pairs && source.starts_with(code::is_unspaced_letter))
+    }
 }

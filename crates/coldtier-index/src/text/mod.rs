@@ -19,7 +19,6 @@ use std::ops::Range;
 use rust_stemmers::Stemmer;
 
 pub(crate) use self::code::Symbols;
-pub(crate) use self::identifiers::is_whole_identifier;
 pub(crate) use self::prefix::Prefix;
 pub use self::stemming::is_stemming;
 use crate::model::{FullTextOptions, Language, TokenizerKind, Value};

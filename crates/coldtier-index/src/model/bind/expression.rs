@@ -109,6 +109,8 @@ impl<'a> ExpressionBinder<'a> {
                 Filter::And(filters) => Filter::And(binder.bind_filters(filters)?),
                 Filter::Or(filters) => Filter::Or(binder.bind_filters(filters)?),
                 Filter::Not(filter) => {
+                    // A request writes this pair as one operator, such as `NotEq`.
+                    binder.operator_count -= usize::from(matches!(**filter, Filter::Attribute(..)));
                     binder.is_negated ^= true;
                     let operand = binder.bind_filter(filter);
                     binder.is_negated ^= true;
@@ -257,7 +259,9 @@ impl<'a> ExpressionBinder<'a> {
                         Some((comparison, bound)) => comparison.map(|_| Ok(bound)),
                     }
                 });
-                return Ok(Predicate::In(operands.collect::<Result<_>>()?));
+                let mut operands: Vec<_> = operands.collect::<Result<_>>()?;
+                operands.shrink_to_fit();
+                return Ok(Predicate::In(operands));
             }
             Predicate::AnyCompare(comparison, operand) => {
                 let ColumnType { scalar_type, is_array } = find_column_type(self.schema, name)?;

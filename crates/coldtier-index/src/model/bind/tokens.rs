@@ -3,7 +3,7 @@
 use crate::model::{FullTextOptions, Result, TextQuery, quote_text};
 use crate::text::{TokenRole, Tokenizer};
 
-/// Fails if `max_token_length` drops a token of `query`. A sequence needs no whole identifiers.
+/// Fails if `max_token_length` drops a token of `query`. An identifier needs only its parts.
 pub(super) fn check_token_lengths(
     options: &FullTextOptions,
     query: &TextQuery,
@@ -11,10 +11,18 @@ pub(super) fn check_token_lengths(
 ) -> Result<()> {
     let (tokenizer, length_max) =
         (Tokenizer::new(options).without_length_limit(), options.max_token_length);
+    let has_word = |source: &str| {
+        let mut has_word = false;
+        tokenizer.for_each_word(source, |_| has_word = true);
+        has_word
+    };
     let mut overlong_token = None;
     for text in query.input.get_texts() {
-        tokenizer.for_each_token_with_role(text, |token, _, role| {
-            if token.len() > length_max.into() && !(is_sequence && role == TokenRole::Compound) {
+        tokenizer.for_each_token_with_role(text, |token, source, role| {
+            if token.len() > length_max.into()
+                && !(is_sequence && role == TokenRole::Compound)
+                && !(tokenizer.is_whole_identifier(source, role) && has_word(source))
+            {
                 overlong_token.get_or_insert_with(|| quote_text(token));
             }
         });

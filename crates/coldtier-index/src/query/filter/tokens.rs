@@ -15,7 +15,7 @@ use crate::query::context::AttributeRef;
 use crate::query::query_tokens::find_prefix;
 use crate::query::row_set::RowSet;
 use crate::segment::{CommonTokens, Field, Segment, Term};
-use crate::text::{Symbols, Tokenizer, is_whole_identifier};
+use crate::text::{Symbols, Tokenizer};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -46,7 +46,7 @@ pub(super) fn compile_token_filter<'a>(
     // An identifier also matches by its parts. The prefix covers any other complete word.
     let mut has_parts = false;
     preceding.tokenizer.for_each_token_with_role(last_word, |_, source, role| {
-        has_parts |= is_whole_identifier(source, role);
+        has_parts |= preceding.tokenizer.is_whole_identifier(source, role);
     });
     if !preceding.is_empty() {
         filter = And(vec![filter, Tokens(attribute, preceding)]);
@@ -145,7 +145,8 @@ impl TokenCondition {
         let (words, mut tokens) = (FxHashSet::from_iter(words.map(String::as_str)), Vec::new());
         for text in texts {
             tokenizer.for_each_token_with_role(text, |token, source, role| {
-                let is_replaced = mode != TokenMode::Any && is_whole_identifier(source, role);
+                let is_replaced =
+                    mode != TokenMode::Any && tokenizer.is_whole_identifier(source, role);
                 if is_complete(source) && !is_replaced && !words.contains(token) {
                     tokens.push(token.to_owned());
                 }

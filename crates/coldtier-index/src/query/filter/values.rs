@@ -53,6 +53,7 @@ impl ValueCondition {
         let mut keys: Vec<_> = operands.iter().filter_map(encode_key).collect();
         keys.sort_unstable();
         keys.dedup();
+        keys.shrink_to_fit();
         Self { keys: KeySet::List(keys), matches_missing: operands.contains(&Value::Null) }
     }
 

@@ -17,6 +17,8 @@ use crate::api::error::{ApiError, ErrorKind, Result};
 const STRUCTURE_BYTES_MAX: usize = 256 << 20;
 /// The same for a query, which holds its operands as parsed, as bound and as index keys.
 const QUERY_STRUCTURE_BYTES_MAX: usize = 96 << 20;
+/// A list of at least this many elements releases its unused capacity once it is complete.
+const SHRUNK_LIST_LENGTH_MIN: usize = 64;
 const TOO_MANY_VALUES: &str = "the body has too many JSON values";
 const INVALID_NESTED_JSON: &str = "within the value";
 /// The parser's messages quote their input; longer ones are truncated.
@@ -121,6 +123,11 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
         let mut items = Vec::new();
         while let Some(item) = sequence.next_element()? {
             push_counted(&mut items, item)?;
+        }
+        if items.len() >= SHRUNK_LIST_LENGTH_MIN {
+            let unused_size = size_of_val(items.spare_capacity_mut());
+            STRUCTURE_BYTES.set(STRUCTURE_BYTES.get() + unused_size);
+            items.shrink_to_fit();
         }
         Ok(items)
     }
@@ -287,7 +294,10 @@ impl Json {
         match self {
             Self::Scalar(value) => Ok(value.clone()),
             Self::Array(items) => {
-                items.iter().map(Self::read_value).collect::<Result<_>>().map(Value::Array)
+                let mut values: Vec<_> =
+                    items.iter().map(Self::read_value).collect::<Result<_>>()?;
+                values.shrink_to_fit();
+                Ok(Value::Array(values))
             }
             Self::Object(_) => Err(self.reject_type("a scalar or a sequence")),
         }

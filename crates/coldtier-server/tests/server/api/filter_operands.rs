@@ -60,7 +60,7 @@ async fn an_overlong_token_never_widens_a_match() {
         json!(["text", "ContainsAllTokens", ["commit", hash]]),
         json!(["text", "ContainsAllTokens", format!("commit {hash}"), {"last_as_prefix": true}]),
         json!(["text", "ContainsTokenSequence", format!("commit {hash}")]),
-        json!(["code", "ContainsAllTokens", "get_user_name"]),
+        json!(["code", "ContainsAllTokens", "get_usernames"]),
         json!(["Not", ["Or", [any_token]]]),
     ] {
         assert_all_uses_fail(&node, &filter, 400, "max_token_length").await;
@@ -74,6 +74,47 @@ async fn an_overlong_token_never_widens_a_match() {
     .await;
     let query = json!({"rank_by": ["text", "BM25", any_token[2]], "top_k": 9});
     assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overlong_identifier_matches_by_its_parts() {
+    let node = start_node().await;
+    let filter = json!(["code", "ContainsAllTokens", "get_user_name"]);
+    node.assert_matches(json!([
+        [filter, [1]],
+        [["Not", filter], [2, 3]],
+        [["code", "ContainsAllTokens", "getUserName", {"last_as_prefix": true}], [1]],
+        [["code", "ContainsAllTokens", "$get_user_name"], []],
+        [["code", "ContainsTokenSequence", "get_user_name++"], []],
+    ]))
+    .await;
+    let deletion = json!({"deletes": [2], "delete_condition": filter});
+    assert_eq!(node.write(deletion).await["rows_deleted"], 0);
+    assert_eq!(node.write(json!({"delete_by_filter": filter})).await["rows_deleted"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_code_revision_matches_the_parts_of_any_script() {
+    let node = TestNode::start().await;
+    node.write(json!({
+        "schema": {"code": {"type": "string", "full_text_search": {"tokenizer": "code_v1"}}},
+        "upsert_rows": [{"id": 1, "code": "사용자_id_list"}, {"id": 2, "code": "id 사용자"}],
+    }))
+    .await;
+    node.assert_matches(json!([
+        [["code", "ContainsAllTokens", "사용자_id"], [1]],
+        [["code", "ContainsTokenSequence", "사용자_id"], [1]],
+    ]))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_negated_operator_counts_once() {
+    let node = start_node().await;
+    let create_filter = |count| json!(["And", vec![json!(["id", "NotEq", 1]); count]]);
+    node.assert_matches(json!([[create_filter(9999), [2, 3]]])).await;
+    let query = json!({"filters": create_filter(10_000), "top_k": 1});
+    node.post(QUERY_PATH, query).await.assert_error(400, "the operator count");
 }
 
 #[tokio::test(start_paused = true)]

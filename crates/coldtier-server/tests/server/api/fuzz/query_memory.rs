@@ -133,7 +133,8 @@ async fn subqueries_that_do_not_fit_together_run_in_turn() {
 #[tokio::test(start_paused = true)]
 async fn the_lists_of_a_query_are_parsed_in_bounded_memory() {
     let node = TestNode::start_with_documents().await;
-    for (list_count, length, status) in [(16, 100_000, 200), (120, 65_536, 413)] {
+    for (list_count, length, status) in [(16, 100_000, 200), (38, 70_000, 200), (120, 65_536, 413)]
+    {
         let filter = format!(r#"["id","In",[{}1]]"#, "1,".repeat(length - 1));
         let body =
             format!(r#"{{"top_k":1,"filters":["Or",[{}]]}}"#, vec![filter; list_count].join(","));
@@ -160,6 +161,37 @@ async fn sort_keys_are_shared_between_rows() {
         let response = send_bounded_query(&node, &query, 32).await.expect_json();
         assert_eq!(response["rows"].as_array().unwrap().len(), expected_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_per_key_does_not_hold_the_long_keys_of_its_candidates() {
+    let node = TestNode::start().await;
+    for ids in Vec::from_iter(0..220).chunks(110) {
+        let keys = ids.iter().map(|id| format!("{}{}", "x".repeat(100_000), id % 200));
+        node.write(json!({"upsert_columns": {"id": ids, "key": Vec::from_iter(keys)}})).await;
+    }
+    let limit = json!({"total": 220, "per": {"attributes": vec!["key"; 8], "limit": 1}});
+    let query = json!({"rank_by": ["id", "asc"], "limit": limit});
+    let response = send_bounded_query(&node, &query, 100).await.expect_json();
+    assert_eq!(response["rows"].as_array().unwrap().len(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ordering_holds_only_the_long_keys_with_equal_starts() {
+    let node = TestNode::start().await;
+    // The keys ascend with the id. Those from 200 on differ only in their lengths.
+    let create_key = |id: &usize| match id {
+        ..200 => format!("{id:03}{}", "x".repeat(100_000)),
+        _ => "x".repeat(id - 80),
+    };
+    for remainder in 0..2 {
+        let ids = Vec::from_iter((remainder..220).step_by(2));
+        let keys = Vec::from_iter(ids.iter().map(create_key));
+        node.write(json!({"upsert_columns": {"id": ids, "key": keys}})).await;
+    }
+    let query = json!({"rank_by": vec![["key", "desc"]; 8], "top_k": 220});
+    let response = send_bounded_query(&node, &query, 100).await.expect_json();
+    assert_eq!(response["rows"], Value::from_iter((0..220).rev().map(|id| json!({"id": id}))));
 }
 
 fn generate_filter(random: &mut StdRng, index: usize, length: usize) -> Value {
