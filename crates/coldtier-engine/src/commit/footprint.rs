@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use coldtier_index::model::{
-    BoundWrite, Comparison, Filter, ID_ATTRIBUTE, Id, Predicate, Schema, Value, WriteConditions,
-    WriteRequest,
+    AttributeChange, BoundWrite, Comparison, Filter, ID_ATTRIBUTE, Id, Predicate, Schema, Value,
+    WriteConditions, WriteRequest,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -18,6 +18,8 @@ pub(crate) struct Footprint {
     is_global: bool,
     /// The ids of its operations, and the attributes that it declares first.
     keys: Vec<u64>,
+    /// Its declarations by the hash of their name, if it creates the namespace.
+    declarations: BTreeMap<u64, AttributeChange>,
     /// The values of its upserts.
     values: Vec<u64>,
     /// Whether it has a patch or a condition.
@@ -62,11 +64,15 @@ impl Footprint {
             let is_new = |name: &&String| *name != ID_ATTRIBUTE && !attributes.contains_key(*name);
             keys.extend(request.schema.keys().filter(is_new).map(|name| hash_name(name)));
         }
+        let declarations = request.schema.iter().filter(|_| base_schema.is_none());
         let patch_filter = write.patch_by_filter.as_ref().map(|(filter, _)| filter);
         let filters = write.delete_by_filter.iter().chain(patch_filter);
         Self {
             is_global,
             keys: sort_hashes(keys),
+            declarations: declarations
+                .map(|(name, change)| (hash_name(name), change.clone()))
+                .collect(),
             values: sort_hashes(values),
             reads_rows: !write.patches.is_empty()
                 || patch_filter.is_some()
@@ -80,8 +86,14 @@ impl Footprint {
         self.is_global
             || other.is_global
             || have_common_hash(&self.keys, &other.keys)
+            || self.has_conflicting_declaration(other)
             || self.may_match_rows_of(other)
             || other.may_match_rows_of(self)
+    }
+
+    fn has_conflicting_declaration(&self, other: &Self) -> bool {
+        let mut declarations = self.declarations.iter();
+        declarations.any(|(name, change)| other.declarations.get(name).is_some_and(|c| c != change))
     }
 
     fn may_match_rows_of(&self, other: &Self) -> bool {
@@ -94,13 +106,17 @@ impl Footprint {
 
     pub(super) fn count_bytes(&self) -> usize {
         let lists = self.filters.iter().flatten().chain([&self.keys, &self.values]);
-        size_of::<Self>() + lists.map(|hashes| size_of_val(&hashes[..])).sum::<usize>()
+        size_of::<Self>()
+            + self.declarations.len() * size_of::<(u64, AttributeChange)>()
+            + lists.map(|hashes| size_of_val(&hashes[..])).sum::<usize>()
     }
 }
 
 fn list_required_values(filter: &Filter) -> Option<Vec<u64>> {
     let (name, values) = match filter {
         Filter::And(filters) => return filters.iter().find_map(list_required_values),
+        // A filter on an untyped attribute matches nothing only until another write types it.
+        Filter::Or(filters) if filters.is_empty() => return None,
         Filter::Or(filters) => {
             let lists: Option<Vec<_>> = filters.iter().map(list_required_values).collect();
             return Some(lists?.concat());

@@ -23,7 +23,8 @@ const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of its remaining time for which a write waits before it overtakes earlier ones.
 const WAIT_SHARE: f64 = 0.75;
 
-/// For this time after an overtaken write was refused, none is overtaken, so that its retry commits.
+/// For this time after an overtaken write was refused, those that overlap it overtake none, so that
+/// its retry commits.
 const PROTECTION_PERIOD: Duration = Duration::from_secs(120);
 
 /// An applied write is remembered for longer than the deadline of any earlier one.
@@ -42,6 +43,27 @@ pub(crate) struct WriteOrder {
     namespaces: Arc<OrderTable>,
     next_number: AtomicU64,
     retained: Mutex<RetainedWrites>,
+    refused: Mutex<RefusedFootprints>,
+}
+
+/// Owns the footprints of the latest overtaken writes, oldest first.
+#[derive(Default)]
+struct RefusedFootprints {
+    footprints: VecDeque<Arc<Footprint>>,
+    byte_count: usize,
+}
+
+impl RefusedFootprints {
+    fn retain_footprint(&mut self, footprint: &Arc<Footprint>) -> Weak<Footprint> {
+        self.footprints.push_back(footprint.clone());
+        self.byte_count += footprint.count_bytes() + ENTRY_OVERHEAD_BYTES;
+        while self.byte_count > RETAINED_BYTES_MAX
+            && let Some(oldest) = self.footprints.pop_front()
+        {
+            self.byte_count -= oldest.count_bytes() + ENTRY_OVERHEAD_BYTES;
+        }
+        Arc::downgrade(footprint)
+    }
 }
 
 #[derive(Default)]
@@ -69,7 +91,14 @@ struct OrderState {
     untracked_write_at: Instant,
     /// The version up to which these three fields cover the writes.
     snapshot_version: u64,
-    protected_until: Instant,
+    protected: Vec<ProtectedWrite>,
+}
+
+/// An overtaken write whose retry is expected.
+struct ProtectedWrite {
+    /// Overlaps every write if it is unknown or was dropped.
+    footprint: Weak<Footprint>,
+    expires_at: Instant,
 }
 
 #[derive(Default)]
@@ -173,6 +202,14 @@ impl OrderState {
                 .any(|(later, other)| other.excludes_write(write, later.0 - key.0))
     }
 
+    fn overlaps_protected_write(&self, key: OrderKey, now: Instant) -> bool {
+        let footprint = self.pending.get(&key).and_then(|write| write.footprint.as_ref());
+        self.protected.iter().filter(|other| other.expires_at > now).any(|other| {
+            let footprints = footprint.zip(other.footprint.upgrade());
+            footprints.is_none_or(|(footprint, other)| footprint.overlaps_footprint(&other))
+        })
+    }
+
     fn forget_applied_write(&mut self, key: OrderKey) {
         let Some(applied) = self.applied.remove(&key) else { return };
         self.forgotten_write_at = self.forgotten_write_at.max(key.0);
@@ -236,7 +273,10 @@ impl WritePosition {
         }
         let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
         if state.is_overtaken(self.key, write) {
-            state.protected_until = now + PROTECTION_PERIOD;
+            let retain = |footprint| engine.write_order.refused.lock().retain_footprint(footprint);
+            let footprint = write.footprint.as_ref().map(retain).unwrap_or_default();
+            state.protected.retain(|other| other.expires_at > now);
+            state.protected.push(ProtectedWrite { footprint, expires_at: now + PROTECTION_PERIOD });
             return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
         }
         match state.find_predecessor(self.key, WriteStage::Resolved) {
@@ -298,7 +338,7 @@ impl Engine {
             {
                 return Ok(());
             }
-            if position.order.state.lock().protected_until <= now {
+            if !position.order.state.lock().overlaps_protected_write(position.key, now) {
                 position.update_write(|write| write.wait_policy = next_policy);
             } else if next_policy == WaitPolicy::Never {
                 return Err(EngineError::CommitQueueFull(position.order.name.clone()));

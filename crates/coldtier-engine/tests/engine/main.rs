@@ -18,5 +18,6 @@ mod replication;
 mod snapshot_pins;
 mod stripes;
 mod upgrade;
+mod write_order;
 mod write_resources;
 mod writes;

@@ -1,0 +1,80 @@
+//! Which writes wait for an earlier one that is still being prepared.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use coldtier_engine::{EngineError, OrderRegistration, Result, WriteArrival, WriteOptions};
+use coldtier_index::model::{AttributeChange, Comparison, Filter, Predicate, Value, WriteRequest};
+use tokio::time::timeout;
+
+use crate::harness::*;
+
+fn register_write(node: &TestNode, age_seconds: u64) -> OrderRegistration {
+    let time = node.runtime.now() - Duration::from_secs(age_seconds);
+    node.engine.register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time })
+}
+
+/// Returns the version of a write that arrived `age_seconds` ago.
+async fn write_in_order(node: &TestNode, request: WriteRequest, age_seconds: u64) -> Result<u64> {
+    let registration = register_write(node, age_seconds);
+    let position = Some(registration.get_position());
+    let options = WriteOptions { position, ..node.create_options() };
+    Ok(node.engine.write_rows(&node.name, request, options).await?.snapshot_version)
+}
+
+fn create_tagged_upsert(id: u64, tag: Value) -> WriteRequest {
+    WriteRequest { upserts: vec![create_row(id, "tag", tag)], ..Default::default() }
+}
+
+/// Sends `newer` while `older` is bound and suspended. Reports whether `newer` commits first.
+async fn is_overtaken(node: &TestNode, older: WriteRequest, newer: WriteRequest) -> bool {
+    let unparsed = register_write(node, 0);
+    let mut older = pin!(write_in_order(node, older, 0));
+    timeout(Duration::from_secs(1), &mut older).await.unwrap_err();
+    drop(unparsed);
+    let resume_older = async {
+        sleep_seconds(1).await;
+        older.await
+    };
+    let (older, newer) = tokio::join!(resume_older, write_in_order(node, newer, 0));
+    newer.unwrap() < older.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn filter_on_an_untyped_attribute_overlaps_the_write_that_types_it() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_tagged_upsert(1, Value::Null)).await.unwrap();
+    let tag = Value::String("x".into());
+    let filter = Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, tag.clone()));
+    let older = WriteRequest { delete_by_filter: Some(filter), ..Default::default() };
+    assert!(!is_overtaken(&node, older, create_tagged_upsert(2, tag)).await);
+    assert_eq!(node.get_metadata().await.row_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_writes_overlap_only_if_their_declarations_differ() {
+    let create_write = |id, filterable| WriteRequest {
+        schema: [("tag".into(), AttributeChange { filterable, ..Default::default() })].into(),
+        ..create_tagged_upsert(id, Value::String("x".into()))
+    };
+    for is_equal in [true, false] {
+        let node = TestNode::start_owner().await;
+        let (older, newer) = (create_write(1, Some(true)), create_write(2, Some(is_equal)));
+        assert_eq!(is_overtaken(&node, older, newer).await, is_equal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unparsed_retry_of_an_overtaken_write_blocks_only_overlapping_writes() {
+    let node = TestNode::start_owner().await;
+    let upsert = |id, age| write_in_order(&node, create_tagged_upsert(id, Value::Null), age);
+    upsert(1, 0).await.unwrap();
+    sleep_seconds(2).await;
+    upsert(1, 0).await.unwrap();
+    assert!(matches!(upsert(1, 1).await, Err(EngineError::WriteOvertaken(_))));
+    let _retry = register_write(&node, 0);
+    assert!(matches!(upsert(1, 0).await, Err(EngineError::CommitQueueFull(_))));
+    upsert(2, 0).await.unwrap();
+    sleep_seconds(120).await;
+    upsert(1, 0).await.unwrap();
+}
