@@ -14,6 +14,7 @@ use crate::commit::CommitQueue;
 use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
+use crate::maintenance::branch_index::BranchIndexQueue;
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;
@@ -55,6 +56,7 @@ pub(crate) struct Namespace {
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
+    pub(crate) branch_index_queue: BranchIndexQueue,
     /// Whether this node has confirmed the listing marker, or is doing so.
     pub(crate) is_marker_checked: AtomicBool,
     /// The failures of maintenance since its last success, except for transient ones.
@@ -103,6 +105,7 @@ impl Namespace {
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             write_activity: Mutex::default(),
+            branch_index_queue: BranchIndexQueue::default(),
             is_marker_checked: AtomicBool::new(false),
             maintenance_failure_count: AtomicU32::new(0),
             was_accessed: AtomicBool::new(false),

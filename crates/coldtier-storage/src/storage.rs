@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
@@ -17,6 +18,7 @@ use crate::{
 
 /// The scheduler repeats no conditional write whose outcome is unknown.
 const CREATE_ATTEMPTS_MAX: u32 = 6;
+const CREATE_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// The result of [`Storage::get`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -150,7 +152,13 @@ impl Storage {
             match self.scheduler.execute(key, operation.clone(), context, None).await {
                 Ok(_) | Err(BackendError::PreconditionFailed) => return Ok(()),
                 Err(BackendError::Unknown(_) | BackendError::Conflict)
-                    if attempt_count < CREATE_ATTEMPTS_MAX => {}
+                    if attempt_count < CREATE_ATTEMPTS_MAX =>
+                {
+                    let runtime = self.get_runtime();
+                    let delay =
+                        runtime.add_jitter(CREATE_INITIAL_BACKOFF * (1 << (attempt_count - 1)));
+                    runtime.sleep_until(context.deadline.min(runtime.now() + delay)).await;
+                }
                 Err(error) => return Err(StorageError::from_backend(key, error)),
             }
         }

@@ -44,7 +44,9 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<()> {
         self.storage.delete(&reference.get_key(), context).await?;
-        self.update_branch_index(&reference.source, context).await
+        let update = self.update_branch_index(&reference.source, context);
+        let result = self.runtime.run_until(context.deadline, update).await;
+        result.map_err(|_| EngineError::DeadlineExceeded)?
     }
 
     fn create_reference(&self, source: &Namespace, destination: &Namespace) -> BranchReference {
@@ -70,13 +72,13 @@ impl Engine {
         let put = self.storage.put(&key, Bytes::new(), context);
         let read_head = self.read_head_and_markers(destination, true, context);
         let (put_result, head_result, index) =
-            join3(put, read_head, self.read_branch_index(&source.name, context)).await;
+            join3(put, read_head, self.prefetch_branch_index(source, context)).await;
         put_result?;
         let index = head_result.and(index)?;
         let prepare = |stored: Arc<StoredHead>| async move {
             let contents = self.share_contents(source, destination, &stored.head, context);
             let (contents, index_result) =
-                join(contents, self.add_to_branch_index(reference, index, context)).await;
+                join(contents, self.add_to_branch_index(source, reference, index, context)).await;
             index_result?;
             PreparedClone::new(contents, &stored.head, Some(reference.clone()))
         };

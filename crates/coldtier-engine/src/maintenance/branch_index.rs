@@ -10,13 +10,31 @@ use std::time::Duration;
 use coldtier_storage::{
     BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
 };
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::branch_references::{BranchReference, REFERENCE_PREFIX, create_listing_error};
-use crate::{Engine, NamespaceName, Result};
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, Result};
 
 const INDEX_NAME: &str = "branches";
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// From its second lost swap on, a node also adds the listed references of other nodes.
+const LOST_SWAPS_PER_LISTING: u32 = 8;
+/// An update that loses this many swaps is left to the next collection or sweep.
+const UPDATE_ATTEMPTS_MAX: u32 = 8;
+const REFERENCE_READ_CONCURRENCY: usize = 16;
+/// The least time for each request that follows the listing, however many precede it.
+const REQUEST_TIMEOUT_MIN: Duration = Duration::from_secs(30);
+
+/// Lets the concurrent branch operations of one source on this node share a swap of its index.
+#[derive(Default)]
+pub(crate) struct BranchIndexQueue {
+    /// The stored references of running operations that the index may lack.
+    pending_references: Mutex<BTreeSet<BranchReference>>,
+    swap_lock: tokio::sync::Mutex<()>,
+}
 
 /// The stored keys of a source's references.
 #[derive(Default)]
@@ -68,31 +86,86 @@ impl Engine {
         self.storage.swap(&get_index_key(source), bytes.into(), index.etag.as_ref(), context).await
     }
 
-    /// Adds the stored `reference` to `index`, or to a successor.
+    /// Reads the index of `source`, unless a running operation of this node will replace it.
+    pub(crate) async fn prefetch_branch_index(
+        &self,
+        source: &Namespace,
+        context: &RequestContext,
+    ) -> Result<Option<BranchIndex>> {
+        if !source.branch_index_queue.pending_references.lock().is_empty() {
+            return Ok(None);
+        }
+        self.read_branch_index(&source.name, context).await.map(Some)
+    }
+
+    /// Adds the stored `reference` to the index of `source`, which may still equal `prefetched_index`.
     pub(crate) async fn add_to_branch_index(
         &self,
+        source: &Namespace,
         reference: &BranchReference,
-        mut index: BranchIndex,
+        mut prefetched_index: Option<BranchIndex>,
         context: &RequestContext,
     ) -> Result<()> {
-        while index.references.insert(reference.clone()) {
-            match self.swap_branch_index(&reference.source, &index, context).await {
-                SwapOutcome::Committed(_) => break,
-                SwapOutcome::NotApplied(StorageError::Unavailable {
-                    source: BackendError::Conflict,
-                    ..
-                })
-                | SwapOutcome::Rejected
-                | SwapOutcome::Unknown(_) => {}
-                SwapOutcome::NotApplied(error) => return Err(error.into()),
+        let BranchIndexQueue { pending_references, swap_lock } = &source.branch_index_queue;
+        prefetched_index.take_if(|_| !pending_references.lock().is_empty());
+        pending_references.lock().insert(reference.clone());
+        scopeguard::defer!({
+            pending_references.lock().remove(reference);
+        });
+        let guard = self.runtime.run_until(context.deadline, swap_lock.lock()).await;
+        let _guard = guard.map_err(|_| EngineError::DeadlineExceeded)?;
+        let (mut lost_swap_count, mut listed_references) = (0, Vec::new());
+        while pending_references.lock().contains(reference) {
+            let mut index = match prefetched_index.take() {
+                Some(index) => index,
+                None => self.read_branch_index(&source.name, context).await?,
+            };
+            let was_indexed = index.references.contains(reference);
+            if !was_indexed {
+                index.references.extend(pending_references.lock().iter().cloned());
+                index.references.extend(listed_references.iter().cloned());
             }
+            if was_indexed || self.try_swap_branch_index(&source.name, &index, context).await? {
+                pending_references.lock().retain(|pending| !index.references.contains(pending));
+                break;
+            }
+            lost_swap_count += 1;
             self.runtime.sleep(self.runtime.add_jitter(RETRY_DELAY)).await;
-            // The next swap serves all concurrent branch operations.
-            let references;
-            (references, index) = self.find_references(&reference.source, context).await?;
-            index.references.extend(references.into_iter().filter(|other| other != reference));
+            // The listing precedes the read, since the ETag would not outlast its pages.
+            if lost_swap_count % LOST_SWAPS_PER_LISTING == 2 {
+                let prefix = keys::get_object_key(source.name.as_str(), REFERENCE_PREFIX);
+                let entries = self.storage.list(&prefix, None, usize::MAX, context).await?;
+                listed_references = entries
+                    .iter()
+                    .filter_map(|entry| BranchReference::parse_key(&entry.key))
+                    .collect();
+            }
         }
         Ok(())
+    }
+
+    /// Returns false if another attempt may succeed.
+    async fn try_swap_branch_index(
+        &self,
+        source: &NamespaceName,
+        index: &BranchIndex,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        match self.swap_branch_index(source, index, context).await {
+            SwapOutcome::Committed(_) => Ok(true),
+            SwapOutcome::NotApplied(StorageError::Unavailable {
+                source: BackendError::Conflict,
+                ..
+            })
+            | SwapOutcome::Rejected
+            | SwapOutcome::Unknown(_) => Ok(false),
+            SwapOutcome::NotApplied(error) => Err(error.into()),
+        }
+    }
+
+    fn renew_deadline(&self, context: &RequestContext) -> RequestContext {
+        let deadline = context.deadline.max(self.runtime.now() + REQUEST_TIMEOUT_MIN);
+        RequestContext { deadline, ..context.clone() }
     }
 
     /// Makes the index of `source` name the references that exist, or deletes it if none does.
@@ -102,6 +175,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<()> {
         let (mut references, mut index) = self.find_references(source, context).await?;
+        let context = &self.renew_deadline(context);
         if references.is_empty() && index.etag.is_some() {
             self.storage.delete(&get_index_key(source), context).await?;
             // A deletion has no condition, so it may have removed a new entry.
@@ -110,10 +184,18 @@ impl Engine {
         if references == index.references {
             return Ok(());
         }
-        match self.swap_branch_index(source, &BranchIndex { references, ..index }, context).await {
-            SwapOutcome::Committed(_) | SwapOutcome::Rejected => Ok(()),
-            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => Err(error.into()),
+        let deleted = &index.references - &references;
+        for _ in 0..UPDATE_ATTEMPTS_MAX {
+            index.references = &(&index.references - &deleted) | &references;
+            if self.try_swap_branch_index(source, &index, context).await? {
+                break;
+            }
+            index = self.read_branch_index(source, context).await?;
+            if index.references.is_disjoint(&deleted) && index.references.is_superset(&references) {
+                break;
+            }
         }
+        Ok(())
     }
 
     /// Returns every reference of `source` that existed throughout this call, and the index.
@@ -138,12 +220,14 @@ impl Engine {
                 return Err(create_listing_error(key, "the listed key is no branch reference"));
             }
         }
-        for reference in &index.references - &references {
-            if self.storage.get(&reference.get_key(), None, context).await? != GetOutcome::NotFound
-            {
-                references.insert(reference);
-            }
-        }
+        let read_reference = |reference: BranchReference| async move {
+            let outcome =
+                self.storage.get(&reference.get_key(), None, &self.renew_deadline(context)).await;
+            outcome.map(|outcome| (outcome != GetOutcome::NotFound).then_some(reference))
+        };
+        let reads = stream::iter(&index.references - &references).map(read_reference);
+        let unlisted: Vec<_> = reads.buffered(REFERENCE_READ_CONCURRENCY).try_collect().await?;
+        references.extend(unlisted.into_iter().flatten());
         Ok((references, index))
     }
 

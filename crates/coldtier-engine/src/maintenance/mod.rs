@@ -1,7 +1,7 @@
 //! Schedules the compaction and garbage collection that a namespace needs after writes. Once both
 //! are done, the namespace has no task, timer or storage request.
 
-mod branch_index;
+pub(crate) mod branch_index;
 pub(crate) mod branch_references;
 mod erasure;
 mod garbage;

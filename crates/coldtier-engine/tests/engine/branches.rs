@@ -267,6 +267,43 @@ async fn concurrent_branches_are_all_found_without_a_listing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_branches_on_one_node_share_swaps_of_the_index() {
+    let source = start_with_source().await;
+    let names = Vec::from_iter((0..100).map(|index| format!("fork-{index}")));
+    join_all(names.iter().map(|name| create_branch(&source, name))).await;
+    let mut requests = source.store.take_requests();
+    requests
+        .retain(|r| r.key.ends_with("/branches") && matches!(r.operation, Operation::Put { .. }));
+    assert!(requests.len() <= 3, "{} swaps", requests.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_branches_on_many_nodes_are_all_found_without_a_listing() {
+    let source = start_with_source().await;
+    let nodes = join_all((0..100).map(|_| source.start_peer(create_config()).activate())).await;
+    let names = Vec::from_iter((0..nodes.len()).map(|index| format!("fork-{index}")));
+    join_all(nodes.iter().zip(&names).map(|(node, name)| create_branch(node, name))).await;
+    source.delete_namespace().await.unwrap();
+    omit_listed_keys(&source, "branch!");
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(outcome.retaining_branches.len(), names.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_with_many_deleted_references_is_collected() {
+    let source = start_with_source().await;
+    let names = Vec::from_iter((0..900).map(|index| format!("fork-{index}")));
+    for names in names.chunks(100) {
+        let branches = join_all(names.iter().map(|name| create_branch(&source, name))).await;
+        for result in join_all(branches.iter().map(TestNode::delete_namespace)).await {
+            result.unwrap();
+        }
+    }
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(source.store.list_segment_keys().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn branch_of_an_earlier_release_is_found_without_a_listing_after_a_sweep() {
     let source = start_with_source().await;
     source.store.set_handler(|objects, mut request| {

@@ -146,3 +146,19 @@ async fn deletion_is_acknowledged_only_when_the_name_is_unlisted() {
         assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, [""; 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn attempts_to_store_a_marker_have_a_backoff() {
+    let node = TestNode::start_owner().await;
+    // Without a backoff, the last attempt arrives 400 ms after the first.
+    let (fault_duration, mut first_put_at) = (Duration::from_millis(450), None);
+    node.store.set_handler(move |objects, request| {
+        if matches!(request.operation, Operation::Put { .. })
+            && first_put_at.get_or_insert_with(tokio::time::Instant::now).elapsed() < fault_duration
+        {
+            return Err(BackendError::Unknown("status 500".into()));
+        }
+        objects.apply_request(request)
+    });
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+}
