@@ -35,6 +35,9 @@ const DIRECT_MATCH_COUNT_MAX: usize = 128;
 const FIXED_COST_CODES_LENGTH_MAX: f32 = 20e6;
 const COST_FACTOR_MAX: f32 = 8.0;
 
+/// The nanoseconds to select and score one row. Its bytes alone understate them for a short vector.
+const SCORED_ROW_COST: usize = 2000;
+
 pub(super) struct Column<'a> {
     pub(super) segment_index: usize,
     pub(super) index: &'a VectorIndex,
@@ -272,6 +275,10 @@ impl MatchingRows<'_> {
             return Ok(Vec::new());
         }
         let Column { segment_index, index, live, reader, .. } = *self.column;
+        // The driver knows the cost of an exact search beforehand.
+        if !search.is_exact {
+            reader.charge_work(ordinals.len() * SCORED_ROW_COST).await;
+        }
         let vector_type = VectorType { metric: search.metric, ..index.header.vector_type };
         let mut scorer = ExactScorer::new(vector_type, search.vector);
         let mut neighbors = Vec::new();

@@ -1,6 +1,7 @@
 //! The rounds and ranges that a search reads.
 
 use super::*;
+use crate::plan::Progress;
 use crate::vector::rotation::rotate_vector;
 
 fn count_ranges(round: &Round) -> usize {
@@ -120,4 +121,38 @@ fn a_few_hundred_equal_vectors_take_no_further_round() {
     let fixture = Fixture::build(CosineDistance, vectors);
     let (neighbors, rounds) = fixture.try_search(&fixture.create_search(&query, 10), None);
     assert_eq!((neighbors.unwrap().len(), rounds.len()), (334, 2));
+}
+
+#[test]
+fn search_pauses_before_it_scores_a_dense_group() {
+    for (spread, expected_pause_count) in [(100.0, 0), (0.001, 1)] {
+        let mut vectors = generate_uniform(1, 30_000, 2);
+        // The codes can order only the group at the median.
+        for (vector, center) in vectors.iter_mut().zip([-100.0, 0.0, 100.0].into_iter().cycle()) {
+            vector.iter_mut().for_each(|value| *value = center + spread * *value);
+        }
+        let fixture = &Fixture::build(EuclideanSquared, vectors);
+        let search = &fixture.create_search(&fixture.vectors[0], 10);
+        let mut plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            search_filtered_vectors(&fixture.snapshot, &reader, search, None).await.unwrap()
+        });
+        let mut pause_count = 0;
+        loop {
+            let round = match plan.advance() {
+                Progress::Complete(_) => break,
+                Progress::NeedsRound(round) => round,
+                Progress::Paused => {
+                    pause_count += 1;
+                    continue;
+                }
+            };
+            for (name, ranges) in round {
+                for range in ranges {
+                    let bytes = fixture.data[0].slice(range.start as usize..range.end as usize);
+                    plan.supply_range(name, range.start, bytes);
+                }
+            }
+        }
+        assert_eq!(pause_count, expected_pause_count, "spread {spread}");
+    }
 }
