@@ -5,7 +5,9 @@ use coldtier_bench::corpus::{QueryKind, Source, SyntheticSource};
 use coldtier_bench::model::{Filter, Query, Ranking, Write};
 use coldtier_bench::oracle::Oracle;
 use coldtier_bench::{Disk, LocalCluster};
-use coldtier_simstore::{AdminClient, Fault, FaultKind, LogEntry, LogQuery, count_round_trips};
+use coldtier_simstore::{
+    AdminClient, Fault, FaultKind, LogEntry, LogQuery, Operation, count_round_trips,
+};
 
 use crate::support::{read_node_metric, reserve_cluster_cores, start_cluster, wait_until};
 
@@ -99,17 +101,51 @@ async fn count_hedges(cluster: &LocalCluster) -> u64 {
 }
 
 /// Leaves out prefetch, and the hedges that the injected delay provokes: a hedge repeats a read
-/// that is still in flight, and is cancelled, without a status or range, when that one ends.
+/// that is still in flight, and is cancelled, without a status or range, when that one ends. One that
+/// was sent during the transit of that response arrives after its end in the store's log.
 fn select_planned_reads(log: &[LogEntry]) -> Vec<LogEntry> {
     let reads = log.iter().filter(is_query_read);
     let is_hedge = |read: &LogEntry| {
         reads.clone().any(|original| {
             let is_same_read = read.key == original.key && read.range == original.range;
-            (is_same_read || read.status.is_none())
-                && (original.start_micros + 1..original.end_micros).contains(&read.start_micros)
+            let overlaps =
+                (original.start_micros + 1..original.end_micros).contains(&read.start_micros);
+            let follows_response = read.key == original.key
+                && original.status.is_some()
+                && original.end_micros <= read.start_micros;
+            match read.status {
+                Some(_) => is_same_read && overlaps,
+                None => overlaps || follows_response,
+            }
         })
     };
     reads.clone().filter(|read| !is_hedge(read)).cloned().collect()
+}
+
+#[test]
+fn late_read_counts_as_a_round_trip_only_if_it_was_answered() {
+    let create_read = |start_micros: u64, end_micros: u64, status: Option<u16>| LogEntry {
+        sequence: 0,
+        start_micros,
+        end_micros,
+        operation: Operation::Get,
+        bucket: "bucket".into(),
+        key: "head".into(),
+        range: None,
+        status,
+        request_bytes: 0,
+        response_bytes: 0,
+        priority: Some("query".into()),
+        fault: None,
+    };
+    for (status, expected_count) in [(None, 1), (Some(200), 2)] {
+        let log = [
+            create_read(0, 302_659, Some(200)),
+            create_read(101_873, 303_772, None),
+            create_read(303_800, 304_000, status),
+        ];
+        assert_eq!(count_round_trips(&select_planned_reads(&log)), expected_count, "{status:?}");
+    }
 }
 
 struct Namespace {
