@@ -103,11 +103,12 @@ impl Cluster {
         Self { _tasks: Arc::new(spawn_tasks(&context)), context }
     }
 
-    /// Waits until this node awaits [`Self::join`] and knows the map, at its start or after an
-    /// eviction. Returns the slots that joining would bring.
+    /// Waits until this node awaits [`Self::join`], knows the map and has stored the proof that its
+    /// peers require, at its start or after an eviction. Returns the slots that joining would bring.
     pub async fn predict_join(&self) -> Vec<SlotTransfer> {
         let read_map = self.context.wait_for(|state, now| {
-            (state.phase == Phase::Starting && state.leases.is_valid(now))
+            let has_map = state.phase == Phase::Starting && state.leases.is_valid(now);
+            (has_map && !self.context.is_proof_missing(state))
                 .then(|| (state.map.clone(), state.identity.clone()))
         });
         let (map, identity) = read_map.await;

@@ -81,6 +81,24 @@ async fn joining_node_answers_without_storage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_loads_its_namespaces_before_it_joins() {
+    let mut cluster = TestCluster::start(2).await;
+    create_active_namespaces(&cluster).await;
+    cluster.start_nodes(2..3);
+    cluster.wait_until(|| cluster.read_map().get_members().len() == 3).await;
+    let requested_keys = BTreeSet::from_iter(cluster.take_requested_keys());
+    cluster.wait_until_converged().await;
+    let (map, joiner) = (cluster.read_map(), Some(cluster.get_cluster(2).get_incarnation()));
+    let expected_keys: BTreeSet<_> = (0..NAMESPACE_COUNT)
+        .map(|index| format!("repository-{index}"))
+        .filter(|name| map.get_slot(compute_slot(name)).owner == joiner)
+        .map(|name| get_head_key(&name))
+        .collect();
+    assert!(!expected_keys.is_empty());
+    assert_eq!(requested_keys, expected_keys);
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_successor_does_not_delay_a_drain_until_the_timeout() {
     let cluster = TestCluster::start(3).await;
     create_active_namespaces(&cluster).await;
