@@ -37,11 +37,11 @@ impl WriteCheck {
     }
 }
 
-/// Throttling is usual under load, so it counts only while no other attempt succeeds.
+/// Throttling is usual under load, so it counts only if it affects most attempts.
 fn has_new_failure(old: &OperationMetrics, new: &OperationMetrics) -> bool {
     let throttle_count = new.throttle_count - old.throttle_count;
     new.failure_count > old.failure_count
-        || throttle_count >= (new.request_count - old.request_count).max(1)
+        || throttle_count * 2 > new.request_count - old.request_count
 }
 
 /// Runs tests after any write of this node has failed, until one succeeds, and on request.

@@ -41,6 +41,8 @@ pub(crate) enum StorageFault {
     Refuse,
     /// PUTs get a 403.
     RefuseWrites,
+    /// This percentage of the PUTs gets 503 SlowDown.
+    ThrottleWrites { percent: u64 },
     /// Requests get no response.
     Hang,
     /// This percentage of the requests gets 503 SlowDown.
@@ -234,6 +236,12 @@ impl Backend for Endpoint {
                 if matches!(request.operation, backend::Operation::Put { .. }) =>
             {
                 return Err(BackendError::Refused("access denied".into()));
+            }
+            Some(StorageFault::ThrottleWrites { percent })
+                if matches!(request.operation, backend::Operation::Put { .. })
+                    && self.runtime.generate_u64() % 100 < percent =>
+            {
+                return Err(BackendError::Throttled);
             }
             Some(StorageFault::Hang) => pending().await,
             Some(StorageFault::Throttle { percent })

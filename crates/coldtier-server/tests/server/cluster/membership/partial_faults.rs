@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::Next;
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use super::OBSERVATION_PERIOD;
 use crate::cluster::environment::{ProcessState, StorageFault};
@@ -197,4 +198,20 @@ async fn write_fault_of_a_majority_evicts_nobody_and_keeps_reads_ready() {
         assert!(cluster.get_cluster(owner).is_ready());
         assert_eq!(cluster.read_map().get_members(), map.get_members());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_writes_of_all_nodes_evict_nobody() {
+    let cluster = TestCluster::start(7).await;
+    let map = cluster.read_map();
+    cluster.set_storage_fault(0..7, Some(StorageFault::ThrottleWrites { percent: 95 }));
+    let send_writes = async |index: usize| {
+        let client = cluster.create_client(index % 7, &format!("repository-{index}"));
+        loop {
+            let _ = client.write_value(1).await;
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let _ = timeout(Duration::from_secs(200), join_all((0..42).map(send_writes))).await;
+    assert_eq!(cluster.read_map().get_members(), map.get_members());
 }
