@@ -2,8 +2,9 @@
 //! other, and that their bytes are intact.
 //!
 //! A node signs every request, and the response to every signed request. It requires a signature
-//! from each member whose entry in the map has [`SIGNED_FORMAT_VERSION`].
+//! from each member whose entry in the map has [`SIGNED_FORMAT_VERSION`], or that has signed before.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -112,11 +113,19 @@ pub(crate) struct SigningClient {
     /// This process's latest incarnation that has been a member, or has stored a proof.
     pub(crate) proven_incarnation: RwLock<Option<Incarnation>>,
     request_count: AtomicU64,
+    /// The peers below [`SIGNED_FORMAT_VERSION`] that have signed a response. A probe precedes every
+    /// forwarded write, so this covers each owner that can sign.
+    signing_peers: RwLock<BTreeSet<Incarnation>>,
 }
 
 impl SigningClient {
     pub(crate) fn new(transport: Arc<dyn PeerTransport>) -> Self {
-        Self { transport, proven_incarnation: RwLock::default(), request_count: AtomicU64::new(0) }
+        Self {
+            transport,
+            proven_incarnation: RwLock::default(),
+            request_count: AtomicU64::new(0),
+            signing_peers: RwLock::default(),
+        }
     }
 
     pub(crate) async fn send_request(
@@ -136,7 +145,9 @@ impl SigningClient {
             .sign_request(request_id, recipient.incarnation, relay_target, &mut parts, &body)
             .await;
         let signature = parts.headers[SIGNATURE_HEADER].clone();
-        if !map.requires_signature(recipient) {
+        let requires_signature = map.requires_signature(recipient)
+            || self.signing_peers.read().contains(&recipient.incarnation);
+        if !requires_signature {
             parts.headers.insert(SECRET_HEADER, encode_secret(map));
         } else if parts.uri == CONTROL_PATH {
             parts.extensions.insert(map.compute_control_token());
@@ -149,12 +160,16 @@ impl SigningClient {
             tracing::debug!(address, %reason, "a peer rejected a request");
             return Err(TransportError::NotSent(format!("{address} rejected it: {reason}")));
         }
-        if (map.requires_signature(recipient) || response.headers().contains_key(SIGNATURE_HEADER))
+        let is_signed = response.headers().contains_key(SIGNATURE_HEADER);
+        if (requires_signature || is_signed)
             && !is_valid_response(map.secret, &tag, &response).await
         {
             return Err(TransportError::OutcomeUnknown(format!(
                 "the response from {address} is damaged, or not from a node of this cluster"
             )));
+        }
+        if is_signed && !requires_signature {
+            self.signing_peers.write().insert(recipient.incarnation);
         }
         for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING, SIGNATURE_HEADER] {
             response.headers_mut().remove(hop_by_hop_header);

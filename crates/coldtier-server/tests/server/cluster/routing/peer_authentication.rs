@@ -93,6 +93,20 @@ async fn server_that_echoes_headers_acknowledges_no_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unsigned_response_acknowledges_no_write_under_an_older_format_version() {
+    let cluster =
+        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    add_proxy(&cluster, 0, async |request: Request, next: Next| {
+        match request.headers().get("x-request-id") {
+            Some(id) => Response::builder().header("x-request-id", id).body("{}".into()).unwrap(),
+            None => next.run(request).await,
+        }
+    });
+    assert_eq!(client.write_value(1).await, Err("unknown_outcome".into()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn peers_do_not_send_the_secret() {
     let cluster = TestCluster::start(2).await;
     add_proxy(&cluster, 0, async |request: Request, next: Next| {
