@@ -4,7 +4,7 @@
 
 **Cause.** The page sequence depends on the vector indexes. A merge rebuilt them under the same `snapshot_version`, and a pin preferred the current head of its version.
 
-**Fix.** A pin keeps its head, also at a second `pin_snapshot`. Every swap that changes the segments of a namespace with a vector column raises the
+**Fix.** Every swap that changes the segments of a namespace with a vector column raises the
 version, which covers unpinned pages, purges, trims, upgrades and a pin that is taken again after a failover. Small segments are not exempt,
 since their search also uses estimates.
 

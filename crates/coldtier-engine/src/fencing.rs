@@ -10,17 +10,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::{RequestClass, SwapOutcome};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::commit::HeadRewrite;
+use crate::engine::create_context;
 use crate::freshness::CLOCK_RATE_MIN;
 use crate::head::StoredHead;
 use crate::namespace::{Namespace, SwapState};
-use crate::{Engine, NamespaceName};
+use crate::{Engine, NamespaceName, Result};
 
 /// The time for which strong reads may ignore a swap in flight. It exceeds the duration of most.
 const PENDING_SWAP_TIMEOUT: Duration = Duration::from_millis(200);
 
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Gives the swaps of each tenure ids from one range with a random start. So a head shows whether it
@@ -85,20 +87,52 @@ impl Engine {
 
     /// Runs [`Self::fence_namespace`] in the background.
     pub(crate) fn start_fence(self: &Arc<Self>, namespace: &Arc<Namespace>) {
-        let stored = namespace.get_cached_head().stored;
-        if let Some(activated_at) = self.ownership.get_activation_time(namespace.slot)
-            && stored.head.contents.is_some()
-            && !self.is_fenced(&stored, activated_at)
+        if self.needs_fence(namespace, &namespace.get_cached_head().stored)
             && let Ok(fence_guard) = namespace.fence_lock.clone().try_lock_owned()
         {
             let (engine, namespace) = (self.clone(), namespace.clone());
             self.runtime.spawn(async move {
-                if let Err(error) = engine.commit(&namespace, Arc::new(HeadRewrite), None).await {
+                if let Err(error) = engine.send_fence(&namespace).await {
                     tracing::debug!(namespace = %namespace.name, %error, "cannot fence a head");
+                    drop(namespace);
                     engine.runtime.sleep(FENCE_RETRY_DELAY).await;
                 }
                 drop(fence_guard);
             });
         }
+    }
+
+    fn needs_fence(&self, namespace: &Namespace, stored: &StoredHead) -> bool {
+        let activated_at = self.ownership.get_activation_time(namespace.slot);
+        stored.head.contents.is_some()
+            && activated_at.is_some_and(|activated_at| !self.is_fenced(stored, activated_at))
+    }
+
+    /// Makes one attempt to fence the head. Unlike a commit, it changes nothing that a query can
+    /// see, so an unknown outcome needs neither a retry nor a head that stays in memory.
+    async fn send_fence(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<()> {
+        let _commit_guard = namespace.commit_lock.lock().await;
+        let deadline = self.runtime.now() + FENCE_TIMEOUT;
+        let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
+        let base = self.load_current_head(namespace, &context).await?;
+        if !self.needs_fence(namespace, &base) {
+            return Ok(());
+        }
+        let (key, mut head) = (namespace.get_head_key(), base.head.clone());
+        head.log.record_swap(self.generate_swap_id(namespace), self.config.swap_id_count_max);
+        let body = head.encode(self.ownership.get_write_version());
+        let (encoded_length, sent_at) = (body.len() as u64, self.runtime.now());
+        match self.storage.swap(&key, body, base.etag.as_ref(), &context).await {
+            SwapOutcome::Committed(etag) => {
+                namespace.install_head(StoredHead::new(head, etag, encoded_length), sent_at);
+                *namespace.swap_state.lock() = SwapState::Finished;
+            }
+            SwapOutcome::Rejected => drop(self.read_head(namespace, &context).await?),
+            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
+                return Err(error.into());
+            }
+        }
+        self.start_maintenance(namespace);
+        Ok(())
     }
 }

@@ -119,8 +119,10 @@ impl Engine {
     ) -> Result<Arc<StoredHead>> {
         current.head.get_contents(name)?;
         let (now, incarnation) = (self.runtime.now(), current.head.log.incarnation);
-        let stored = (self.snapshot_pins.find_head(name, version, now))
-            .or(Some(current).filter(|current| current.head.log.snapshot_version == version))
+        // The heads of one version give the same answers, and the current one retains no garbage.
+        let stored = Some(current)
+            .filter(|current| current.head.log.snapshot_version == version)
+            .or_else(|| self.snapshot_pins.find_head(name, version, now))
             .filter(|stored| stored.head.log.incarnation == incarnation);
         let Some(stored) = stored else {
             self.check_pin_ownership(name)?;

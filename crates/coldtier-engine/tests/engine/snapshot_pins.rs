@@ -150,3 +150,18 @@ async fn a_pin_outlasts_the_purge_of_a_namespace_that_shares_its_objects() {
         assert_eq!(node.query_ids(pinned).await.unwrap().len(), 300);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn pins_of_the_current_version_retain_no_replaced_object() {
+    let node = TestNode::start_owner().await;
+    let create_random_row = |id| create_row(id, "size", Value::Uint(node.runtime.generate_u64()));
+    let upserts = (0..5000).map(create_random_row).collect();
+    node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
+    let [replaced_key] = node.store.list_segment_keys().try_into().unwrap();
+    node.write_rows(create_delete(0..1000)).await.unwrap();
+    for _ in 0..5 {
+        node.engine.pin_snapshot(&node.name).await.unwrap();
+        sleep_seconds(100).await;
+    }
+    assert!(!node.store.list_segment_keys().contains(&replaced_key));
+}

@@ -161,3 +161,22 @@ async fn previous_owner_exports_no_head_that_a_late_swap_may_replace() {
     second.assert_ids(0..1).await;
     assert!(!can_export(&second, second.get_activation_time()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_fence_is_not_resent_and_may_apply_late() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..1)).await.unwrap();
+    let second = first.fail_over().await;
+    second.store.take_requests();
+    second.store.swap_faults.lock().extend([SwapFault::LateArrival(Duration::from_secs(5)); 100]);
+    for _ in 0..2 {
+        second.assert_ids(0..1).await;
+    }
+    sleep_seconds(10).await;
+    assert_eq!(second.store.take_put_count(), 1);
+
+    second.store.swap_faults.lock().clear();
+    second.write_rows(create_upsert(1..2)).await.unwrap();
+    second.assert_ids(0..2).await;
+    assert_monotonic_reads(&second).await;
+}
