@@ -10,6 +10,8 @@ from turbopuffer.lib.namespace import Namespace
 
 # A namespace in its head takes one round trip. A larger one adds the indexes, then the rows.
 ROUND_TRIP_COUNTS_MAX = {100: 1, 50_000: 3}
+# Random vectors have no clusters, so the verification of an approximate search reads more of them.
+ANN_ROUND_TRIP_COUNTS_MAX = {100: 1, 50_000: 4}
 
 
 @pytest.mark.parametrize("row_count", ROUND_TRIP_COUNTS_MAX)
@@ -27,5 +29,7 @@ def test_cold_round_trips_are_bounded(
         for node in other_nodes:
             node.send_request("POST", "/admin/drop-caches")
         counts[label] = entry_node.measure_cold_query(namespace_name, query)["storage_round_trips"]
+    for label in [label for label in counts if label.startswith("rank ANN")]:
+        assert 1 <= counts.pop(label) <= ANN_ROUND_TRIP_COUNTS_MAX[row_count], label
     expected_counts = range(1, ROUND_TRIP_COUNTS_MAX[row_count] + 1)
     assert {label: count for label, count in counts.items() if count not in expected_counts} == {}

@@ -126,6 +126,18 @@ impl Routing {
                 owner.address
             ));
         }
+        // The client would take this 404 for an absent namespace.
+        if header.write.is_some() && is_unknown_route(&response) {
+            let message =
+                "the namespace's owner lacks this route; repeat the request after the upgrade";
+            let error = ApiError::new(ErrorKind::Unavailable, message);
+            return ForwardOutcome::Answered(error.into_response());
+        }
         ForwardOutcome::Answered(response.map(Body::from))
     }
+}
+
+fn is_unknown_route(response: &http::Response<bytes::Bytes>) -> bool {
+    response.status() == http::StatusCode::NOT_FOUND
+        && String::from_utf8_lossy(response.body()).contains(r#""error":"no route "#)
 }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::Next;
 use coldtier_cluster::{CONTROL_PATH, create_peer_request};
 use coldtier_storage::keys::MAP_KEY;
 use http::StatusCode;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::harness::TestCluster;
+use crate::cluster::routing::peer_authentication::add_proxy;
 
 fn list_member_versions(cluster: &TestCluster) -> Vec<Option<u8>> {
     let map = cluster.read_map();
@@ -90,4 +93,32 @@ async fn unknown_message_gets_an_explicit_reply() {
         assert_eq!(response.status(), StatusCode::NOT_IMPLEMENTED);
         assert_eq!(body["error"], "unknown message of protocol version 3; this node has version 3");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_on_an_owner_without_that_route_can_be_repeated() {
+    let cluster = TestCluster::start(2).await;
+    let (namespace, owner) = (cluster.find_namespace(0), cluster.get_cluster(0).clone());
+    let purge = async || {
+        let request = http::Request::post(format!("/v2/namespaces/{namespace}/purge"));
+        let client = cluster.create_client(1, &namespace);
+        client.send_request(request.body(Default::default()).unwrap()).await.0
+    };
+    assert_eq!(purge().await, StatusCode::NOT_FOUND);
+    // The answer of release 0.1.
+    add_proxy(&cluster, 0, move |request: Request, next: Next| {
+        let owner = owner.clone();
+        async move {
+            if !request.uri().path().ends_with("/purge") {
+                return next.run(request).await;
+            }
+            let response = http::Response::builder()
+                .status(404)
+                .header("x-request-id", &request.headers()["x-request-id"])
+                .body(r#"{"code":"not_found","error":"no route POST /purge"}"#.into());
+            let peer = owner.authenticate_request(&request.into_parts().0).unwrap();
+            peer.sign_response(response.unwrap()).await.map(Into::into)
+        }
+    });
+    assert_eq!(purge().await, StatusCode::SERVICE_UNAVAILABLE);
 }
