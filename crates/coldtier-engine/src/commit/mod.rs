@@ -1,6 +1,7 @@
 //! Group commit. Every change to a namespace is a [`Mutation`] of its head; the mutations that wait
 //! while a swap is in flight share the next one.
 
+mod early_footprint;
 mod footprint;
 mod group;
 mod head_memory;

@@ -44,6 +44,8 @@ pub(crate) struct WriteOrder {
     next_number: AtomicU64,
     retained: Mutex<RetainedWrites>,
     refused: Mutex<RefusedFootprints>,
+    /// Limits the memory of [`Engine::compute_footprint_on_demand`] to that of one request.
+    pub(super) early_parse_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Owns the footprints of the latest overtaken writes, oldest first.
@@ -110,6 +112,8 @@ struct PendingWrite {
     stage: WriteStage,
     wait_policy: WaitPolicy,
     changed: Arc<Notify>,
+    /// Notified when a later write waits because `footprint` is `None`.
+    footprint_requested: Arc<Notify>,
 }
 
 struct AppliedWrite {
@@ -236,6 +240,26 @@ impl WritePosition {
         self.update_write(|write| write.footprint = Some(Arc::new(footprint)));
     }
 
+    /// Sets the footprint unless the preparation of the write has set it.
+    pub(super) fn initialize_footprint(&self, footprint: Footprint) {
+        self.update_write(|write| {
+            write.footprint.get_or_insert_with(|| Arc::new(footprint));
+        });
+    }
+
+    pub(super) fn is_footprint_unknown(&self) -> bool {
+        let state = self.order.state.lock();
+        state.pending.get(&self.key).is_some_and(|write| write.footprint.is_none())
+    }
+
+    pub(super) async fn wait_for_footprint_request(&self) {
+        let get_notify = |write: &PendingWrite| write.footprint_requested.clone();
+        let requested = self.order.state.lock().pending.get(&self.key).map(get_notify);
+        if let Some(requested) = requested {
+            requested.notified().await;
+        }
+    }
+
     pub(super) fn set_stage(&self, stage: WriteStage) {
         self.update_write(|write| write.stage = stage);
     }
@@ -252,6 +276,9 @@ impl WritePosition {
         let find_notification = || {
             let state = self.order.state.lock();
             let predecessor = state.find_predecessor(self.key, WriteStage::Queued)?;
+            if predecessor.footprint.is_none() {
+                predecessor.footprint_requested.notify_one();
+            }
             Some(predecessor.changed.clone().notified_owned())
         };
         while let Some(changed) = find_notification() {

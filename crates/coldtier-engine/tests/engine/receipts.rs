@@ -114,6 +114,17 @@ async fn receipt_without_a_request_hash_makes_a_retry_ambiguous() {
     node.assert_ids([]).await;
 }
 
+/// A write without `attempt` leaves a receipt without a request hash, as release 0.2.0 does.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry of an unapplied write was refused")]
+async fn unapplied_retry_commits_after_a_receipt_without_a_request_hash() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    assert!(upsert_without_key(&node, 2, 0).await);
+    sleep_seconds(12).await;
+    assert!(upsert_without_key(&node, 3, 1).await, "the retry of an unapplied write was refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn large_request_history_leaves_an_idle_head() {
     let node = TestNode::start_owner().await;

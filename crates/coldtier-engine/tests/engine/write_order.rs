@@ -78,3 +78,38 @@ async fn unparsed_retry_of_an_overtaken_write_blocks_only_overlapping_writes() {
     sleep_seconds(120).await;
     upsert(1, 0).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn queued_write_is_parsed_on_demand_and_blocks_only_overlapping_writes() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    let queued = register_write(&node, 0);
+    let options = WriteOptions { position: Some(queued.get_position()), ..node.create_options() };
+    let parse = move || Some(create_write(1));
+    let mut compute = pin!(node.engine.compute_footprint_on_demand(&node.name, &options, parse));
+    timeout(Duration::from_secs(1), &mut compute).await.unwrap_err();
+
+    let upsert = |id, timeout_seconds| {
+        timeout(Duration::from_secs(timeout_seconds), write_in_order(&node, create_write(id), 0))
+    };
+    let (_, disjoint) = tokio::join!(timeout(Duration::from_secs(1), compute), upsert(2, 1));
+    disjoint.expect("the disjoint write waited").unwrap();
+    upsert(1, 4).await.expect_err("the overlapping write did not wait");
+}
+
+/// A footprint lacks the stored values of the rows that a condition reads.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the filter waited for a disjoint write")]
+async fn filter_does_not_wait_for_a_conditional_upsert_of_other_rows() {
+    let node = TestNode::start_owner().await;
+    let create_tag = |text: &str| Value::String(text.into());
+    let create_filter = |text| {
+        Some(Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, create_tag(text))))
+    };
+    node.write_rows(create_tagged_upsert(1, create_tag("x"))).await.unwrap();
+    let mut older = create_tagged_upsert(2, create_tag("y"));
+    older.conditions.upsert = create_filter("y");
+    let newer = WriteRequest { delete_by_filter: create_filter("x"), ..Default::default() };
+    assert!(is_overtaken(&node, older, newer).await, "the filter waited for a disjoint write");
+}

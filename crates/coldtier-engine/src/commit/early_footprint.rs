@@ -1,0 +1,55 @@
+//! Computes the footprint of a write that is queued behind builds, so that disjoint writes need not
+//! wait for its preparation.
+
+use std::sync::Arc;
+
+use coldtier_index::model::WriteRequest;
+use coldtier_index::model::bind::bind_write;
+use coldtier_runtime::BlockingClass;
+use coldtier_storage::RequestClass;
+
+use super::Footprint;
+use crate::engine::create_context;
+use crate::{Engine, NamespaceName, Result, WriteOptions};
+
+impl Engine {
+    /// Waits until the unknown footprint of the write with `options` blocks a later write, and then
+    /// computes it from the result of `parse`. Poll it concurrently with the write. The footprint
+    /// stays unknown after an error, or if `parse` returns `None`.
+    pub async fn compute_footprint_on_demand(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        options: &WriteOptions,
+        parse: impl FnOnce() -> Option<WriteRequest> + Send + 'static,
+    ) -> Result<()> {
+        let Some(position) = options.position.clone() else { return Ok(()) };
+        position.wait_for_footprint_request().await;
+        let base_schema = {
+            let namespace = self.registry.open_namespace(name);
+            let context = create_context(name, RequestClass::Foreground, options.deadline);
+            self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
+            let (stored, _head_memory) = self.load_head_for_commit(&namespace, &context).await?;
+            stored.head.contents.as_ref().map(|contents| contents.schema.clone())
+        };
+        let parse_guard = self.write_order.early_parse_lock.clone().lock_owned().await;
+        if !position.is_footprint_unknown() {
+            return Ok(());
+        }
+        let version = self.ownership.get_write_version();
+        let compute = move || {
+            let (_parse_guard, base_schema) = (parse_guard, base_schema.as_deref());
+            if let Some(request) = parse()
+                && let Ok((schema, bound)) = bind_write(base_schema, &request, version)
+            {
+                position.initialize_footprint(Footprint::new(
+                    &request,
+                    &bound,
+                    base_schema,
+                    &schema,
+                ));
+            }
+        };
+        self.runtime.run_blocking(BlockingClass::BulkDisk, compute).await;
+        Ok(())
+    }
+}
