@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_runtime::{Permit, Ticket};
-use coldtier_storage::RequestContext;
+use coldtier_storage::{RequestContext, keys};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -29,13 +29,16 @@ impl Engine {
     pub(crate) async fn reserve_head_memory(
         &self,
         namespace: &Namespace,
+        bucket_index: Option<usize>,
     ) -> Result<Option<Permit>> {
         let Some(ticket) = Ticket::get_current() else { return Ok(None) };
         let head_bytes = match namespace.get_cached_head() {
             cached if cached.confirmed_at.is_some() => cached.stored.encoded_length,
             _ => self.config.tail_bytes,
         };
-        Ok(Some(ticket.acquire_head_memory(estimate_commit_memory(head_bytes)).await?))
+        Ok(Some(
+            ticket.acquire_head_memory(estimate_commit_memory(head_bytes), bucket_index).await?,
+        ))
     }
 
     /// Returns the current head, and a reservation that the caller holds until its commit ends.
@@ -51,8 +54,13 @@ impl Engine {
             *shared = Arc::downgrade(&memory);
             memory
         };
+        // The commits of a failing bucket last until their deadlines, and must leave room for others.
+        let bucket_index = (self.storage.count_buckets() > 1)
+            .then(|| self.storage.select_bucket(&keys::get_slot_prefix(namespace.slot)));
         let reserve = memory.get_or_init(async || {
-            self.reserve_head_memory(namespace).await.map(|permit| permit.map(Mutex::new))
+            self.reserve_head_memory(namespace, bucket_index)
+                .await
+                .map(|permit| permit.map(Mutex::new))
         });
         let permit = self.runtime.run_until(context.deadline, reserve).await?;
         let permit = permit.as_ref().map_err(Clone::clone)?;

@@ -33,7 +33,8 @@ impl Engine {
         mode: CloneMode,
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        let head_memory = self.reserve_head_memory(&self.registry.open_namespace(source)).await?;
+        let head_memory =
+            self.reserve_head_memory(&self.registry.open_namespace(source), None).await?;
         let (caller, (reply, receiver)) = (Arc::new(()), oneshot::channel());
         options.guard =
             Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });

@@ -38,7 +38,7 @@ use crate::{
     WritePosition,
 };
 
-/// A build of more rows takes over 5 ms, which no query should wait for.
+/// The most upserts of a small write whose body size is unknown.
 const FOREGROUND_ROW_COUNT_MAX: usize = 128;
 
 /// A write with a body up to this size never queues behind bulk writes.
@@ -55,11 +55,10 @@ struct WriteInput {
 
 impl WriteInput {
     fn new(request: WriteRequest, options: &WriteOptions) -> Self {
-        let is_small = request.upserts.len() <= FOREGROUND_ROW_COUNT_MAX
-            || options
-                .attempt
-                .as_ref()
-                .is_some_and(|attempt| attempt.body_size <= SMALL_BODY_BYTES);
+        let is_small = match &options.attempt {
+            Some(attempt) => attempt.body_size <= SMALL_BODY_BYTES,
+            None => request.upserts.len() <= FOREGROUND_ROW_COUNT_MAX,
+        };
         let pool = if is_small { BlockingClass::Foreground } else { BlockingClass::Bulk };
         Self { request: Arc::new(request), position: options.position.clone(), pool }
     }
@@ -284,8 +283,10 @@ impl PreparedWrite {
         let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
         for (name, scalar_type) in widen::list_widened_types(schema, &self.schema) {
             let snapshot = create_snapshot(schema, segments);
+            let operations = self.operations.clone();
             let check = |reader| async move {
-                widen::check_stored_values(&snapshot, &reader, &name, scalar_type).await
+                widen::check_stored_values(&snapshot, &reader, &operations, &name, scalar_type)
+                    .await
             };
             let pool = Some(BlockingClass::Throttled);
             engine

@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_index::model::{
-    BoundWrite, Document, Filter, Id, Patch, Result, Value, WriteConditions, WriteRequest,
+    AttributeId, BoundWrite, Document, Filter, Id, Patch, Result, Value, WriteConditions,
+    WriteRequest,
 };
 use coldtier_index::plan::Reader;
 use coldtier_index::query::Condition;
@@ -76,14 +77,34 @@ impl RowOperations {
     pub(super) fn select_resolution_pool(&self, targets: &Targets) -> Option<BlockingClass> {
         let mut conditions = self.list_conditions().into_iter().flatten();
         let has_condition = conditions.clone().next().is_some();
+        // A condition has no index, so each operator may read every byte of the documents.
+        let work_count = targets.addresses.len() as u64 + targets.document_bytes;
         if targets.reported_id_bytes > 0
-            || conditions.any(|filter| is_filter_expensive(filter, targets.addresses.len() as u64))
+            || conditions.any(|filter| is_filter_expensive(filter, work_count))
         {
             return Some(BlockingClass::Throttled);
         }
         let has_many_ids = targets.addresses.len() > INLINE_OPERATION_COUNT_MAX;
         (has_condition || has_many_ids || targets.document_bytes > 0)
             .then_some(BlockingClass::Foreground)
+    }
+
+    pub(super) fn has_patches(&self) -> bool {
+        !self.bound.patches.is_empty() || self.bound.patch_by_filter.is_some()
+    }
+
+    /// Returns the ids whose value of `attribute` the write replaces or deletes without reading it.
+    pub(super) fn collect_replaced_ids(&self, attribute: AttributeId) -> BTreeSet<&Id> {
+        let BoundWrite { patches, deletes, conditions, delete_by_filter, .. } = &self.bound;
+        if delete_by_filter.is_some() || self.get_patch_filter().is_some() {
+            return BTreeSet::new();
+        }
+        let patches =
+            patches.iter().filter(|(_, patch)| patch.iter().any(|(id, _)| *id == attribute));
+        (self.upserts.iter().map(|row| &row.id).filter(|_| conditions.upsert.is_none()))
+            .chain(patches.map(|(id, _)| id).filter(|_| conditions.patch.is_none()))
+            .chain(deletes.iter().filter(|_| conditions.delete.is_none()))
+            .collect()
     }
 
     fn get_patch_filter(&self) -> Option<&Filter> {

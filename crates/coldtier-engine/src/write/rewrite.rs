@@ -80,8 +80,9 @@ impl PreparedWrite {
         };
         let pool = pool.and_then(|pool| self.adjust_pool(Some(pool)));
         let mut cost_max = PARTIAL_COST_MAX;
+        let patched_bytes = if self.operations.has_patches() { targets.document_bytes } else { 0 };
         loop {
-            let build_bytes = engine.estimate_build_memory(targets.document_bytes);
+            let build_bytes = engine.estimate_build_memory(patched_bytes);
             reserve_memory(build_bytes + targets.reported_id_bytes).await?;
             let version = engine.ownership.get_write_version();
             let (runtime, read_deadline) =

@@ -8,6 +8,7 @@ use coldtier_index::model::{
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 
+use super::resolve::RowOperations;
 use super::rows::find_rows;
 
 /// Every integer up to this magnitude has an exact `f64`.
@@ -22,15 +23,18 @@ pub(super) fn list_widened_types(base: &Schema, schema: &Schema) -> Vec<(String,
     base.attributes.iter().filter_map(get_widened_type).collect()
 }
 
-/// Fails if a live row has a value of attribute `name` that `scalar_type` cannot hold exactly.
+/// Fails if a live row has a value of attribute `name` that `scalar_type` cannot hold exactly, and
+/// that `operations` may keep or read.
 pub(super) async fn check_stored_values(
     snapshot: &Snapshot,
     reader: &Reader,
+    operations: &RowOperations,
     name: &str,
     scalar_type: ScalarType,
 ) -> Result<()> {
     let attribute = &snapshot.schema.attributes[name];
     let filter = create_candidate_filter(name, attribute, scalar_type);
+    let replaced_ids = operations.collect_replaced_ids(attribute.id);
     for (live, rows) in
         snapshot.segments.iter().zip(find_rows(snapshot, reader, Some(&filter)).await?)
     {
@@ -39,7 +43,9 @@ pub(super) async fn check_stored_values(
             for row in live.segment.read_rows(reader, ordinals).await? {
                 let document = row.decode_document(|id| id == attribute.id)?;
                 let value = document.get_value(attribute.id).unwrap_or(&Value::Null);
-                if let Some(integer) = find_inexact_integer(value, scalar_type) {
+                if let Some(integer) = find_inexact_integer(value, scalar_type)
+                    && !replaced_ids.contains(&document.id)
+                {
                     return Err(IndexError::InvalidRequest(format!(
                         "the inferred type of attribute {name:?} cannot widen to {scalar_type}: \
                          value {integer} of id {} would be rounded or clamped; change that row, or \

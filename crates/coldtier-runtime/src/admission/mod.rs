@@ -33,6 +33,7 @@ const HEAD_MEMORY_BYTES: u64 = 192 << 20;
 
 /// The working memory of the writes that need little, which never wait for those that need much.
 const SMALL_WRITE_MEMORY_BYTES: u64 = 96 << 20;
+const MEDIUM_WRITE_MEMORY_BYTES: u64 = 96 << 20;
 
 /// The runnable polls of one tenant. With one, a thread would idle while its next poll is woken.
 const POLLS_PER_CORE: u64 = 4;
@@ -107,6 +108,7 @@ pub struct Admission {
     query_memory: Arc<FairQueue>,
     head_memory: Arc<FairQueue>,
     small_write_memory: Arc<FairQueue>,
+    medium_write_memory: Arc<FairQueue>,
     large_write_memory: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
     shedding: Mutex<SheddingState>,
@@ -141,6 +143,7 @@ impl Admission {
             query_memory: create_budget("query memory", memory_bytes),
             head_memory: create_budget("the memory of commits", HEAD_MEMORY_BYTES),
             small_write_memory: create_budget("write memory", SMALL_WRITE_MEMORY_BYTES),
+            medium_write_memory: create_budget("write memory", MEDIUM_WRITE_MEMORY_BYTES),
             large_write_memory: create_budget("the memory of large writes", memory_bytes),
             loads: Mutex::default(),
             shedding: Mutex::new(SheddingState::new(config.core_count)),

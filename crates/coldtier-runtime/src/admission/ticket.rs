@@ -20,8 +20,9 @@ const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least reservation of a query that misses the cache: the size of a large head.
 const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
 
-/// A write that needs more working memory uses the budget of large writes.
+/// A write that needs more working memory uses the budget of medium writes, or that of large ones.
 const SMALL_WRITE_BYTES_MAX: u64 = 8 << 20;
+const MEDIUM_WRITE_BYTES_MAX: u64 = 40 << 20;
 
 /// The longest wait of a write for working memory. It leaves part of the shortest deadline for the
 /// work itself.
@@ -122,7 +123,7 @@ impl Ticket {
         amount: u64,
     ) -> Result<Permit, Overloaded> {
         let burst_timeout = self.state.lock().burst_timeout;
-        self.acquire_with_burst(queue, amount, burst_timeout).await
+        self.acquire_with_burst(queue, self.holder, amount, burst_timeout).await
     }
 
     /// Acquires `amount` from `queue` in the order of arrival. The caller bounds the wait.
@@ -153,10 +154,16 @@ impl Ticket {
     }
 
     /// Acquires `byte_count` bytes for the heads that a commit loads and encodes. The caller holds
-    /// no working memory.
-    pub async fn acquire_head_memory(&self, byte_count: u64) -> Result<Permit, Overloaded> {
+    /// no working memory. With a `bucket_index`, that bucket's share applies instead of the tenant's.
+    pub async fn acquire_head_memory(
+        &self,
+        byte_count: u64,
+        bucket_index: Option<usize>,
+    ) -> Result<Permit, Overloaded> {
         let queue = &self.admission.head_memory;
-        self.acquire_with_burst(queue, byte_count, CACHE_MISS_BURST_TIMEOUT).await
+        let tenant = bucket_index.map_or(self.holder.tenant, |index| index as u64);
+        let holder = Holder { tenant, ..self.holder };
+        self.acquire_with_burst(queue, holder, byte_count, CACHE_MISS_BURST_TIMEOUT).await
     }
 
     /// Reserves a thread for the foreground function that follows at once. Without this call, a
@@ -290,7 +297,10 @@ impl Ticket {
                 permit.wait_for_grant().await;
                 (byte_count, permit)
             }
-            None => (byte_count, self.acquire_with_burst(queue, byte_count, burst_timeout).await?),
+            None => (
+                byte_count,
+                self.acquire_with_burst(queue, self.holder, byte_count, burst_timeout).await?,
+            ),
         };
         self.state.lock().memory = Some(memory);
         Ok(())
@@ -299,11 +309,12 @@ impl Ticket {
     async fn acquire_with_burst(
         &self,
         queue: &Arc<FairQueue>,
+        holder: Holder,
         amount: u64,
         burst_timeout: Duration,
     ) -> Result<Permit, Overloaded> {
         let runtime = &self.admission.runtime;
-        let mut permit = queue.enqueue_request(runtime, self.holder, amount, RequestPhase::New);
+        let mut permit = queue.enqueue_request(runtime, holder, amount, RequestPhase::New);
         if permit.is_granted() {
             return Ok(permit);
         }
@@ -325,6 +336,7 @@ impl Ticket {
         match (self.kind, byte_count) {
             (RequestKind::Read, _) => &self.admission.query_memory,
             (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => &self.admission.small_write_memory,
+            (RequestKind::Write, ..=MEDIUM_WRITE_BYTES_MAX) => &self.admission.medium_write_memory,
             (RequestKind::Write, _) => &self.admission.large_write_memory,
         }
     }

@@ -52,10 +52,14 @@ impl Routing {
                 return is_erased;
             }
             self.runtime.sleep(RETRY_INTERVAL).await;
-            match self.cluster.get_map().find_member(peer.incarnation) {
-                Some(member) if member.is_draining && self.runtime.now() < deadline => {
-                    is_draining = true
-                }
+            let map = self.cluster.get_map();
+            // A drain lasts as long as its node's longest request, so two draining nodes must not
+            // wait for each other without a deadline.
+            let own_member = map.find_member(self.cluster.get_incarnation());
+            let may_wait =
+                self.runtime.now() < deadline || own_member.is_some_and(|own| !own.is_draining);
+            match map.find_member(peer.incarnation) {
+                Some(member) if member.is_draining && may_wait => is_draining = true,
                 Some(_) => return false,
                 None => return is_draining,
             }

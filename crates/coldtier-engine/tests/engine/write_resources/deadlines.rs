@@ -179,3 +179,40 @@ async fn small_writes_of_many_rows_do_not_wait_for_the_bulk_pool() {
         node.engine.write_rows(&node.name, request, options).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_bodies_of_few_rows_use_no_thread_of_small_writes() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    fixture.select_slow_functions(|class| class == BlockingClass::Foreground);
+    let attempt = Some(RequestAttempt::new(&vec![0; 1_000_000], 0));
+    let options = WriteOptions { attempt, ..node.create_options() };
+    node.engine.write_rows(&node.name, create_large_rows(0..100, 10_000), options).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_conditions_on_few_large_rows_leave_threads_for_other_writes() {
+    let fixture = start_with_rows().await;
+    let nodes = Vec::from_iter((0..4).map(|i| fixture.node.select_namespace(&format!("slow-{i}"))));
+    for node in &nodes {
+        node.write_rows(create_large_rows(0..10, 100_000)).await.unwrap();
+    }
+    let compare_tag =
+        |tag| Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, tag));
+    let mut request = create_delete(0..10);
+    request.conditions.delete =
+        Some(Filter::Or((0..100).map(Value::Int).map(compare_tag).collect()));
+    let write_condition = async |(index, node)| {
+        sleep(Duration::from_millis(200) * index).await;
+        // The first function binds the write, and the second evaluates its condition.
+        let mut selections = [false, true].into_iter();
+        fixture.select_slow_functions(move |_| selections.next().unwrap_or(false));
+        fixture.write_rows(node, request.clone()).await.unwrap_err();
+    };
+    let write_row = async {
+        sleep_seconds(1).await;
+        let write = fixture.write_rows(&fixture.node, create_upsert(10..11));
+        timeout(Duration::from_secs(1), write).await.unwrap().unwrap();
+    };
+    join(join_all((0..).zip(&nodes).map(write_condition)), write_row).await;
+}

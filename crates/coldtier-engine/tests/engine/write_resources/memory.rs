@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldtier_engine::{CloneMode, EngineError};
+use coldtier_storage::keys;
 use futures::future::{join, join_all, try_join_all};
 
 use super::*;
@@ -72,4 +73,54 @@ async fn write_whose_columns_exceed_the_memory_is_refused_before_its_build() {
     let result = node.write_rows(WriteRequest { upserts, ..Default::default() }).await;
     let message = result.map(drop).unwrap_err().to_string();
     assert!(message.contains("fewer rows"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn medium_patch_does_not_wait_for_the_memory_of_large_ones() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.node;
+    source.write_rows(create_large_rows(0..250, 80_000)).await.unwrap();
+    let nodes = Vec::from_iter((0..10).map(|i| source.select_namespace(&format!("branch-{i}"))));
+    for node in &nodes {
+        node.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    }
+    fixture.select_slow_functions(|class| class == BlockingClass::Bulk);
+    let write = async {
+        sleep_seconds(2).await;
+        fixture.select_slow_functions(|_| false);
+        let patches = (0..50).map(|id| create_row(id, "tag", Value::Int(1))).collect();
+        let request = WriteRequest { patches, ..Default::default() };
+        tokio::time::timeout(Duration::from_secs(2), fixture.write_rows(source, request)).await
+    };
+    let patches = join_all(nodes.iter().map(|node| fixture.write_rows(node, create_tag_patch())));
+    join(patches, write).await.1.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_of_a_hanging_bucket_leave_head_memory_for_another() {
+    let mut fixture = Fixture::start().await;
+    fixture.node.revoke_lease();
+    fixture.node = fixture.node.start_peer(Default::default()).activate().await;
+    *fixture.node.store.hanging_partition.lock() = Some('0');
+    let select_nodes = |is_hanging: bool, count| {
+        let names = (0..).map(|index| format!("small-{index}"));
+        let names =
+            names.filter(|name| keys::get_object_key(name, "").starts_with('0') == is_hanging);
+        Vec::from_iter(names.take(count).map(|name| fixture.node.select_namespace(&name)))
+    };
+    let (hanging_nodes, other_nodes) = (select_nodes(true, 200), select_nodes(false, 1));
+    let write_row = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let write = fixture.write_rows(&other_nodes[0], create_upsert(0..1));
+        let take_requests = async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            fixture.node.store.take_requests()
+        };
+        let (result, requests) = join(write, take_requests).await;
+        let prefix = keys::get_object_key(other_nodes[0].name.as_str(), "");
+        assert!(requests.iter().any(|request| request.key.starts_with(&prefix)), "no head read");
+        result.unwrap();
+    };
+    let writes = hanging_nodes.iter().map(|node| fixture.write_rows(node, create_upsert(0..1)));
+    join(join_all(writes), write_row).await;
 }

@@ -36,6 +36,28 @@ async fn widening_changes_neither_a_declared_type_nor_a_value() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn widening_ignores_a_value_that_the_same_write_replaces() {
+    let rows = json!([{"id": 1, "n": (1_i64 << 53) + 1}]);
+    let (first, second) = (json!([{"id": 1, "n": 2.5}]), json!([{"id": 2, "n": 2.5}]));
+    for (body, expected) in [
+        (json!({"upsert_rows": first}), Some(&first)),
+        (json!({"patch_rows": first}), Some(&first)),
+        (json!({"upsert_rows": second, "deletes": [1]}), Some(&second)),
+        (json!({"upsert_rows": second, "patch_rows": [{"id": 1, "other": 1}]}), None),
+        (json!({"upsert_rows": first, "upsert_condition": ["id", "Eq", 2]}), None),
+        (json!({"patch_rows": first, "delete_by_filter": ["n", "Eq", 1_i64 << 53]}), None),
+    ] {
+        let node = TestNode::start().await;
+        node.write(json!({"upsert_rows": rows})).await;
+        match expected {
+            Some(_) => drop(node.write(body).await),
+            None => node.post(NAMESPACE_PATH, body).await.assert_error(400, "would be rounded"),
+        }
+        assert_eq!(&node.export_rows().await, expected.unwrap_or(&rows));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_declaration_widens_only_an_inferred_integer_type() {
     let node = TestNode::start().await;
     let rows = json!([{"id": 1, "declared": 1, "inferred": 1}]);

@@ -82,6 +82,31 @@ async fn purge_waits_for_a_draining_member_that_has_closed_its_port() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purge_outlasts_a_long_drain_unless_its_own_node_drains() {
+    let cluster = TestCluster::start(4).await;
+    let namespace = cluster.find_namespace(0);
+    cluster.create_client(0, &namespace).write_value(1).await.unwrap();
+    cluster.get_node(2).drain().await;
+    cluster.get_node(3).drain().await;
+    // The control connections of a node that has closed its port stay open.
+    cluster.environment.listeners.lock().entry(format_address(2)).and_modify(|(router, _)| {
+        let service = axum::routing::any_service(router.clone());
+        *router = axum::Router::new().route(coldtier_cluster::CONTROL_PATH, service);
+    });
+    let send_purge = async |node_index| {
+        let request = Request::post(format!("/v2/namespaces/{namespace}/purge"));
+        let client = cluster.create_client(node_index, &namespace);
+        client.send_request(request.body(Bytes::new()).unwrap()).await.0
+    };
+    let leave = async {
+        tokio::time::sleep(Duration::from_secs(45)).await;
+        cluster.get_node(2).leave().await;
+    };
+    let statuses = tokio::join!(send_purge(1), send_purge(3), leave);
+    assert_eq!(statuses, (StatusCode::OK, StatusCode::SERVICE_UNAVAILABLE, ()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_copy_starts_again_as_soon_as_its_destination_moves() {
     let cluster = TestCluster::start(3).await;
     let rows = Vec::from_iter((0..4).map(|id| json!({"id": id, "blob": "A".repeat(6_000_000)})));
