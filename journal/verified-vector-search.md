@@ -65,3 +65,5 @@ Where the codes cannot order most rows, a search reads them all: the worst class
 | `cold_queries.rs` | The budget at 20,000 rows is 24 GETs (hybrid: 32) and 3 MB, not 16 (24) and 2. Its filtered query takes 20 and 2.2 |
 | `ordered_copy.rs` | A tenth of the queries may take a third round |
 | `rounds.rs` | Vector queries are no longer integers, whose many ties now take a round |
+
+The `ANN` queries of `test_operators.py`, on 50,000 random vectors, take four rounds. Their bound of three stays as an expected failure.

@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Promise B11: warm latency stays under 50 ms.
+"""Promise: warm latency stays under 50 ms.
 
 Trigger: a BM25 query on 200,000 rows asks for 10 rows and at most 2 for each `language`, of which there are 3.
 Cause: coldtier-index/src/query/ranking.rs `find_capped_hits` cannot fill the page, so it ranks 8 times as many

@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Promises C2 and C3: if a node is paused, reads continue, and writes resume after about 4 s.
+"""Promise: if a node is paused, reads continue, and writes resume after about 4 s.
 
 Trigger: on MinIO, the owner is paused, with its link, in the middle of the PUT of a head. A proxy holds the
 rest of the body, as a frozen machine would. MinIO locks the key while it receives a conditional PUT.

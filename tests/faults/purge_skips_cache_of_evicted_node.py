@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
-"""Promises G5 and G7: after a successful purge, no running node's disk cache has the deleted rows.
+"""Promise: after a successful purge, no running node's disk cache has the deleted rows.
 
 Trigger: the namespace's owner is paused for about 5 s, and the client repeats its purge until the 200.
-Cause: server/routing/purge.rs:19-20 tells only the members of the current map, and a node that rejoins
+Cause: server/routing/purge.rs tells only the members of the current map, and a node that rejoins
 after an eviction (server/handover/mod.rs `preload_and_join`) does not learn of the purges that it missed.
 The control resumes the node, and waits for its join, before the purge.
 `--audit` checks promise G14 instead: a purge that got a 503 is not logged with `outcome="succeeded"`.

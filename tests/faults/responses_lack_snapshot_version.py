@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Promise B6: every response states its snapshot version, in its body or in a header.
+"""Promise: every response states its snapshot version, in its body or in a header.
 
 Trigger: the schema, purge and recall routes. The control uses the query and metadata routes.
 """

@@ -17,6 +17,9 @@ TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS = [
+    "import_drops_early_empty_object_list.py",
+    "untyped_names_beyond_limit_are_forgotten.py",
+    "version_2_restore_freezes_inferred_type.py",
     "responses_lack_snapshot_version.py",
     "unusable_cache_directory_raises_no_alert.py",
 ]
@@ -24,6 +27,26 @@ DETERMINISTIC_SCRIPTS = [
 TIMED_SCRIPTS = [
     "periodic_restarts_skip_sweep_of_same_slots.py",
     "pin_outlasts_erasure_deadline.py",
+    "full_disk_leaves_large_namespace_unsettled.py",
+    "restarted_majority_stays_locked_out.py",
+    "validate_reads_shortens_outage_of_idle_namespace.py",
+    "hanging_scratch_read_blocks_merge.py",
+    "waiting_uploads_exceed_memory_bound.py",
+    "concurrent_copies_exceed_node_bandwidth.py",
+    "late_marker_lists_deleted_namespace.py",
+    "keyed_deletion_of_damaged_head_repeats_as_404.py",
+    "unconfirmed_missing_head_restarts_namespace.py",
+    "incomplete_listing_hides_objects.py",
+    "cold_query_reads_all_similar_rows.py",
+    "unread_responses_exceed_memory_bound.py",
+    "large_results_exceed_memory_bound.py",
+    "refused_new_connections_block_writes.py",
+    "keyless_tls_connections_block_clients_in_format_2.py",
+    "put_fault_in_second_bucket_blocks_writes.py",
+    "unconfirmed_missing_head_restarts_namespace.py --tombstone",
+    "incomplete_listing_hides_objects.py --purge",
+    "deploy_restarts_slow_write_too_late.py",
+    "complete_patch_by_filter_never_commits.py",
     "bucket_outage_blocks_creation_in_other_buckets.py",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
@@ -39,6 +62,7 @@ TIMED_SCRIPTS = [
     "read_only_backup_stops_sharing_segments.py",
     "restores_accumulate_branch_references.py",
 ]
+FIXED_SCRIPTS = ["recall_is_low_through_ordered_copy.py", "recall_route_exceeds_memory_bound.py"]
 
 Result = subprocess.CompletedProcess[str]
 
@@ -74,3 +98,9 @@ def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future
     assert result.returncode == 0 or "BROKEN" in result.stdout, result.stderr
     request.applymarker(pytest.mark.xfail(reason=result.stdout.strip(), strict=is_deterministic))
     assert result.returncode == 0
+
+
+@pytest.mark.parametrize("script", FIXED_SCRIPTS)
+def test_fixed_issue_stays_fixed(results: dict[str, Future[Result]], script: str) -> None:
+    result = results[script].result()
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -29,7 +29,9 @@ def test_cold_round_trips_are_bounded(
         for node in other_nodes:
             node.send_request("POST", "/admin/drop-caches")
         counts[label] = entry_node.measure_cold_query(namespace_name, query)["storage_round_trips"]
-    for label in [label for label in counts if label.startswith("rank ANN")]:
-        assert 1 <= counts.pop(label) <= ANN_ROUND_TRIP_COUNTS_MAX[row_count], label
+    ann_counts = [counts.pop(label) for label in list(counts) if label.startswith("rank ANN")]
+    assert 1 <= min(ann_counts) <= max(ann_counts) <= ANN_ROUND_TRIP_COUNTS_MAX[row_count]
     expected_counts = range(1, ROUND_TRIP_COUNTS_MAX[row_count] + 1)
     assert {label: count for label, count in counts.items() if count not in expected_counts} == {}
+    if max(ann_counts) not in expected_counts:
+        pytest.xfail(f"ANN takes {max(ann_counts)} round trips, expected {expected_counts[-1]}")

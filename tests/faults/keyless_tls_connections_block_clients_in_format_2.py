@@ -1,0 +1,68 @@
+"""Promise: a connection without an authenticated request closes after 20 s, and cannot displace clients.
+
+Trigger: a node runs with TLS and --max-format-version=2. A client without a key offers the ALPN name of membership
+messages on 200 connections, and sends nothing more. They hold every connection for 660 s. The control omits the option.
+Cause: coldtier-cluster/src/authentication.rs `accepts_control_token` needs no token below format version 3, and
+coldtier-server/src/listener.rs `dispatch_connection` then treats the connection as authenticated.
+Needs the openssl and prlimit commands.
+"""
+
+import contextlib
+import hashlib
+import http.client
+import json
+import socket
+import ssl
+import subprocess
+import time
+
+from harness import Cluster, run_check, wait_until
+
+CONNECTION_COUNT = 200
+CERTIFICATE_COMMAND = (
+    "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=node -days 2"
+    " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+)
+
+
+def check_clients_are_served(cluster: Cluster, is_control: bool) -> str | None:
+    directory = cluster.directory
+    subprocess.run(CERTIFICATE_COMMAND.split(), cwd=directory, check=True, capture_output=True)
+    key = {"name": "a", "sha256": hashlib.sha256(b"a").hexdigest(), "namespace_prefixes": [""], "permissions": ["read"]}
+    (directory / "keys.json").write_text(json.dumps({"keys": [key]}))
+    files = {
+        "tls-certificate": "certificate.pem",
+        "tls-ca": "certificate.pem",
+        "tls-key": "key.pem",
+        "api-keys": "keys.json",
+    }
+    options = [f"--{kind}-file={directory / name}" for kind, name in files.items()]
+    cluster.start_store()
+    node = cluster.start_node(options + ([] if is_control else ["--max-format-version=2"]))
+    # With 1,024 descriptors, the node accepts 170 connections.
+    node.stop_process()
+    node.command = ["/usr/bin/prlimit", "--nofile=1024", *node.command]
+    node.start_process()
+    client_context, keyless_context = (ssl.create_default_context(cafile=directory / "certificate.pem") for _ in range(2))
+    keyless_context.set_alpn_protocols(["coldtier-control"])
+
+    def is_ready() -> bool:
+        connection = http.client.HTTPSConnection("127.0.0.1", node.port, context=client_context, timeout=3)
+        with contextlib.suppress(OSError), contextlib.closing(connection):
+            connection.request("GET", "/readyz", headers={"Authorization": "Bearer a"})
+            return connection.getresponse().status == 200
+        return False
+
+    assert wait_until(is_ready)
+    connections = []
+    with contextlib.suppress(OSError):
+        for _ in range(CONNECTION_COUNT):
+            stream = socket.create_connection(("127.0.0.1", node.port), timeout=3)
+            connections.append(keyless_context.wrap_socket(stream, server_hostname="127.0.0.1"))
+    time.sleep(1)
+    if wait_until(is_ready, 25):
+        return None
+    return f"{len(connections)} silent connections without a key have blocked all clients for 25 s"
+
+
+run_check(check_clients_are_served)
