@@ -8,11 +8,19 @@ use serde::{Deserialize, Serialize};
 /// No UTF-8 string has this byte, so no token or prefix matches the key of a pair.
 const PAIR_MARKER: u8 = 0xff;
 
+/// Starts the common tokens of a field whose pairs are exact. No token is empty.
+pub(super) const EXACT_PAIRS_MARKER: &str = "";
+
 /// The tokens whose pairs a text field has, in ascending order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CommonTokens(pub(super) Vec<String>);
 
 impl CommonTokens {
+    /// Returns `false` if a pair may span a token above `max_token_length`, as in segments of 0.2.0.
+    pub(crate) fn has_exact_pairs(&self) -> bool {
+        self.0.first().is_some_and(|token| token == EXACT_PAIRS_MARKER)
+    }
+
     /// Returns the key of the rows in which `second` follows `first`, if both are common.
     pub(crate) fn find_pair_key(&self, first: &str, second: &str) -> Option<[u8; 3]> {
         let find_index = |token: &str| {

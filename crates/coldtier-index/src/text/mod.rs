@@ -62,7 +62,7 @@ impl Tokenizer {
         }
     }
 
-    /// Keeps the tokens that exceed `max_token_length`, for the validation of a full-text operand.
+    /// Keeps the tokens that exceed `max_token_length`, which are not indexed.
     pub(crate) fn without_length_limit(self) -> Self {
         Self { max_token_length: u32::MAX as usize, ..self }
     }

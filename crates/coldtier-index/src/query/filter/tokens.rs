@@ -58,6 +58,8 @@ pub(super) fn compile_token_filter<'a>(
 /// match every row that has the attribute.
 pub(in crate::query) struct TokenCondition {
     tokenizer: Tokenizer,
+    /// Keeps the tokens above `max_token_length`, so that they interrupt a sequence.
+    sequence_tokenizer: Tokenizer,
     /// The tokens that may occur anywhere.
     tokens: Vec<String>,
     sequences: Vec<Sequence>,
@@ -122,7 +124,9 @@ impl Sequence {
                 is_paired[index..index + 2].fill(true);
             }
         }
-        let is_exact = is_paired == [true; 2] && self.parts.is_none();
+        let is_exact = is_paired == [true; 2]
+            && self.parts.is_none()
+            && common_tokens.is_some_and(CommonTokens::has_exact_pairs);
         let unpaired = self.words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
         keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
         (keys, is_exact)
@@ -153,7 +157,8 @@ impl TokenCondition {
             });
         }
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
-        Self { tokens, sequences, tokenizer, mode, is_pre_tokenized }
+        let sequence_tokenizer = Tokenizer::new(options).without_length_limit();
+        Self { tokens, sequences, tokenizer, sequence_tokenizer, mode, is_pre_tokenized }
     }
 
     fn is_empty(&self) -> bool {
@@ -203,8 +208,10 @@ impl TokenCondition {
             Value::String(text) if self.tokenizer.is_searchable(text) => {
                 self.search_text(text, sequence, &mut matcher);
             }
-            Value::String(text) => sequence.scan_text(&self.tokenizer, text, &mut matcher),
-            _ => self.tokenizer.for_each_value_token(value, |token| matcher.add_token(token)),
+            Value::String(text) => sequence.scan_text(&self.sequence_tokenizer, text, &mut matcher),
+            _ => self
+                .sequence_tokenizer
+                .for_each_value_token(value, |token| matcher.add_token(token)),
         }
         matcher.is_match
     }
@@ -224,7 +231,7 @@ impl TokenCondition {
             }
             let length = bytes[start..].iter().position(u8::is_ascii_whitespace);
             let end = length.map_or(bytes.len(), |length| start + length);
-            sequence.scan_text(&self.tokenizer, &text[start..end], matcher);
+            sequence.scan_text(&self.sequence_tokenizer, &text[start..end], matcher);
             start = end + 1;
         }
     }
@@ -379,6 +386,17 @@ mod tests {
         TokenizerKind::Whitespace,
     ];
 
+    #[test]
+    fn pairs_without_the_exactness_marker_are_verified() {
+        let words = vec!["a".to_owned(), "b".to_owned()];
+        let sequence = Sequence { words, sufficient_tokens: None, parts: None };
+        for (json, expected) in [(r#"["a", "b"]"#, false), (r#"["", "a", "b"]"#, true)] {
+            let common_tokens: CommonTokens = serde_json::from_str(json).unwrap();
+            let (keys, is_exact) = sequence.list_keys(Some(&common_tokens));
+            assert_eq!((keys.len(), is_exact), (1, expected), "{json}");
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(4096))]
         #[test]
@@ -402,7 +420,7 @@ mod tests {
             let condition = TokenCondition::new(&options, &[phrase], None, TokenMode::Sequence);
             for sequence in &condition.sequences {
                 let mut expected = sequence.create_matcher();
-                sequence.scan_text(&condition.tokenizer, &text, &mut expected);
+                sequence.scan_text(&condition.sequence_tokenizer, &text, &mut expected);
                 prop_assert_eq!(condition.matches_sequence(&Value::String(text.clone()), sequence), expected.is_match);
             }
         }

@@ -117,13 +117,21 @@ impl<'a> Inverter<'a> {
         options: &FullTextOptions,
         common_count: usize,
     ) -> u32 {
-        let (tokenizer, mut token_count, mut previous) = (Tokenizer::new(options), 0, u32::MAX);
+        let tokenizer = Tokenizer::new(options).without_length_limit();
+        let (mut token_count, mut previous) = (0, u32::MAX);
         for element in value.get_elements() {
             if options.tokenizer != TokenizerKind::PreTokenizedArray {
                 previous = u32::MAX;
             }
             let Value::String(text) = element else { continue };
             tokenizer.for_each_token_with_role(text, |token, _, role| {
+                if token.len() > usize::from(options.max_token_length) {
+                    // The token is not indexed, but an overlong word separates its neighbors.
+                    if role == TokenRole::Word {
+                        previous = u32::MAX;
+                    }
+                    return;
+                }
                 let term_number = self.table.insert_key(token.as_bytes());
                 self.add_posting(ordinal, term_number, 1);
                 token_count += 1;

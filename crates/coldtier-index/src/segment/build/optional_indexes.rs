@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::SegmentBuilder;
 use crate::model::{Attribute, AttributeId, FullTextOptions, Result};
 use crate::segment::root::needs_value_field;
-use crate::segment::token_pairs::CommonTokens;
+use crate::segment::token_pairs::{CommonTokens, EXACT_PAIRS_MARKER};
 use crate::segment::{FormatVersion, get_lossless_key_type};
 use crate::text::Tokenizer;
 
@@ -77,6 +77,7 @@ impl SegmentBuilder {
         counts.sort_unstable();
         let mut tokens =
             Vec::from_iter(counts.into_iter().take(COMMON_TOKEN_COUNT_MAX).map(|entry| entry.1));
+        tokens.push(EXACT_PAIRS_MARKER.to_owned());
         tokens.sort_unstable();
         Ok(CommonTokens(tokens))
     }

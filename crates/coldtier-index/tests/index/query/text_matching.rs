@@ -272,3 +272,33 @@ fn stemmed_word_matches_its_ascii_form() {
     let corpus = Corpus::new(options, ["configuración"]);
     assert!(!corpus.find_all("configuracion").is_empty(), "configuracion misses configuración");
 }
+
+#[test]
+fn overlong_token_interrupts_a_sequence() {
+    let texts = [
+        "commit undone",
+        "commit abcdefghi undone",
+        "é commit abcdefghi undone",
+        "commit abcdefghi commit undone abcdefghi",
+    ];
+    // With 3,000 more rows, both tokens are common and the segment has their pairs.
+    for padding_count in [0, 3000] {
+        for kind in [TokenizerKind::WordV4, TokenizerKind::Code] {
+            let options = FullTextOptions { max_token_length: 8, ..FullTextOptions::new(kind) };
+            let padding = std::iter::repeat_n("undone commit", padding_count);
+            let corpus = Corpus::new(options, texts.into_iter().chain(padding));
+            assert_eq!(corpus.find_sequence("commit undone"), [texts[0], texts[3]], "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn overlong_part_interrupts_an_identifier() {
+    let options =
+        FullTextOptions { max_token_length: 8, ..FullTextOptions::new(TokenizerKind::Code) };
+    let texts = ["get_user_name", "get_abcdefghi_user", "$user_abcdefghi", "$abcdefghi_user"];
+    let padding = std::iter::repeat_n("user get", 3000);
+    let corpus = Corpus::new(options, texts.into_iter().chain(padding));
+    assert_eq!(corpus.find_all("get_user"), ["get_user_name"]);
+    assert_eq!(corpus.find_all("$user"), ["$user_abcdefghi"]);
+}

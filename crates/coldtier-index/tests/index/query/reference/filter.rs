@@ -120,7 +120,9 @@ impl Reference<'_> {
 
     fn list_words(&self, name: &str, text: &str) -> Vec<String> {
         let mut words = Vec::new();
-        Tokenizer::new(self.schema.attributes[name].full_text.as_ref().unwrap())
+        // A word above `max_token_length` separates its neighbors.
+        let options = self.schema.attributes[name].full_text.as_ref().unwrap();
+        Tokenizer::new(&FullTextOptions { max_token_length: u8::MAX, ..*options })
             .for_each_word(text, |word| words.push(word.to_owned()));
         words
     }
