@@ -47,6 +47,7 @@ TIMED_SCRIPTS = [
     "incomplete_listing_hides_objects.py --purge",
     "deploy_restarts_slow_write_too_late.py",
     "complete_patch_by_filter_never_commits.py",
+    "pipelined_writes_overtake_each_other.py",
     "bucket_outage_blocks_creation_in_other_buckets.py",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
