@@ -48,6 +48,8 @@ TIMED_SCRIPTS = [
     "deploy_restarts_slow_write_too_late.py",
     "complete_patch_by_filter_never_commits.py",
     "pipelined_writes_overtake_each_other.py",
+    "stop_word_identifier_scans_all_text.py",
+    "column_names_exceed_memory_bound.py",
     "bucket_outage_blocks_creation_in_other_buckets.py",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
