@@ -26,6 +26,7 @@ DETERMINISTIC_SCRIPTS = [
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "periodic_restarts_skip_sweep_of_same_slots.py",
+    "isolated_node_locks_out_majority.py",
     "pin_outlasts_erasure_deadline.py",
     "full_disk_leaves_large_namespace_unsettled.py",
     "restarted_majority_stays_locked_out.py",
