@@ -13,21 +13,23 @@ use crate::{Engine, NamespaceName, Result};
 
 impl Engine {
     /// Runs the query and describes each round of its plan, before ranges are merged into requests.
+    /// Also returns the snapshot version.
     pub async fn explain_query(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: QueryRequest,
-    ) -> Result<String> {
+    ) -> Result<(String, u64)> {
         self.run_on_current_head(name, |stored| self.explain_on_head(name, stored, request.clone()))
             .await
     }
 
     /// Runs `read` on the current head, and again on a newer one if it meets a collected object.
+    /// Also returns the snapshot version of the head that it succeeded on.
     pub(super) async fn run_on_current_head<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         name: &NamespaceName,
         read: impl Fn(Arc<StoredHead>) -> F,
-    ) -> Result<T> {
+    ) -> Result<(T, u64)> {
         let namespace = self.registry.open_namespace(name);
         let context = self.create_query_context(name);
         loop {
@@ -35,7 +37,7 @@ impl Engine {
             match read(stored.clone()).await {
                 Err(error)
                     if self.reload_if_collected(&namespace, &stored, &error, &context).await? => {}
-                result => return result,
+                result => return Ok((result?, stored.head.log.snapshot_version)),
             }
         }
     }

@@ -110,11 +110,11 @@ impl Engine {
         }
     }
 
-    /// Reads the head, and starts to fence it and to prefetch the segments.
-    pub async fn warm_cache(self: &Arc<Self>, name: &NamespaceName) -> Result<()> {
+    /// Reads the head, and starts to fence it and to prefetch the segments. Returns its snapshot version.
+    pub async fn warm_cache(self: &Arc<Self>, name: &NamespaceName) -> Result<u64> {
         let stored = self.get_current_head(name).await?;
         self.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
         self.start_fence(&self.registry.open_namespace(name));
-        Ok(())
+        Ok(stored.head.log.snapshot_version)
     }
 }

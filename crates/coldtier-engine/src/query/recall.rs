@@ -26,12 +26,12 @@ const BYTES_PER_NEIGHBOR: usize = 2 << 10;
 
 impl Engine {
     /// Runs the request's query, or samples of the stored vectors, in both ways. It fails if
-    /// that compares no row.
+    /// that compares no row. Also returns the snapshot version.
     pub async fn measure_recall(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: RecallRequest,
-    ) -> Result<Vec<RecallSample>> {
+    ) -> Result<(Vec<RecallSample>, u64)> {
         self.run_on_current_head(name, |stored| self.compare_on_head(name, stored, &request)).await
     }
 

@@ -15,7 +15,7 @@ fn create_recall_request(filter: Option<Filter>) -> RecallRequest {
 async fn recall_samples_only_rows_that_have_a_vector() {
     let node = TestNode::start_owner().await;
     let assert_exact_counts = async |expected_count: usize| {
-        let samples =
+        let (samples, _) =
             node.engine.measure_recall(&node.name, create_recall_request(None)).await.unwrap();
         let counts = Vec::from_iter(samples.iter().map(|sample| sample.exact_rows.len()));
         assert_eq!(counts, [expected_count; 20]);
@@ -58,7 +58,7 @@ async fn read_during_collection<T>(read: impl AsyncFnOnce(&TestNode) -> T) -> T 
 async fn recall_measurement_restarts_after_a_collected_segment() {
     let request = RecallRequest { top_k: 1000, ..create_recall_request(None) };
     let measure = async |node: &TestNode| node.engine.measure_recall(&node.name, request).await;
-    assert_eq!(read_during_collection(measure).await.unwrap()[0].exact_rows.len(), 400);
+    assert_eq!(read_during_collection(measure).await.unwrap().0[0].exact_rows.len(), 400);
 }
 
 #[tokio::test(start_paused = true)]
@@ -66,6 +66,6 @@ async fn explained_query_restarts_after_a_collected_segment() {
     let query = create_query(create_id_ranking(), None, &["text"]);
     let request = QueryRequest { queries: vec![Query::Rows(query)], fusion: None };
     let explain = async |node: &TestNode| node.engine.explain_query(&node.name, request).await;
-    let plan = read_during_collection(explain).await.unwrap();
+    let (plan, _) = read_during_collection(explain).await.unwrap();
     assert!(plan.contains(": 400 rows"), "{plan}");
 }

@@ -47,11 +47,15 @@ pub(super) struct MappedRow {
 impl MappedRow {
     /// Turns the empty lists of `text_columns` into JSON text, like their lists of objects.
     pub(super) fn quote_empty_lists(&mut self, text_columns: &BTreeSet<String>) {
-        for (name, offset) in self.empty_lists.drain(..).rev() {
-            if text_columns.contains(&name) {
-                self.json.replace_range(offset..offset + "[]".len(), r#""[]""#);
-            }
+        let quoted = self.empty_lists.extract_if(.., |(name, _)| text_columns.contains(name));
+        for (_, offset) in Vec::from_iter(quoted).into_iter().rev() {
+            self.json.replace_range(offset..offset + "[]".len(), r#""[]""#);
         }
+    }
+
+    /// Returns the columns whose value is still `[]`.
+    pub(super) fn list_empty_lists(&self) -> impl Iterator<Item = &str> {
+        self.empty_lists.iter().map(|(name, _)| name.as_str())
     }
 }
 

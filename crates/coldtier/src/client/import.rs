@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -11,8 +12,11 @@ use tokio::sync::mpsc;
 
 use super::api::{ApiClient, ApiError, ConnectionArgs};
 use super::columns::{ColumnMapping, MappedRow};
+use super::empty_lists::UntypedEmptyLists;
 use super::format::{FileFormat, SourceRow};
-use super::import_schema::{merge_schemas, replace_metric, take_missing_vector_marks};
+use super::import_schema::{
+    merge_schemas, remove_refused_settings, replace_metric, take_missing_vector_marks,
+};
 use super::{create_progress_bar, json_lines, parquet_reader, parse_json, print_notice};
 
 /// The number of rows from which vector columns are detected.
@@ -83,7 +87,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     {
         sample.push(row);
     }
-    let current_schema = fetch_schema(&client, &namespace).await?;
+    let mut current_schema = fetch_schema(&client, &namespace).await?;
     let declared_types = list_declared_types(&schema, &current_schema);
     let has_uuids = declared_types.get("id") == Some(&"uuid");
     let text_columns = declared_types.iter().filter(|(_, type_name)| **type_name == "string");
@@ -91,7 +95,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     let mut options =
         build_write_options(schema, &current_schema, args.distance_metric, &mut columns, &sample)?;
     if args.allow_missing_vectors || has_missing_vectors {
-        options.push_str(r#""allow_missing_vectors":true,"#);
+        options["allow_missing_vectors"] = true.into();
     }
     let rows = sample.into_iter().chain(source.rows).map(move |row| {
         let row = row?;
@@ -108,6 +112,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     });
     let progress_bar = create_progress_bar(source.progress_length)?;
     let mut row_count = 0;
+    let mut empty_lists = UntypedEmptyLists::default();
     while let Some(batch) = batches.recv().await {
         let describe_progress =
             |row_count| format!("import of {} stopped after {row_count} rows", file.display());
@@ -116,9 +121,8 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         batch.rows.iter_mut().for_each(|row| row.quote_empty_lists(&text_columns));
         let mut parts = vec![batch];
         while let Some(mut batch) = parts.pop() {
-            if let Err(error) =
-                client.send_write(&namespace, batch.build_body(&options).into()).await
-            {
+            let build_body = |options: &str| batch.build_body(options);
+            if let Err(error) = send_write(&client, &namespace, &options, build_body).await {
                 // A node also limits the number of values in a request.
                 let status = get_api_error(&error).map(|error| error.status);
                 if status == Some(StatusCode::PAYLOAD_TOO_LARGE) && batch.rows.len() > 1 {
@@ -129,6 +133,15 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
                 return Err(error.context(location).context(describe_progress(row_count)));
             }
             row_count += batch.row_count;
+            let restore = restore_empty_lists(
+                &client,
+                &namespace,
+                &batch.rows,
+                has_uuids,
+                &mut current_schema,
+                &mut empty_lists,
+            );
+            restore.await.with_context(|| describe_progress(row_count))?;
             progress_bar.set_position(batch.progress);
             progress_bar.set_message(format!("{row_count} rows"));
         }
@@ -139,11 +152,66 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         file.display()
     );
     if row_count == 0 && has_id_type {
-        let body = format!(r#"{{{options}"create_namespace":true}}"#);
-        client.send_write(&namespace, body.into()).await?;
+        let build_body = |options: &str| format!(r#"{{{options}"create_namespace":true}}"#);
+        send_write(&client, &namespace, &options, build_body).await?;
     }
     progress_bar.finish_and_clear();
     print_notice(format_args!("Imported {row_count} rows into {namespace}."));
+    Ok(())
+}
+
+/// Sends the body that `build_body` makes of the fields of `options`, each followed by a comma.
+async fn send_write(
+    client: &ApiClient,
+    namespace: &str,
+    options: &Value,
+    build_body: impl Fn(&str) -> String,
+) -> Result<()> {
+    let mut options = options.clone();
+    loop {
+        let fields = options.as_object().into_iter().flatten();
+        let fields = String::from_iter(fields.map(|(name, value)| format!("{name:?}:{value},")));
+        let Err(error) = client.send_write(namespace, build_body(&fields).into()).await else {
+            return Ok(());
+        };
+        // During an upgrade, the owner can change its release between two requests.
+        let message = get_api_error(&error).map_or("", |error| &error.message);
+        if !remove_refused_settings(&mut options["schema"], message) {
+            return Err(error);
+        }
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            print_notice(format_args!(
+                "warning: the node runs an earlier release, so inferred types are restored as declared ones"
+            ));
+        });
+    }
+}
+
+/// Updates `empty_lists` with the written `rows`, and patches the rows of the columns that they typed.
+async fn restore_empty_lists(
+    client: &ApiClient,
+    namespace: &str,
+    rows: &[MappedRow],
+    has_uuids: bool,
+    schema: &mut Value,
+    empty_lists: &mut UntypedEmptyLists,
+) -> Result<()> {
+    let is_untyped = |schema: &Value, column: &str| schema[column]["type"].is_null();
+    let mut columns = rows.iter().flat_map(MappedRow::list_empty_lists);
+    if empty_lists.is_empty() && !columns.any(|column| is_untyped(schema, column)) {
+        return Ok(());
+    }
+    *schema = fetch_schema(client, namespace).await?;
+    for row in rows {
+        let id = normalize_id(&row.id, has_uuids);
+        empty_lists.remove_row(&id);
+        let columns = row.list_empty_lists().filter(|column| is_untyped(schema, column));
+        columns.for_each(|column| empty_lists.add_value(column, id.clone()));
+    }
+    for patch in empty_lists.take_patches(schema) {
+        client.send_write(namespace, patch.to_string().into()).await?;
+    }
     Ok(())
 }
 
@@ -166,7 +234,7 @@ async fn fetch_schema(client: &ApiClient, namespace: &str) -> Result<Value> {
     }
 }
 
-/// Returns the fields that precede the rows in each request, each followed by a comma. They declare
+/// Returns the fields that precede the rows in each request. They declare
 /// the vector columns of `sample`, which are also added to `columns`.
 fn build_write_options(
     mut schema: Option<Value>,
@@ -174,7 +242,7 @@ fn build_write_options(
     distance_metric: Option<String>,
     columns: &mut ColumnMapping,
     sample: &[Result<SourceRow>],
-) -> Result<String> {
+) -> Result<Value> {
     let declared_types = list_declared_types(&schema, current_schema);
     let declared_metric = iter_attributes(&schema, current_schema)
         .find_map(|(_, attribute)| attribute["ann"]["distance_metric"].as_str());
@@ -191,10 +259,7 @@ fn build_write_options(
         attributes.insert(name, json!({"type": vector_type, "ann": true}));
     }
     let fields = [("schema", schema), ("distance_metric", Some(metric))];
-    Ok(fields
-        .iter()
-        .filter_map(|(name, value)| Some(format!("{name:?}:{},", value.as_ref()?)))
-        .collect())
+    Ok(fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect())
 }
 
 fn iter_attributes<'a>(

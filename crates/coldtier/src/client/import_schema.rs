@@ -59,10 +59,53 @@ fn merge_settings(current: &mut Value, change: Value) {
     }
 }
 
+/// If `error_message` is 0.2.0's refusal of the settings that only restores use, removes them from
+/// `schema`. Reports whether that changed it.
+pub(super) fn remove_refused_settings(schema: &mut Value, error_message: &str) -> bool {
+    let refusals = ["unknown field `inferred`", "unknown variant `turkish_v1`"];
+    if !refusals.iter().any(|refusal| error_message.contains(refusal)) {
+        return false;
+    }
+    let original = schema.clone();
+    let Value::Object(attributes) = schema else { return false };
+    attributes.retain(|_, attribute| {
+        if let Some(language) = attribute.pointer_mut("/full_text_search/language")
+            && language == "turkish_v1"
+        {
+            *language = "turkish".into();
+        }
+        let Value::Object(settings) = attribute else { return true };
+        settings.remove("inferred").is_none() || !settings.is_empty()
+    });
+    *schema != original
+}
+
 /// Removes the marks of `export` on vector columns that some rows lack, and reports if there were any.
 pub(super) fn take_missing_vector_marks(schema: &mut Option<Value>) -> bool {
     let attributes = schema.iter_mut().filter_map(Value::as_object_mut).flatten();
     let marks = attributes
         .filter_map(|(_, attribute)| attribute.as_object_mut()?.remove(MISSING_VECTORS_SETTING));
     marks.filter(|mark| mark == true).count() > 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_settings_that_an_earlier_release_refuses_are_removed() {
+        let create_text = |language| json!({"full_text_search": {"language": language}});
+        let mut schema = json!({
+            "id": "uint",
+            "boost": {"type": "int", "inferred": true},
+            "deleted_at": {"inferred": true},
+            "text": create_text("turkish_v1"),
+        });
+        assert!(!remove_refused_settings(&mut schema, "unknown field `size`"));
+        let message = "schema.boost: unknown field `inferred`, expected one of `type`";
+        assert!(remove_refused_settings(&mut schema, message));
+        let text = create_text("turkish");
+        assert_eq!(schema, json!({"id": "uint", "boost": {"type": "int"}, "text": text}));
+        assert!(!remove_refused_settings(&mut schema, message));
+    }
 }

@@ -3,6 +3,7 @@
 mod api;
 mod columns;
 mod compression;
+mod empty_lists;
 mod export;
 mod format;
 mod import;

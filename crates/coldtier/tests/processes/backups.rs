@@ -204,6 +204,30 @@ async fn default_options_restore_rows_at_the_limits() {
 }
 
 #[tokio::test]
+async fn imported_empty_lists_do_not_depend_on_the_batch_size() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let rows = [
+        json!({"id": 1, "symbols": [], "tags": [], "unused": []}),
+        json!({"id": 2, "symbols": [], "tags": []}),
+        json!({"id": 2, "size": 1}),
+        json!({"id": 3, "symbols": [{"line": 3}]}),
+        json!({"id": 4, "symbols": [], "tags": ["a"]}),
+    ];
+    shell.write_file("rows.jsonl", String::from_iter(rows.map(|row| format!("{row}\n"))));
+    let expected = [
+        json!({"id": 1, "symbols": "[]", "tags": []}),
+        json!({"id": 2, "size": 1}),
+        json!({"id": 3, "symbols": r#"[{"line":3}]"#}),
+        json!({"id": 4, "symbols": "[]", "tags": ["a"]}),
+    ];
+    for batch_size in ["1MiB", "1"] {
+        shell.get_output(&format!("import rows{batch_size} rows.jsonl --batch-size {batch_size}"));
+        assert_eq!(shell.export_rows(&format!("rows{batch_size}")), expected, "{batch_size}");
+    }
+}
+
+#[tokio::test]
 async fn import_accepts_empty_object_lists_and_each_spelling_of_an_id() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;

@@ -6,15 +6,16 @@ mod query;
 mod slow_query;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::NamespaceName;
+use coldtier_index::model::Schema;
 use coldtier_runtime::{Instant, Ticket};
 use futures::future::{BoxFuture, FutureExt};
 use http::request::Parts;
-use http::{HeaderValue, header};
+use http::{HeaderName, HeaderValue, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,12 +24,15 @@ use super::body::{
     COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
 };
 use super::error::{ApiError, ErrorKind, Result};
+use super::wire::describe_schema;
 use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};
 
 pub(super) use slow_query::SlowQueryLog;
 
 /// Compressing a byte takes about this many times as long as parsing one.
 const COMPRESSION_COST: usize = 4;
+
+const SNAPSHOT_VERSION_HEADER: HeaderName = HeaderName::from_static("x-snapshot-version");
 
 /// A request with its decompressed body.
 struct RequestScope<'a> {
@@ -40,6 +44,8 @@ struct RequestScope<'a> {
     started_at: Instant,
     /// See [`coldtier_engine::Consistency::confirmed_sequence`].
     confirmed_sequence: Option<u64>,
+    /// The snapshot version of a response whose body has no field for it.
+    header_version: OnceLock<u64>,
 }
 
 /// Answers a request on this node. It needs the extensions of [`super::process_request`] and, for a
@@ -62,6 +68,7 @@ pub(crate) async fn handle_request(
         body: body.bytes,
         started_at,
         confirmed_sequence,
+        header_version: OnceLock::new(),
     };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(api),
@@ -74,7 +81,11 @@ pub(crate) async fn handle_request(
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
         Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
     };
-    scope.build_response(json?).await
+    let mut response = scope.build_response(json?).await?;
+    if let Some(&version) = scope.header_version.get() {
+        response.headers_mut().insert(SNAPSHOT_VERSION_HEADER, version.into());
+    }
+    Ok(response)
 }
 
 /// Returns the JSON body of a successful response. Boxing keeps a request's future as small as
@@ -96,7 +107,7 @@ fn dispatch_operation<'a>(
         Purge => write::purge_namespace(scope, name).boxed(),
         UpdateSchema => write::update_schema(scope, name).boxed(),
         UpdateMetadata => write::update_metadata(scope, name).boxed(),
-        GetSchema => namespace::get_schema(scope.api, name).boxed(),
+        GetSchema => namespace::get_schema(scope, name).boxed(),
         GetMetadata => namespace::get_metadata(scope.api, name).boxed(),
         WarmCache => namespace::warm_cache(scope.api, name).boxed(),
         Inspect => namespace::inspect_namespace(scope.api, name).boxed(),
@@ -127,6 +138,12 @@ impl RequestScope<'_> {
             parse(&replace_lone_surrogates(&body))
         })
         .await
+    }
+
+    /// The SDKs take each field of this body for an attribute, so a header states the version.
+    fn encode_schema(&self, schema: &Schema, snapshot_version: u64) -> Result<Vec<u8>> {
+        self.header_version.get_or_init(|| snapshot_version);
+        encode_json(&describe_schema(schema))
     }
 
     async fn build_response(&self, json: Vec<u8>) -> Result<Response> {

@@ -1,7 +1,6 @@
 //! The routes that list and describe namespaces.
 
 use coldtier_engine::{NamespaceMetadata, NamespaceName};
-use coldtier_index::segment::FormatVersion;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -54,8 +53,9 @@ pub(super) async fn list_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>>
     encode_json(&body)
 }
 
-pub(super) async fn get_schema(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    encode_json(&describe_schema(&api.engine.get_metadata(name).await?.schema))
+pub(super) async fn get_schema(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<Vec<u8>> {
+    let metadata = scope.api.engine.get_metadata(name).await?;
+    scope.encode_schema(&metadata.schema, metadata.snapshot_version)
 }
 
 pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
@@ -65,10 +65,7 @@ pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<
 pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
     let metadata = api.engine.pin_snapshot(name).await?;
     let mut body = describe_metadata(&metadata);
-    // A node of an earlier release refuses its settings.
-    if api.engine.get_write_version() >= FormatVersion::V3 {
-        body["restore_schema"] = describe_restore_schema(&metadata.schema, body["schema"].clone());
-    }
+    body["restore_schema"] = describe_restore_schema(&metadata.schema, body["schema"].clone());
     encode_json(&body)
 }
 
@@ -98,6 +95,10 @@ fn describe_cold_cost(metadata: &NamespaceMetadata) -> serde_json::Value {
 }
 
 pub(super) async fn warm_cache(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    api.engine.warm_cache(name).await?;
-    encode_json(&json!({"status": "ACCEPTED", "message": "cache warming has started"}))
+    let snapshot_version = api.engine.warm_cache(name).await?;
+    encode_json(&json!({
+        "status": "ACCEPTED",
+        "message": "cache warming has started",
+        "snapshot_version": snapshot_version,
+    }))
 }

@@ -110,7 +110,8 @@ pub(super) async fn explain_query(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let request = parse_reserved_body(scope, parse_query).await?.request;
-    encode_json(&json!({"plan_text": scope.api.engine.explain_query(name, request).await?}))
+    let (plan_text, snapshot_version) = scope.api.engine.explain_query(name, request).await?;
+    encode_json(&json!({"plan_text": plan_text, "snapshot_version": snapshot_version}))
 }
 
 #[derive(Serialize)]
@@ -118,6 +119,7 @@ struct RecallBody<'a> {
     avg_recall: f64,
     avg_ann_count: f64,
     avg_exhaustive_count: f64,
+    snapshot_version: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     ground_truth: Option<Vec<GroundTruth<'a>>>,
 }
@@ -140,7 +142,7 @@ pub(super) async fn measure_recall(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let (request, includes_ground_truth) = parse_reserved_body(scope, parse_recall).await?;
-    let samples = scope.api.engine.measure_recall(name, request).await?;
+    let (samples, snapshot_version) = scope.api.engine.measure_recall(name, request).await?;
     let compute_mean = |measure: fn(&RecallSample) -> f64| {
         samples.iter().map(measure).sum::<f64>() / samples.len().max(1) as f64
     };
@@ -148,6 +150,7 @@ pub(super) async fn measure_recall(
         avg_recall: 1.0 - compute_mean(compute_miss_ratio),
         avg_ann_count: compute_mean(|sample| sample.approximate_rows.len() as f64),
         avg_exhaustive_count: compute_mean(|sample| sample.exact_rows.len() as f64),
+        snapshot_version,
         ground_truth: includes_ground_truth.then(|| samples.iter().map(GroundTruth::new).collect()),
     })
 }

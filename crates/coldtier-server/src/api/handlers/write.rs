@@ -13,8 +13,8 @@ use crate::api::body::{BodyStage, SMALL_BODY_BYTES, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
-    ParsedWrite, WriteSummary, describe_metadata, describe_schema, encode_write_response,
-    parse_json, parse_schema_update, parse_write,
+    ParsedWrite, WriteSummary, describe_metadata, encode_write_response, parse_json,
+    parse_schema_update, parse_write,
 };
 use crate::api::{IDEMPOTENCY_KEY_HEADER, REQUEST_ID_HEADER};
 
@@ -132,7 +132,7 @@ pub(super) async fn update_schema(
     let options = build_write_options(scope).await?;
     let request = scope.parse_body(parse_schema_update).await?;
     let outcome = scope.api.engine.write_rows(name, request, options).await?;
-    encode_json(&describe_schema(&outcome.schema))
+    scope.encode_schema(&outcome.schema, outcome.snapshot_version)
 }
 
 #[derive(Deserialize)]

@@ -55,6 +55,10 @@ fn describe_route(route: &Route) -> Value {
             "default": {"description": "Failure", "content": describe_content("Error")},
         },
     });
+    if response_name == Some("Schema") {
+        let header = json!({"schema": {"type": "integer"}});
+        operation["responses"]["200"]["headers"] = json!({"X-Snapshot-Version": header});
+    }
     if let Some(name) = request_name {
         operation["requestBody"] = json!({
             "description": format!("At most {} bytes", route.get_body_limit()),

@@ -9,6 +9,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let error = json!({"status": {"enum": ["error"]}, "code": string, "error": string});
     let status_details = json!({"message": string, "snapshot_version": describe_integer()});
     let names = describe_array(describe_object(json!({"id": string}), json!({})));
+    let plan = json!({"plan_text": string, "snapshot_version": describe_integer()});
     let purge = json!({
         "retained_object_count": describe_integer(),
         "retaining_branches": describe_array(string.clone()),
@@ -21,7 +22,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
             "NamespacePage",
             describe_object(json!({"namespaces": names}), json!({"next_cursor": string})),
         ),
-        ("QueryPlan", describe_object(json!({"plan_text": string}), json!({}))),
+        ("QueryPlan", describe_object(plan, json!({}))),
         ("Metadata", describe_metadata()),
         ("WriteResponse", describe_write()),
         ("PurgeResponse", describe_object(purge, json!({}))),
@@ -114,7 +115,12 @@ fn describe_recall() -> Value {
         "nearest_neighbors": describe_array(refer_to("Row")),
     });
     describe_object(
-        json!({"avg_recall": number, "avg_ann_count": number, "avg_exhaustive_count": number}),
+        json!({
+            "avg_recall": number,
+            "avg_ann_count": number,
+            "avg_exhaustive_count": number,
+            "snapshot_version": describe_integer(),
+        }),
         json!({"ground_truth": describe_array(describe_object(sample, json!({})))}),
     )
 }

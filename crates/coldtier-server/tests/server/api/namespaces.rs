@@ -7,6 +7,36 @@ use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode, collect_ids};
 const SCHEMA_PATH: &str = "/v1/namespaces/documents/schema";
 
 #[tokio::test(start_paused = true)]
+async fn schema_and_diagnostic_responses_state_their_snapshot_version() {
+    let node = TestNode::start_with_documents().await;
+    let schema_path = "/v1/namespaces/documents/schema";
+    let update = node.post(schema_path, json!({"title": "string"})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1});
+    let version = node.query(query.clone()).await["snapshot_version"].take();
+    for reply in [update, node.get(schema_path).await] {
+        assert_eq!(reply.headers["x-snapshot-version"], version.to_string());
+    }
+    for reply in [
+        node.post("/v2/namespaces/documents/explain_query", query).await,
+        node.post("/v1/namespaces/documents/_debug/recall", json!({"num": 1})).await,
+        node.get("/v1/namespaces/documents/hint_cache_warm").await,
+    ] {
+        assert_eq!(reply.expect_json()["snapshot_version"], version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_has_the_restore_schema_under_format_version_2() {
+    let node = TestNode::start_on_store(Default::default(), |config, _| {
+        config.cluster.format_version_max = 2;
+    });
+    let node = node.await;
+    node.write(json!({"upsert_rows": [{"id": 1, "boost": 1}]})).await;
+    let pin = node.post("/v2/namespaces/documents/pin_snapshot", json!({})).await.expect_json();
+    assert_eq!(pin["restore_schema"]["boost"]["inferred"], true);
+}
+
+#[tokio::test(start_paused = true)]
 async fn describes_the_schema_and_metadata() {
     let node = TestNode::start_with_documents().await;
     let schema = node.get(SCHEMA_PATH).await.expect_json();
