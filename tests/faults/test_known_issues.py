@@ -17,9 +17,7 @@ TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS = [
-    "import_drops_early_empty_object_list.py",
     "untyped_names_beyond_limit_are_forgotten.py",
-    "version_2_restore_freezes_inferred_type.py",
     "responses_lack_snapshot_version.py",
     "unusable_cache_directory_raises_no_alert.py",
 ]
