@@ -191,17 +191,16 @@ fn start_read(world: &Arc<World>, target: Target, known_version: u64) {
 
 /// Sends `read` once and checks the reply. Returns `None` if there is none.
 pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) -> Option<Reply> {
-    let _token = world.read_tokens[target.namespace_index].clone();
     let request = read.encode(&world.scenario.namespaces[target.namespace_index]);
     let sent_at = world.executor.get_time();
     let response = send_request(world, None, target.node_index, request);
     let response = world.executor.run_with_timeout(target.timeout, response).await?.ok()?;
     let reply = Reply::decode(&response).map_err(|error| world.enforce_check(Err(error))).ok()?;
     tracing::debug!(?target, ?sent_at, ?read, ?reply, "read ended");
-    world.count_event(if response.status().is_success() {
-        "answered reads"
-    } else {
-        "failed reads"
+    world.count_event(match &reply {
+        Reply::Success(_) => "answered reads",
+        Reply::Error(error) if error.code == "index_not_ready" => "reads during rebuilds",
+        Reply::Error(_) => "failed reads",
     });
     world.enforce_check(world.checker.lock().check_read(
         target.namespace_index,

@@ -88,7 +88,8 @@ impl Host {
         let mut config =
             world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
         if random.sample_bool(world.scenario.old_version_probability) {
-            config.cluster.format_version_max = world.read_format_version();
+            let version = world.read_format_version();
+            config.cluster.format_version_max = version.max(world.scenario.old_format_version);
         }
         let timing = world.scenario.sample_timing(random);
         tracing::info!(node_index, ?disk_state, ?timing, "starting a node");

@@ -22,8 +22,8 @@ pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
 /// Covers a request that the store applies late, and the wall-clock skew.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// The time in which the reads of the fault phase must end.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers the backoff of a merge that a fault has failed.
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let deadline = world.executor.get_time() + CONVERGENCE_TIMEOUT;
@@ -38,10 +38,7 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let targets = namespace_indexes.flat_map(|index| {
         world.list_running_nodes().into_iter().map(move |node| Target::new(index, node))
     });
-    // Sampled before the first of these reads is sent.
-    let start_check = |target| check_read(world, target, has_pending_reads(world, target));
-    let checks: Vec<_> = targets.map(start_check).collect();
-    try_join_all(checks).await.map(drop)
+    try_join_all(targets.map(|target| check_read(world, target))).await.map(drop)
 }
 
 /// Waits until every node is ready and has the stored map, which is balanced.
@@ -123,37 +120,30 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
     keys
 }
 
-/// A read may be refused once, and only for its own namespace's backlog of the fault phase.
-async fn check_read(world: &Arc<World>, target: Target, has_backlog: bool) -> Check {
-    let send_scan = || send_read(world, target, Read::new(Query::Scan));
-    let mut reply = send_scan().await;
-    if has_backlog
-        && let Some(Reply::Error(error)) = &reply
-        && error.code == "overloaded"
-        && error.message.starts_with("the node is overloaded")
-    {
-        wait_for_reads(world, target).await?;
-        reply = send_scan().await;
-    }
-    match reply {
-        Some(Reply::Success(_)) => Ok(()),
+async fn check_read(world: &Arc<World>, target: Target) -> Check {
+    match send_read(world, target, Read::new(Query::Scan)).await {
+        Some(Reply::Success(_)) => wait_for_index(world, target).await,
         Some(Reply::Error(error)) if error.code == "not_found" => Ok(()),
         reply => ViolationKind::NoRecovery.fail(format!("a read of {target:?} gets {reply:?}")),
     }
 }
 
-fn has_pending_reads(world: &World, target: Target) -> bool {
-    Arc::strong_count(&world.read_tokens[target.namespace_index]) > 1
-}
-
-async fn wait_for_reads(world: &World, target: Target) -> Check {
-    let deadline = world.executor.get_time() + BACKLOG_TIMEOUT;
-    while has_pending_reads(world, target) {
-        if world.executor.get_time() >= deadline {
-            return ViolationKind::NoRecovery
-                .fail("the backlog of reads does not drain".to_owned());
+/// Waits until an interrupted rebuild of the keyword index has ended.
+async fn wait_for_index(world: &Arc<World>, target: Target) -> Check {
+    let deadline = world.executor.get_time() + REBUILD_TIMEOUT;
+    loop {
+        match send_read(world, target, Read::new(Query::Keyword { word: "head" })).await {
+            Some(Reply::Success(_)) => return Ok(()),
+            Some(Reply::Error(error)) if error.code == "not_found" => return Ok(()),
+            Some(Reply::Error(error))
+                if error.code == "index_not_ready" && world.executor.get_time() < deadline =>
+            {
+                world.executor.sleep_for(CHECK_INTERVAL).await
+            }
+            reply => {
+                let message = format!("a keyword query of {target:?} gets {reply:?}");
+                return ViolationKind::NoRecovery.fail(message);
+            }
         }
-        world.executor.sleep_for(CHECK_INTERVAL).await;
     }
-    Ok(())
 }

@@ -37,8 +37,11 @@ pub(crate) struct Scenario {
     /// The mean of half a storage round trip.
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
-    /// The share of the processes that permit only format version 1, until the cluster has left it.
+    /// The share of the processes that permit only `old_format_version`, until the cluster has left it.
     pub(crate) old_version_probability: f64,
+    pub(crate) old_format_version: u8,
+    /// The share of row writes that change the options of an index.
+    pub(crate) schema_change_probability: f64,
     pub(crate) engine: EngineConfig,
     storage: StorageConfig,
     slot_count: NonZeroU16,
@@ -74,6 +77,8 @@ impl Scenario {
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
             has_disks: random.sample_bool(0.15),
             old_version_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.6]),
+            old_format_version: random.choose_item(&[1, 2]),
+            schema_change_probability: random.choose_item(&[0.0, 0.0, 0.05, 0.3]),
             engine: EngineConfig {
                 head_cache_bytes: random.choose_item(&[0, 10_000, 1 << 20, 1 << 20]),
                 validate_reads: random.sample_bool(0.05),

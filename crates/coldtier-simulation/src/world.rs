@@ -41,8 +41,6 @@ pub(crate) struct World {
     pub(crate) checker: Mutex<Checker>,
     /// False once faults and background traffic have stopped.
     pub(crate) is_fault_phase: AtomicBool,
-    /// One for each namespace. A client read holds a clone while it waits for its reply.
-    pub(crate) read_tokens: Vec<Arc<()>>,
     pub(crate) violation: Mutex<Option<Violation>>,
     pub(crate) event_counts: Mutex<BTreeMap<&'static str, u64>>,
     store_reader: StoreReader,
@@ -52,7 +50,6 @@ impl World {
     pub(crate) fn new(seed: u64) -> Arc<Self> {
         let random = Random::new(seed);
         let scenario = Scenario::generate(&random);
-        let read_tokens = scenario.namespaces.iter().map(|_| Arc::default()).collect();
         let store = Arc::new(MemoryBackend::new());
         let create_host = |index| Host::new(index, scenario.has_disks);
         Arc::new(Self {
@@ -69,7 +66,6 @@ impl World {
                 scenario.engine.receipt_count_max,
             )),
             is_fault_phase: AtomicBool::new(true),
-            read_tokens,
             violation: Mutex::default(),
             event_counts: Mutex::default(),
             scenario,

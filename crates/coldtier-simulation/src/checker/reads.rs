@@ -7,7 +7,7 @@ use coldtier_engine::STALENESS_MAX;
 
 use super::Checker;
 use crate::environment::executor::Time;
-use crate::model::{Read, Reply};
+use crate::model::{Query, Read, Reply, Write};
 use crate::violation::{Check, ViolationKind};
 
 /// One lease on the slowest clock.
@@ -61,6 +61,9 @@ impl Checker {
         let required = acknowledged.max(read.min_snapshot_version);
         let body = match reply {
             Reply::Success(body) => body,
+            Reply::Error(error) if error.code == "index_not_ready" && self.may_lack_index(read) => {
+                return Ok(());
+            }
             Reply::Error(error) if error.code != "not_found" => {
                 return self.check_transient_error(error);
             }
@@ -85,6 +88,13 @@ impl Checker {
                 .fail(format!("{read:?} got {body:?}, but that version has {rows:?}"));
         }
         self.check_outage(read, sent_at, staleness)
+    }
+
+    /// Only a keyword query needs an index that a write can change.
+    fn may_lack_index(&self, read: &Read) -> bool {
+        let mut writes = self.writes.iter().map(|record| &record.write);
+        matches!(read.query, Query::Keyword { .. })
+            && writes.any(|write| matches!(write, Write::Rows(write) if write.has_tokenizer()))
     }
 
     /// Fails if `read` was answered although no node can have confirmed a head recently enough. A

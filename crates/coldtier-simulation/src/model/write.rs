@@ -33,6 +33,9 @@ pub(crate) struct RowWrite {
     deleted_ids: Vec<u64>,
     /// Operations by id skip the stored rows of this group.
     protected_group: Option<u64>,
+    /// Changing either setting rebuilds an index. The tokenizers agree on the model's words.
+    tokenizer: Option<&'static str>,
+    has_regex_index: Option<bool>,
 }
 
 impl Write {
@@ -47,9 +50,9 @@ impl Write {
             let field = if is_copy { "copy_from_namespace" } else { "branch_from_namespace" };
             Self::CopyNamespace { source_index, field }
         } else if random.sample_bool(0.02) {
-            Self::Invalid(RowWrite::generate(random, scenario.id_count, value))
+            Self::Invalid(RowWrite::generate(random, scenario, value))
         } else {
-            Self::Rows(RowWrite::generate(random, scenario.id_count, value))
+            Self::Rows(RowWrite::generate(random, scenario, value))
         }
     }
 
@@ -77,7 +80,9 @@ impl RowWrite {
         Self { value, upserts: vec![row], ..Self::default() }
     }
 
-    fn generate(random: &Random, id_count: u64, value: u64) -> Self {
+    fn generate(random: &Random, scenario: &Scenario, value: u64) -> Self {
+        let id_count = scenario.id_count;
+        let changes_schema = || random.sample_bool(scenario.schema_change_probability);
         let sample_group = |probability| {
             random.sample_bool(probability).then(|| random.sample_range(0..GROUP_COUNT))
         };
@@ -86,6 +91,9 @@ impl RowWrite {
             deleted_group: sample_group(0.15),
             patched_group: sample_group(0.08),
             protected_group: sample_group(0.25),
+            tokenizer: changes_schema()
+                .then(|| random.choose_item(&["word_v4", "whitespace", "code"])),
+            has_regex_index: changes_schema().then(|| random.sample_bool(0.5)),
             ..Self::default()
         };
         let (first_id, share) =
@@ -110,6 +118,12 @@ impl RowWrite {
                 "vector": {"type": "[4]f32", "ann": true},
             },
         });
+        if let Some(tokenizer) = self.tokenizer {
+            body["schema"]["text"]["full_text_search"] = json!({"tokenizer": tokenizer});
+        }
+        if let Some(has_index) = self.has_regex_index {
+            body["schema"]["padding"] = json!({"type": "string", "regex": has_index});
+        }
         let upserts = self.upserts.iter().map(|row| json!(row)).chain(extra_upsert).collect();
         let patches = self.patched_ids.iter().map(|id| json!({"id": id, "value": self.value}));
         let operations: [(_, _, Vec<_>); 3] = [
@@ -131,6 +145,10 @@ impl RowWrite {
                 json!({"filters": ["group", "Eq", group], "patch": {"value": self.value}});
         }
         body
+    }
+
+    pub(crate) fn has_tokenizer(&self) -> bool {
+        self.tokenizer.is_some()
     }
 
     pub(crate) fn creates_namespace(&self) -> bool {

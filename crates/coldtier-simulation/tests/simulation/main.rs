@@ -32,7 +32,7 @@ fn quick_seeds_keep_every_guarantee() {
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
-    for name in ["stability checks", "format upgrades"] {
+    for name in ["stability checks", "format upgrades", "reads during rebuilds"] {
         assert!(event_counts[name] > 10, "{event_counts:?}");
     }
 }
