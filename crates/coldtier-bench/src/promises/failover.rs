@@ -16,6 +16,11 @@ const RETURN_WINDOW: Micros = 9 * SECOND;
 /// A namespace shows when writes resume if it gets a write this soon after the fault.
 const WRITE_PROBE_WINDOW: Micros = 2 * SECOND;
 
+/// The limits of `docs/guarantees.md`, which hold from `NODE_COUNT_MIN` nodes on.
+const QUERY_MS_MAX: f64 = 750.0;
+const WRITE_RESUME_SECONDS_MAX: f64 = 5.0;
+const NODE_COUNT_MIN: usize = 3;
+
 /// The effect of one kill or pause on requests through the live nodes.
 #[derive(Clone, Debug, Serialize)]
 pub struct Failover {
@@ -25,6 +30,16 @@ pub struct Failover {
     pub queries: Latency,
     /// The time from the fault until the slowest namespace acknowledged a new write.
     pub write_resume_seconds: f64,
+}
+
+impl Failover {
+    /// Reports whether a query failed or a time exceeded its limit.
+    pub fn exceeds_limits(&self, node_count: usize) -> bool {
+        node_count >= NODE_COUNT_MIN
+            && (self.queries.failure_count > 0
+                || self.queries.max_ms > QUERY_MS_MAX
+                || self.write_resume_seconds > WRITE_RESUME_SECONDS_MAX)
+    }
 }
 
 impl fmt::Display for Failover {

@@ -79,6 +79,10 @@ pub(super) async fn measure_node_loss(
     recorder.delete_namespaces().await?;
     try_join_all(groups.iter().map(Group::delete_namespaces)).await?;
 
+    let node_count = run.driver.client.get_node_count();
+    for failover in failovers.iter().filter(|failover| failover.exceeds_limits(node_count)) {
+        run.check.add_violation(failover.to_string());
+    }
     run.headline_details = failovers.iter().map(ToString::to_string).collect();
     let (before, after) = (
         window.start..window.start + arguments.traffic.warmup,

@@ -63,6 +63,18 @@ fn assert_verdicts<const N: usize>(permitted: [Call; N], falsified: [Call; N]) {
 const SET_11: Operation = CompareAndSet { expected: 10, value: 11 };
 
 #[test]
+fn rejects_a_stale_pin_and_a_wrong_listing() {
+    let create_pinned_read = |value| {
+        let read = create_read(0, &[(0, value)]);
+        [create_upsert(2, 0, 0, 11), Call { operation: ReadPinnedRows, ..read }]
+    };
+    assert_verdicts(create_pinned_read(11), create_pinned_read(10));
+    let create_listing = |index, is_listed| [create_call(9, index, ReadListing, Listed(is_listed))];
+    assert_verdicts(create_listing(0, true), create_listing(0, false));
+    assert_verdicts(create_listing(1, false), create_listing(1, true));
+}
+
+#[test]
 fn rejects_two_winners_of_a_compare_and_set_and_an_applied_loser() {
     let create_race = |second_count, final_value| {
         let second = CompareAndSet { expected: 10, value: 12 };

@@ -3,9 +3,10 @@
 use coldtier_bench::model::{Filter, Query, Ranking};
 use coldtier_bench::oracle::Oracle;
 use coldtier_bench::promises::check::{Promise, check_record};
-use coldtier_bench::promises::failover::measure_failovers;
+use coldtier_bench::promises::failover::{Failover, measure_failovers};
 use coldtier_bench::promises::operations::{generate_log_row, generate_query, generate_write};
 use coldtier_bench::promises::record::*;
+use coldtier_bench::summary::Latency;
 
 const ALL_ROWS: usize = 1000;
 
@@ -238,4 +239,32 @@ fn measures_a_failover_through_the_live_nodes() {
     let [failover] = &measure_failovers(&record.into_entries(), &[])[..] else { panic!() };
     assert_eq!((failover.queries.count, failover.queries.failure_count), (22, 1));
     assert_eq!(failover.write_resume_seconds, 81.001);
+    assert!(failover.exceeds_limits(3));
+}
+
+#[test]
+fn each_failover_limit_fails_a_run_of_three_nodes() {
+    let exceeds_limits = |query_ms, write_resume_seconds, node_count| {
+        let queries = Latency::new([query_ms]);
+        Failover { kind: FaultKind::Kill(0), queries, write_resume_seconds }
+            .exceeds_limits(node_count)
+    };
+    assert!(!exceeds_limits(750.0, 5.0, 3));
+    for (query_ms, seconds) in [(751.0, 5.0), (f64::INFINITY, 5.0), (750.0, 5.1)] {
+        assert!(exceeds_limits(query_ms, seconds, 3) && !exceeds_limits(query_ms, seconds, 2));
+    }
+}
+
+#[test]
+fn rejects_a_strong_query_that_fails_late_in_an_outage() {
+    let check_failure_after = |seconds: u64| {
+        find_violations(|record| {
+            record.add_outage(40, 50);
+            let mut exchange = create_exchange(41, create_failure(503, false));
+            exchange.finished = exchange.sent + seconds * SECOND;
+            record.queries.push(QueryEntry { exchange, ..create_scan(41, 2, &[]) });
+        })
+    };
+    assert_eq!(check_failure_after(2), []);
+    assert_eq!(check_failure_after(3), [Promise::StorageOutage]);
 }

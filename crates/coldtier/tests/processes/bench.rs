@@ -191,6 +191,7 @@ async fn node_loss_workload_writes_a_record_that_check_accepts() {
             .await;
     assert!(report["results"]["record"]["counts"]["writes acknowledged"].as_u64() > Some(128));
     assert!(report["results"]["record"]["counts"]["rounds: reads"].as_u64() > Some(96));
+    assert!(report["results"]["record"]["counts"]["rounds: listings"].as_u64() >= Some(48));
     assert_eq!(report["results"]["write_recovery"]["percent_after"], 100.0);
 
     let check = || Command::new(EXECUTABLE).args(["bench", "check"]).arg(&record).output();

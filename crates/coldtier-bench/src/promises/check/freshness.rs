@@ -1,7 +1,7 @@
 //! Checks the version and the time of each response, which needs no order of the writes.
 
 use super::{NamespaceRecord, Promise, Report};
-use crate::promises::record::{Consistency, FaultEntry, FaultKind, Micros, SECOND};
+use crate::promises::record::{Consistency, Entry, FaultEntry, FaultKind, Micros, SECOND};
 
 /// A lease of 2 s on a clock that may run 10% slow.
 const LEASE_DURATION_MAX: Micros = 2 * SECOND + SECOND / 5;
@@ -70,16 +70,42 @@ pub(super) fn check_freshness(record: &NamespaceRecord, report: &mut Report) {
     }
 }
 
+fn is_outage(fault: &FaultEntry) -> bool {
+    matches!(fault.kind, FaultKind::StoreOutage | FaultKind::StoreKill)
+}
+
+/// In an outage without a node's fault, a strong query ends within one lease.
+pub(super) fn check_outage_latency(entries: &[Entry], faults: &[&FaultEntry], report: &mut Report) {
+    for entry in entries {
+        let Entry::Query(query) = entry else { continue };
+        let (sent, finished) = (query.exchange.sent, query.exchange.finished);
+        let deadline = sent + LEASE_DURATION_MAX;
+        if query.consistency.max_staleness_seconds.is_some() || finished <= deadline {
+            continue;
+        }
+        let mut concurrent = faults
+            .iter()
+            .filter(|fault| fault.interval.start < deadline && sent < fault.interval.end);
+        if let (Some(fault), None) = (concurrent.next(), concurrent.next())
+            && is_outage(fault)
+            && fault.interval.start <= sent
+            && deadline < fault.interval.end
+        {
+            let message = format!("the strong query sent={sent} ended at {finished} in {fault:?}");
+            report.add_violation(Promise::StorageOutage, message);
+        }
+    }
+}
+
 pub(super) fn check_outages(record: &NamespaceRecord, faults: &[&FaultEntry], report: &mut Report) {
-    let is_outage =
-        |fault: &&&FaultEntry| matches!(fault.kind, FaultKind::StoreOutage | FaultKind::StoreKill);
     let attempts = record.writes.iter().flat_map(|write| &write.attempts);
     let writes = attempts.filter(|a| a.result.is_ok()).map(|a| ("write", a.sent, a.finished, 0));
     let queries = record.answers.iter().map(|(query, _)| {
         let allowance = (get_staleness(query.consistency) + LEASE_DURATION_MAX).min(STALENESS_MAX);
         ("query", query.exchange.sent, query.exchange.finished, allowance)
     });
-    let outages: Vec<_> = faults.iter().filter(is_outage).map(|fault| &fault.interval).collect();
+    let outages: Vec<_> =
+        faults.iter().filter(|fault| is_outage(fault)).map(|fault| &fault.interval).collect();
     for (operation, sent, finished, allowance) in writes.chain(queries) {
         for outage in &outages {
             if sent > outage.start + allowance && finished < outage.end {

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 pub use self::report::{Promise, Report};
+use super::lifecycle::model::Operation;
 use super::record::{Answer, Entry, Failure, FaultEntry, QueryEntry, WriteEntry, WriteLogEntry};
 
 const RECALL_MIN: f64 = 0.9;
@@ -52,7 +53,14 @@ pub fn check_record(entries: &[Entry]) -> Report {
                 groups.entry(round.group_index).or_default().push(round);
                 for call in &round.calls {
                     for failure in call.attempts.iter().filter_map(|a| a.result.as_ref().err()) {
-                        check_failure("call", call.namespace_index, failure, &mut report);
+                        // A pin ends when its namespace moves or is deleted.
+                        if let (Operation::ReadPinnedRows, Some(410)) =
+                            (&call.operation, failure.status)
+                        {
+                            report.add_failure("call", failure);
+                        } else {
+                            check_failure("call", call.namespace_index, failure, &mut report);
+                        }
                     }
                 }
             }
@@ -60,6 +68,8 @@ pub fn check_record(entries: &[Entry]) -> Report {
         }
     }
     report.add_count("faults", faults.len());
+
+    freshness::check_outage_latency(entries, &faults, &mut report);
 
     let check_namespace = |(index, namespace)| check_namespace(index, namespace, &faults);
     let groups = groups.par_iter().map(|(&index, rounds)| rounds::check_rounds(index, rounds));

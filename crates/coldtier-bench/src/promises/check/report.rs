@@ -37,7 +37,8 @@ pub enum Promise {
     ExactSnapshot,
     /// The mean recall of vector queries is at least 0.9.
     Recall,
-    /// Without storage, no write is acknowledged, and no query outlasts its lease or staleness.
+    /// Without storage, no write is acknowledged, no answer outlasts its lease or staleness, and a
+    /// strong query ends within a lease.
     StorageOutage,
     /// A valid request gets a well-formed response, and no 4xx other than 408 or 429.
     ValidRequest,

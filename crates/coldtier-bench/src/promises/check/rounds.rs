@@ -55,6 +55,8 @@ fn classify_call(operation: &Operation, reply: Option<&Reply>) -> &'static str {
     match (operation, reply) {
         (_, None) => "rounds: calls that failed",
         (Operation::ReadRows | Operation::ReadSchema, _) => "rounds: reads",
+        (Operation::ReadPinnedRows, _) => "rounds: pinned reads",
+        (Operation::ReadListing, _) => "rounds: listings",
         (_, Some(Reply::NotFound | Reply::NotEmpty)) => "rounds: writes refused with 400 or 404",
         (Operation::CompareAndSet { .. }, Some(Reply::Written(0))) => {
             "rounds: conditional writes lost"

@@ -31,6 +31,10 @@ pub enum Operation {
     ReadRows,
     /// Reads the schema.
     ReadSchema,
+    /// Pins the snapshot, and queries it for all rows after a pause.
+    ReadPinnedRows,
+    /// Lists the namespaces whose names start with this one's.
+    ReadListing,
 }
 
 /// The result of an [`Operation`].
@@ -47,6 +51,8 @@ pub enum Reply {
     Rows(Vec<Row>),
     /// Whether each attribute exists.
     Schema([bool; ATTRIBUTE_COUNT]),
+    /// Whether the listing has the namespace.
+    Listed(bool),
 }
 
 /// A row without its padding.
@@ -86,7 +92,8 @@ impl Contents {
 impl Operation {
     /// Reports whether the operation can change its namespace.
     pub fn is_write(&self) -> bool {
-        !matches!(self, Self::Purge | Self::ReadRows | Self::ReadSchema)
+        use Operation::{Purge, ReadListing, ReadPinnedRows, ReadRows, ReadSchema};
+        !matches!(self, Purge | ReadRows | ReadSchema | ReadPinnedRows | ReadListing)
     }
 
     /// Applies the operation to `namespace`. A clone takes its contents from `source`.
@@ -107,6 +114,7 @@ impl Operation {
             (Self::Clone { .. }, _) => source
                 .map_or(Reply::NotFound, |copy| Reply::Written(namespace.insert(copy).rows.len())),
             (Self::Purge, _) => Reply::Written(0),
+            (Self::ReadListing, contents) => Reply::Listed(contents.is_some()),
             (_, None) => Reply::NotFound,
             (Self::DeleteRows, Some(contents)) => {
                 Reply::Written(std::mem::take(&mut contents.rows).len())
@@ -122,7 +130,7 @@ impl Operation {
                 *namespace = None;
                 Reply::Written(0)
             }
-            (Self::ReadRows, Some(contents)) => {
+            (Self::ReadRows | Self::ReadPinnedRows, Some(contents)) => {
                 Reply::Rows(contents.rows.values().copied().collect())
             }
             (Self::ReadSchema, Some(contents)) => Reply::Schema(contents.has_attribute),

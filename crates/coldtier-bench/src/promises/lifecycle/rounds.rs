@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::future::join_all;
+use reqwest::Method;
+use serde::de::Error as _;
 
 use super::model::{ATTRIBUTE_COUNT, Operation, Reply};
-use super::wire::{ROW_COUNT, decode_response, encode_request};
+use super::wire::{ROW_COUNT, decode_response, decode_version, encode_pinned_scan, encode_request};
 use super::{Call, Response, RoundEntry};
+use crate::client::RequestError;
 use crate::promises::record::Entry;
 use crate::promises::recorder::{
     QUERY_TIMEOUT, RECOVERY_TIMEOUT, RETRY_INTERVAL, Recorder, WRITE_TIMEOUTS,
@@ -17,6 +21,9 @@ use crate::random::Random;
 const NAMESPACE_COUNT: usize = 6;
 /// The checker's search is exponential in the attempts with an unknown outcome.
 const ATTEMPT_COUNT_MAX: usize = 3;
+
+/// Lets the other client of a round change a pinned namespace.
+const PIN_DURATION: Duration = Duration::from_millis(400);
 
 /// The client of one group.
 pub struct Group<'a> {
@@ -91,7 +98,7 @@ impl<'a> Group<'a> {
             }
         }
         let reads = read_indexes.iter().flat_map(|&index| {
-            [Operation::ReadRows, Operation::ReadSchema]
+            [Operation::ReadRows, Operation::ReadSchema, Operation::ReadListing]
                 .map(|operation| self.retry_until_answered(index, operation, None))
         });
         calls.extend(join_all(reads).await);
@@ -112,7 +119,7 @@ impl<'a> Group<'a> {
         Ok(())
     }
 
-    /// Retries as the SDKs do. Half of the calls have a key, and some of those repeat an
+    /// Retries as the SDKs do. Half of the writes have a key, and some of those repeat an
     /// acknowledged request.
     async fn execute_sdk_call(
         &self,
@@ -120,7 +127,7 @@ impl<'a> Group<'a> {
         operation: Operation,
         random: &mut Random,
     ) -> Call {
-        let key = random.sample_bool(0.5).then(|| random.sample_u64());
+        let key = (operation.is_write() && random.sample_bool(0.5)).then(|| random.sample_u64());
         let timeout = *random.choose_item(&WRITE_TIMEOUTS);
         let mut call =
             Call { namespace_index, operation, has_key: key.is_some(), attempts: Vec::new() };
@@ -172,8 +179,11 @@ impl<'a> Group<'a> {
         let (node_index, key) = (client.choose_node(), key.map(|key| key.to_string()));
         let mut retry_delay = None;
         let request = async {
-            let result =
+            let mut result =
                 client.send_once(node_index, method, &route, body, key.as_deref(), timeout).await;
+            if let (Operation::ReadPinnedRows, Ok(pin)) = (&call.operation, &result) {
+                result = self.query_pinned_snapshot(&route, decode_version(pin)?).await;
+            }
             decode_response(&call.operation, result).inspect_err(|error| {
                 retry_delay =
                     error.get_sdk_retry_delay(retry_count.min(ATTEMPT_COUNT_MAX as u32), 0.0);
@@ -182,6 +192,27 @@ impl<'a> Group<'a> {
         let exchange = self.recorder.record_exchange(node_index, request).await;
         call.attempts.push(exchange);
         retry_delay
+    }
+
+    /// An answer of another version than `snapshot_version` counts as malformed.
+    async fn query_pinned_snapshot(
+        &self,
+        pin_route: &str,
+        snapshot_version: u64,
+    ) -> Result<Bytes, RequestError> {
+        tokio::time::sleep(PIN_DURATION).await;
+        let client = &self.recorder.driver.client;
+        let (node_index, (route, body)) =
+            (client.choose_node(), encode_pinned_scan(pin_route, snapshot_version));
+        let body =
+            client.send_once(node_index, Method::POST, &route, body, None, QUERY_TIMEOUT).await?;
+        match decode_version(&body)? {
+            version if version == snapshot_version => Ok(body),
+            version => {
+                let message = format!("version={version}, expected the pinned {snapshot_version}");
+                Err(serde_json::Error::custom(message).into())
+            }
+        }
     }
 }
 
@@ -192,7 +223,7 @@ fn generate_operations(source_index: usize, expected: u64, random: &mut Random) 
         |ids| Operation::Upsert { ids, value, attribute_index: Some(attribute_index) };
     let create_change = |is_drop| Operation::ChangeSchema { attribute_index, is_drop };
     let clone = Operation::Clone { source_index, is_branch: random.sample_bool(0.7) };
-    match random.sample_index(24) {
+    match random.sample_index(26) {
         0..8 => vec![Operation::CompareAndSet { expected, value }],
         8..11 => vec![create_upsert(1..2)],
         11..13 => vec![create_upsert(0..ROW_COUNT)],
@@ -203,7 +234,8 @@ fn generate_operations(source_index: usize, expected: u64, random: &mut Random) 
         20 => vec![clone],
         21 => vec![Operation::DeleteNamespace, create_upsert(0..ROW_COUNT)],
         22 => vec![Operation::DeleteNamespace, Operation::Purge],
-        _ => vec![Operation::Purge],
+        23 => vec![Operation::Purge],
+        _ => vec![Operation::ReadPinnedRows],
     }
 }
 

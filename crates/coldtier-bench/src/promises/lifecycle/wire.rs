@@ -44,17 +44,30 @@ pub(super) fn encode_request(
             ("", json!({field: format!("{name_prefix}{source_index}")}))
         }
         Operation::Purge => ("/purge", json!({})),
-        Operation::ReadRows => {
-            let (rank_by, top_k) = (["id", "asc"], 2 * ROW_COUNT);
-            (
-                "/query",
-                json!({"rank_by": rank_by, "top_k": top_k, "exclude_attributes": ["padding"]}),
-            )
+        Operation::ReadRows => ("/query", encode_scan()),
+        Operation::ReadPinnedRows => ("/pin_snapshot", json!({})),
+        Operation::ReadListing => {
+            let route = format!("/v1/namespaces?prefix={name_prefix}{namespace_index}");
+            return (Method::GET, route, Bytes::new());
         }
         Operation::DeleteNamespace => return (Method::DELETE, format!("/v2/{path}"), Bytes::new()),
         Operation::ReadSchema => return (Method::GET, format!("/v1/{path}/schema"), Bytes::new()),
     };
     (Method::POST, format!("/v2/{path}{suffix}"), body.to_string().into())
+}
+
+/// Returns the route and body of the query that follows the pin of `snapshot_version` at `pin_route`.
+pub(super) fn encode_pinned_scan(pin_route: &str, snapshot_version: u64) -> (String, Bytes) {
+    let suffix = format!("/query_snapshot?snapshot_version={snapshot_version}");
+    (pin_route.replace("/pin_snapshot", &suffix), encode_scan().to_string().into())
+}
+
+pub(super) fn decode_version(body: &Bytes) -> serde_json::Result<u64> {
+    u64::deserialize(&serde_json::from_slice::<Value>(body)?["snapshot_version"])
+}
+
+fn encode_scan() -> Value {
+    json!({"rank_by": ["id", "asc"], "top_k": 2 * ROW_COUNT, "exclude_attributes": ["padding"]})
 }
 
 fn encode_upsert(ids: Range<u64>, value: u64, attribute_index: Option<usize>) -> Value {
@@ -85,7 +98,10 @@ pub(super) fn decode_response(
         result => serde_json::from_slice(&result?)?,
     };
     let reply = match operation {
-        Operation::ReadRows => {
+        Operation::ReadListing => {
+            Reply::Listed(!Vec::<Value>::deserialize(&body["namespaces"])?.is_empty())
+        }
+        Operation::ReadRows | Operation::ReadPinnedRows => {
             let rows = Vec::<Value>::deserialize(&body["rows"])?;
             Reply::Rows(rows.iter().map(decode_row).collect::<Result<_, _>>()?)
         }
