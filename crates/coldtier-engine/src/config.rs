@@ -61,6 +61,12 @@ impl EngineConfig {
         self.erasure_deadline / 2
     }
 
+    /// Returns the age of a deletion at which a pin that retains its row ends. The collection and
+    /// the disk cache's expiry follow.
+    pub(crate) fn get_pin_age_max(&self) -> Duration {
+        self.erasure_deadline / 8 * 5
+    }
+
     /// Returns the longest time for which a block stays in the disk cache.
     pub(crate) fn get_disk_retention(&self) -> Duration {
         self.erasure_deadline / 4

@@ -44,6 +44,15 @@ pub trait Ownership: Send + Sync {
         FormatVersion::LATEST
     }
 
+    /// Returns the result of [`crate::Engine::list_pinned_keys`] on the owner, if that answers.
+    async fn request_pinned_keys(
+        &self,
+        _: &NamespaceName,
+        _incarnation: u64,
+    ) -> Option<Vec<String>> {
+        None
+    }
+
     /// Gives the read replicas of a namespace a bounded time to load an object before its commit.
     async fn stage_object(&self, _name: &NamespaceName, _object: SegmentObject) {}
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_index::model::IndexError;
@@ -21,6 +22,9 @@ const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
 
 /// The indexes of very short values can exceed the estimated length of a segment several times.
 const LENGTH_MARGIN_FACTOR: u64 = 3;
+
+/// The time in which the store may still apply the last request of a failed or cancelled upload.
+const LATE_UPLOAD_DELAY: Duration = Duration::from_secs(1);
 
 /// Ends a build at its next output once `caller` has been dropped.
 struct CancellableWriter<W> {
@@ -124,8 +128,8 @@ impl Engine {
             );
         }
         let name = self.select_layout(name, built.data_length);
-        let key = ObjectName::Segment(name).get_key(&namespace.name);
-        self.block_cache.upload(&key, UploadSource::Bytes(data), context).await?;
+        self.upload_segment(namespace, name, UploadSource::Bytes(data), Arc::new(()), context)
+            .await?;
         NewSegment::open(name, built, DataLocation::Object(name))
     }
 
@@ -140,20 +144,47 @@ impl Engine {
     ) -> Result<NewSegment> {
         let estimated_length = builder.estimate_data_length() as u64;
         let name = self.select_layout(self.create_segment_name(namespace), estimated_length);
-        let key = ObjectName::Segment(name).get_key(&namespace.name);
+        let cleanup_token = Arc::new(());
+        let build_token = cleanup_token.clone();
         let (mut writer, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
         let build = move |caller| {
+            // A cancelled build keeps its scratch files until it returns.
+            let _token = build_token;
             let built = builder.finish(&mut CancellableWriter { inner: &mut writer, caller })?;
             writer.finish()?;
             Ok::<_, IndexError>(built)
         };
-        let upload = self.block_cache.upload(&key, UploadSource::Pipe(reader), context);
+        let upload = self.upload_segment(
+            namespace,
+            name,
+            UploadSource::Pipe(reader),
+            cleanup_token,
+            context,
+        );
         // A failure of either side makes the other fail too.
         match futures::join!(self.run_build(pool, build), upload) {
             (Ok(built), Ok(())) => NewSegment::open(name, built, DataLocation::Object(name)),
             (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
             (_, Err(error)) => Err(error.into()),
         }
+    }
+
+    /// Uploads the object `name`. If that fails or is cancelled, a cleanup with `token` deletes it.
+    async fn upload_segment(
+        &self,
+        namespace: &Namespace,
+        name: SegmentName,
+        source: UploadSource,
+        token: Arc<()>,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let key = ObjectName::Segment(name).get_key(&namespace.name);
+        let cleanup = scopeguard::guard(token, |token| {
+            self.start_cleanup(&namespace.name, vec![key.clone()], LATE_UPLOAD_DELAY, token)
+        });
+        self.block_cache.upload(&key, source, context).await?;
+        scopeguard::ScopeGuard::into_inner(cleanup);
+        Ok(())
     }
 
     /// Returns the new `name` with the page seed and stripe length of an object of `data_length` bytes.

@@ -218,7 +218,7 @@ impl ServeArgs {
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
         config.cache = CacheConfig {
             memory_capacity: self.memory_cache_size.as_u64(),
-            disk: (self.disk_cache_size.as_u64() > 0).then(|| DiskCacheConfig {
+            disk: Some(DiskCacheConfig {
                 directory: self.cache_dir.join("blocks"),
                 capacity: self.disk_cache_size.as_u64(),
             }),

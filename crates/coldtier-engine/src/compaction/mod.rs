@@ -24,7 +24,7 @@ use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError};
+use crate::{Engine, EngineError, OwnershipError};
 
 /// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
 const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
@@ -91,7 +91,17 @@ impl Engine {
             segment.count_live_rows() == 0 && !compacting_ids.contains(&segment.id)
         });
         let Some(contents) = &head.contents else { return Ok(()) };
-        let inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
+        let mut inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
+        if contents.created_at_ms == scope.now_ms {
+            // No purge of its source would reach the deleted rows in the head of a new branch.
+            let has_deleted_rows = |segment: &&HeadSegment| {
+                segment.is_inline()
+                    && !segment.live.deleted.is_empty()
+                    && !compacting_ids.contains(&segment.id)
+            };
+            inputs.retain(|input| !has_deleted_rows(input));
+            inputs.extend(contents.segments.iter().filter(has_deleted_rows));
+        }
         if !inputs.is_empty() {
             let (schema, inputs) = (contents.schema.clone(), inputs.into_iter().cloned().collect());
             let merge = self
@@ -146,7 +156,11 @@ impl Compaction {
         let merge = {
             let (live_bytes, write_blocked) =
                 (count_live_bytes(&self.inputs), self.wait_for_blocked_write());
-            let (_permit, pool) = compactor.admit_merge(live_bytes, write_blocked).await;
+            let (_permit, pool) = tokio::select! {
+                biased;
+                admission = compactor.admit_merge(live_bytes, write_blocked) => admission,
+                error = self.wait_until_obsolete() => return Err(error),
+            };
             self.extend_inputs();
             let now = engine.runtime.now();
             engine.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
@@ -155,6 +169,7 @@ impl Compaction {
             tokio::select! {
                 biased;
                 merge = engine.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
+                error = self.wait_until_obsolete() => return Err(error),
                 error = self.wait_for_outage() => return Err(error.into()),
             }
         };
@@ -166,6 +181,28 @@ impl Compaction {
             engine.discard_segments(&namespace.name, &outputs);
         }
         result.map(|()| self.evict_loaded_segments(&outputs))
+    }
+
+    /// Completes when the merge can no longer commit. Its output may then have purged rows.
+    async fn wait_until_obsolete(&self) -> CommitError {
+        let Self { engine, namespace, inputs, .. } = self;
+        let wait_for_removed_input = async {
+            loop {
+                let head_changed = namespace.head_changed.notified();
+                let stored = namespace.get_cached_head().stored;
+                let segments = stored.head.get_segments();
+                if !inputs.iter().all(|input| segments.iter().any(|s| s.id == input.id)) {
+                    return;
+                }
+                drop(stored);
+                head_changed.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_removed_input => CommitError::Stale,
+            () = engine.wait_until_moved(namespace) => OwnershipError::NotOwner.into(),
+        }
     }
 
     /// Completes when a write waits for the namespace to have fewer objects.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
 
@@ -45,6 +46,7 @@ impl Engine {
             let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
+        self.wait_for_cleanups(namespace, deadline).await?;
         let (name, grace_period) = (&namespace.name, Duration::ZERO);
         self.snapshot_pins.remove_pins(name);
         let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
@@ -66,12 +68,14 @@ impl Engine {
     }
 
     /// Rewrites the segments of `head` whose first deletion is older than the rewrite delay.
+    /// Version 1 stores no such times, so under it any deletion may be.
     pub(super) async fn erase_overdue_rows(
         self: &Arc<Self>,
         name: &NamespaceName,
         head: &Head,
     ) -> CommitResult<()> {
-        let delay = self.config.get_rewrite_delay();
+        let has_times = self.ownership.get_write_version() >= FormatVersion::V2;
+        let delay = if has_times { self.config.get_rewrite_delay() } else { Duration::ZERO };
         let times = head.contents.iter().flat_map(|contents| &contents.deletion_times_ms);
         let overdue = times.filter(|&(_, &ms)| self.get_remaining_time(ms, delay).is_zero());
         let ids: BTreeSet<_> = overdue.map(|(&id, _)| id).collect();
@@ -127,12 +131,16 @@ impl Engine {
         Ok(entries.into_iter().map(|entry| entry.key).chain(striped_keys).collect())
     }
 
-    /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`.
+    /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It
+    /// first waits for the merges that this node began as the namespace's owner.
     pub async fn erase_cached_objects(
         &self,
         name: &NamespaceName,
         stored_keys: &[String],
     ) -> std::io::Result<()> {
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+        let namespace = self.registry.open_namespace(name);
+        self.wait_for_cleanups(&namespace, deadline).await.map_err(std::io::Error::other)?;
         self.block_cache
             .erase_directory(&keys::get_object_key(name.as_str(), ""), stored_keys)
             .await

@@ -3,9 +3,11 @@
 
 pub(crate) mod branch_index;
 pub(crate) mod branch_references;
+mod cleanup;
 mod erasure;
 mod garbage;
 mod marker_sweep;
+mod purge_records;
 pub(crate) mod sweep;
 pub(crate) mod sweep_schedule;
 pub(crate) mod trim;
@@ -40,6 +42,7 @@ pub(crate) struct MaintenanceTimers {
     collecting_names: Mutex<BTreeSet<NamespaceName>>,
     /// The destination of each running copy, whose objects the sweep must not fence.
     pub(crate) copy_destinations: Mutex<Vec<NamespaceName>>,
+    cleanups: cleanup::Cleanups,
 }
 
 /// Returns the mean delay before the retry that follows `retry_count` others.
@@ -52,6 +55,7 @@ impl Engine {
     /// The caller holds the namespace's commit lock.
     pub(crate) fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let stored = namespace.get_cached_head().stored;
+        self.limit_outdated_pins(&namespace.name, &stored.head);
         if !self.maintenance_timers.collecting_names.lock().contains(&namespace.name)
             && let Some(delay) = self.get_collection_delay(&namespace.name, &stored.head.log)
         {

@@ -1,15 +1,17 @@
 //! Sweeps every slot once per `sweep_interval`.
 //!
 //! The wall clock divides a pass into steps and selects the slots of each. So all nodes agree on
-//! the schedule, and neither a restart nor a new owner makes a slot miss its turn.
+//! the schedule. A slot may have had no owner at its turn, so a process also makes up for the last
+//! turn of each slot that it owns and has not swept then.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::catch_panic;
 use coldtier_storage::keys;
 use futures::stream::{self, StreamExt};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 
@@ -17,6 +19,12 @@ const STEPS_PER_PASS: i64 = 64;
 
 /// A node looks this often in each step for slots that it has received.
 const CHECKS_PER_STEP: u32 = 4;
+
+/// The least time between two checks of all earlier turns.
+const CATCH_UP_INTERVAL_MIN: Duration = Duration::from_millis(250);
+
+/// The slot whose sweep includes the records of purges.
+const PURGE_RECORD_SLOT: u16 = keys::MARKER_SHARD_COUNT;
 
 /// Twice the time in which a single node lists the slots of a step in sequence. A shorter step
 /// sweeps several slots at once.
@@ -34,27 +42,38 @@ fn start_bucket_sweep(engine: &Arc<Engine>, bucket_index: usize) {
     let concurrency = SEQUENTIAL_STEP_DURATION.div_duration_f64(step_duration).ceil() as usize;
     let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
     engine.runtime.spawn(engine.runtime.exit_on_panic(async move {
-        let (mut last_step, mut swept) = (i64::MAX, BTreeSet::new());
+        let (mut last_step, mut swept_steps) = (i64::MAX, BTreeMap::new());
+        // It doubles with each check, so the most recently missed turns come first.
+        let (mut catch_up_step_count, mut catch_up_at) = (1, runtime.now());
         loop {
             runtime.sleep(step_duration / CHECKS_PER_STEP).await;
             let Some(engine) = weak_engine.upgrade() else { return };
-            let current = runtime.get_unix_time_ms() / step_duration.as_millis().max(1) as i64;
-            // The previous step may have ended while its slots had no owner.
-            let first = last_step.clamp(current + 1 - STEPS_PER_PASS, current - 1);
-            swept.retain(|&(step, _)| step >= first);
+            let now_ms = runtime.get_unix_time_ms();
+            let current = now_ms / step_duration.as_millis().max(1) as i64;
+            let mut first = last_step.clamp(current + 1 - STEPS_PER_PASS, current - 1);
+            catch_up_step_count = STEPS_PER_PASS.min(2 * catch_up_step_count);
+            if runtime.now() >= catch_up_at {
+                first = first.min(current + 1 - catch_up_step_count);
+                catch_up_at = runtime.now() + CATCH_UP_INTERVAL_MIN;
+            }
             let turns = (first..=current).flat_map(|step| list_slots(step).map(move |s| (step, s)));
-            let turns = turns.filter(|&(_, slot)| {
-                engine.storage.select_bucket(&keys::get_slot_prefix(slot)) == bucket_index
+            let mut due = Vec::from_iter(turns.filter(|&(step, slot)| {
+                swept_steps.get(&slot) != Some(&step)
+                    && engine.ownership.get_activation_time(slot).is_some()
+                    && engine.storage.select_bucket(&keys::get_slot_prefix(slot)) == bucket_index
+            }));
+            // In a fixed order, periodic restarts would always cut off the same late turns.
+            due.sort_by_cached_key(|&(step, slot)| {
+                (step < current - 1).then(|| xxh3_64_with_seed(&slot.to_le_bytes(), now_ms as u64))
             });
-            let due: Vec<_> = turns.filter(|turn| !swept.contains(turn)).collect();
             let engine = &engine;
             let sweep = |(step, slot)| async move {
                 let is_done = catch_panic(engine.sweep_owned_slot(slot)).await.unwrap_or(true);
-                is_done.then_some((step, slot))
+                is_done.then_some((slot, step))
             };
             let sweeps = stream::iter(due).map(sweep);
             let results = sweeps.buffer_unordered(concurrency.clamp(1, CONCURRENCY_MAX));
-            swept.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
+            swept_steps.extend(results.collect::<Vec<_>>().await.into_iter().flatten());
             last_step = current;
         }
     }));
@@ -79,6 +98,11 @@ impl Engine {
             && let Err(error) = self.sweep_marker_shard(slot).await
         {
             tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
+        }
+        if slot == PURGE_RECORD_SLOT
+            && let Err(error) = self.delete_expired_purge_records().await
+        {
+            tracing::warn!(%error, "cannot sweep the records of purges");
         }
         true
     }

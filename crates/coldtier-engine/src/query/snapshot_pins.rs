@@ -10,7 +10,7 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use crate::head::{ObjectName, StoredHead};
+use crate::head::{Head, ObjectName, StoredHead};
 use crate::{Engine, EngineError, NamespaceMetadata, NamespaceName, OwnershipError, Result};
 
 /// A pin expires this long after its last use.
@@ -30,6 +30,8 @@ struct SnapshotPin {
     name: NamespaceName,
     stored: Arc<StoredHead>,
     expires_at: Instant,
+    /// The latest expiry that the erasure deadline allows, once a newer head has replaced `stored`.
+    expires_at_max: Option<Instant>,
 }
 
 impl SnapshotPins {
@@ -56,12 +58,17 @@ impl SnapshotPins {
     pub(super) fn insert_pin(&self, name: &NamespaceName, stored: Arc<StoredHead>, now: Instant) {
         let version = stored.head.log.snapshot_version;
         let mut pins = self.0.lock();
+        let is_same_head = |pin: &&SnapshotPin| {
+            pin.name == *name && pin.stored.head.log.sequence == stored.head.log.sequence
+        };
+        let expires_at_max = pins.iter().find(is_same_head).and_then(|pin| pin.expires_at_max);
+        let expires_at = expires_at_max.unwrap_or(now + PIN_TIMEOUT).min(now + PIN_TIMEOUT);
         pins.retain(|pin| !pin.has_snapshot(name, version) && pin.expires_at > now);
         let mut byte_count: u64 = pins.iter().map(SnapshotPin::count_bytes).sum();
         while let Some(evicted) = pins.pop_front_if(|_| byte_count >= PINNED_BYTES_MAX) {
             byte_count -= evicted.count_bytes();
         }
-        pins.push_back(SnapshotPin { name: name.clone(), stored, expires_at: now + PIN_TIMEOUT });
+        pins.push_back(SnapshotPin { name: name.clone(), stored, expires_at, expires_at_max });
     }
 
     /// Returns the objects that pins on the given `incarnation` of namespace `name` protect.
@@ -98,6 +105,35 @@ impl Engine {
         let stored = self.get_current_head(name).await?;
         self.renew_pin(name, stored.head.log.snapshot_version, stored.clone())?;
         self.describe_head(name, &stored)
+    }
+
+    /// Makes each pin of a head before `current` end before its rows can become overdue for erasure.
+    /// Those were deleted in that head, or have been since it was replaced.
+    pub(crate) fn limit_outdated_pins(&self, name: &NamespaceName, current: &Head) {
+        for pin in self.snapshot_pins.0.lock().iter_mut() {
+            let head = &pin.stored.head;
+            if pin.expires_at_max.is_none()
+                && pin.name == *name
+                && head.log.sequence < current.log.sequence
+            {
+                let age_max = self.config.get_pin_age_max();
+                let times_ms = head.contents.iter().flat_map(|c| c.deletion_times_ms.values());
+                let lifetime = times_ms.map(|&ms| self.get_remaining_time(ms, age_max)).min();
+                // Rows that are overdue already would otherwise fail every export until their sweep.
+                let lifetime_min = (age_max - self.config.get_rewrite_delay()) / 2;
+                let expires_at = self.runtime.now() + lifetime.unwrap_or(age_max).max(lifetime_min);
+                pin.expires_at_max = Some(expires_at);
+                pin.expires_at = pin.expires_at.min(expires_at);
+            }
+        }
+    }
+
+    /// Returns the keys of the objects that pins on the given `incarnation` of namespace `name`
+    /// protect, or `None` unless this node holds its pins.
+    pub fn list_pinned_keys(&self, name: &NamespaceName, incarnation: u64) -> Option<Vec<String>> {
+        self.ownership.get_activation_time(name.compute_slot())?;
+        let objects = self.snapshot_pins.list_objects(name, incarnation, self.runtime.now());
+        Some(objects.iter().map(|object| object.get_key(name)).collect())
     }
 
     /// Fails unless this node is the one that holds the pins of namespace `name`.

@@ -1,9 +1,15 @@
 //! Deleted data leaves the store by its deadline, or at a purge.
 
+use std::fs;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use coldtier_engine::{CloneMode, EngineConfig, EngineError, PurgeOutcome};
+use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError, PurgeOutcome};
 use coldtier_index::model::{AttributeChange, Value, WriteRequest};
+use coldtier_index::plan::SegmentName;
+use coldtier_index::segment::FormatVersion;
+use coldtier_storage::BackendError;
+use coldtier_storage::backend::Operation;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
@@ -24,10 +30,16 @@ async fn start_with_secret() -> TestNode {
     node
 }
 
+fn contains_secret(bytes: &[u8]) -> bool {
+    static SECRET: LazyLock<Vec<u8>> = LazyLock::new(create_secret);
+    let expected = &SECRET[100_000..][..16];
+    bytes.windows(16).any(|window| window == expected)
+}
+
 fn is_secret_stored(node: &TestNode) -> bool {
-    let (store, secret) = (&node.store.objects, create_secret());
+    let store = &node.store.objects;
     let mut objects = store.list_keys().into_iter().filter_map(|key| store.get_object(&key));
-    objects.any(|bytes| bytes.windows(16).any(|window| *window == secret[100_000..][..16]))
+    objects.any(|bytes| contains_secret(&bytes))
 }
 
 async fn purge_namespace(node: &TestNode) -> Result<PurgeOutcome, EngineError> {
@@ -128,4 +140,138 @@ async fn head_update_keeps_the_deadline_of_a_segment_that_its_receiver_knows() {
     owner.engine.sweep_slot(owner.name.compute_slot()).await.unwrap();
     sleep_seconds(200).await;
     assert!(!is_secret_stored(&owner));
+}
+
+/// Returns a namespace whose merge has read the secret, and uploads it in 2 s.
+async fn start_with_slow_merge() -> TestNode {
+    let node = start_with_secret().await;
+    node.write_rows(create_delete(1000..3000)).await.unwrap();
+    let started_at = tokio::time::Instant::now();
+    node.store.set_handler(move |objects, request| {
+        let is_upload = matches!(request.operation, Operation::Put { .. })
+            && SegmentName::parse(request.key.rsplit('/').next().unwrap()).is_some();
+        if is_upload && started_at.elapsed().as_secs() < 2 {
+            return Err(BackendError::NotSent("connection refused".into()));
+        }
+        objects.apply_request(request)
+    });
+    assert_eq!(node.engine.get_metrics().compaction_backlog, 1);
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_a_deleted_namespace_stores_nothing_after_its_purge() {
+    for is_moved in [false, true] {
+        let first = start_with_slow_merge().await;
+        let owner = if is_moved { first.fail_over().await } else { first.clone() };
+        owner.delete_namespace().await.unwrap();
+        purge_namespace(&owner).await.unwrap();
+        first.engine.erase_cached_objects(&first.name, &[]).await.unwrap();
+        assert_eq!(first.engine.get_metrics().compaction_backlog, 0);
+        for _ in 0..500 {
+            assert!(!is_secret_stored(&owner));
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_branch_does_not_receive_the_deleted_rows_of_the_tail() {
+    let source = TestNode::start_owner().await;
+    let mut request = create_upsert(0..60);
+    let secret = Value::Bytes(create_secret()[100_000..][..16].to_vec());
+    request.upserts[0].attributes.push(("secret".into(), secret));
+    source.write_rows(request).await.unwrap();
+    source.write_rows(create_delete(0..1)).await.unwrap();
+    assert!(is_secret_stored(&source));
+    let branch = source.select_namespace("fork");
+    branch.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+    assert_eq!(purge_namespace(&source).await.unwrap().retained_object_count, 0);
+    assert!(!is_secret_stored(&source));
+    branch.assert_ids(1..60).await;
+}
+
+/// Returns an owner of [`start_with_secret`] whose sweep takes an hour.
+async fn start_with_deadline_of_16_hours() -> TestNode {
+    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
+    let node = start_with_secret().await;
+    node.revoke_lease();
+    node.start_peer(config).activate().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_in_use_ends_in_time_for_the_deadline_of_its_deleted_rows() {
+    for pin_delay_hours in [0, 7] {
+        let node = start_with_deadline_of_16_hours().await;
+        node.write_rows(create_delete(0..1)).await.unwrap();
+        sleep(Duration::from_hours(pin_delay_hours)).await;
+        let version = node.engine.pin_snapshot(&node.name).await.unwrap().snapshot_version;
+        let pinned = Consistency { pinned_version: Some(version), ..Consistency::default() };
+        node.write_rows(create_upsert(3000..3001)).await.unwrap();
+        // The disk cache needs the last quarter of the deadline.
+        for minute in (pin_delay_hours * 60..11 * 60).step_by(9) {
+            let result = node.query_rows(create_query(create_id_ranking(), None, &[]), pinned);
+            assert!(result.await.is_ok() || minute > 9 * 60, "minute {minute}");
+            sleep_seconds(9 * 60).await;
+        }
+        assert!(!is_secret_stored(&node));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_do_not_extend_the_deadline_under_version_1() {
+    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
+    let node = TestNode::start_owner().await;
+    node.revoke_lease();
+    let node = node.start_peer(config).activate().await;
+    node.set_write_version(FormatVersion::V1);
+    let mut request = create_upsert(0..3000);
+    request.upserts[0].attributes.push(("secret".into(), Value::Bytes(create_secret())));
+    node.write_rows(request).await.unwrap();
+    for id in 0..11 {
+        node.write_rows(create_delete(id..id + 1)).await.unwrap();
+        sleep(Duration::from_hours(1)).await;
+    }
+    assert!(!is_secret_stored(&node));
+}
+
+#[tokio::test(start_paused = true)]
+async fn downtime_at_every_turn_of_a_slot_does_not_extend_the_deadline() {
+    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
+    // The cluster runs for the first or the second third of every sweep interval.
+    for offset_minutes in [0, 20] {
+        let mut node = start_with_secret().await;
+        node.write_rows(create_delete(0..1)).await.unwrap();
+        node.revoke_lease();
+        sleep_seconds((8 * 60 + offset_minutes) * 60).await;
+        for _ in 0..3 {
+            node = node.start_peer(config.clone()).activate().await;
+            sleep_seconds(20 * 60).await;
+            node.revoke_lease();
+            sleep_seconds(40 * 60).await;
+        }
+        assert!(!is_secret_stored(&node));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_erases_only_the_deleted_objects_of_a_purge_that_it_has_missed() {
+    let (owner, directory) = (start_with_secret().await, tempfile::tempdir().unwrap());
+    let is_secret_cached =
+        || contains_secret(&fs::read(directory.path().join("blocks.data")).unwrap());
+    let (absent, mut handled_keys) = (owner.start_peer_with_disk(directory.path()), [].into());
+    let query = create_query(create_id_ranking(), None, &["secret"]);
+    absent.query_rows(query, Consistency::default()).await.unwrap();
+    for is_deleted in [false, true] {
+        if is_deleted {
+            owner.write_rows(create_delete(0..1)).await.unwrap();
+        }
+        purge_namespace(&owner).await.unwrap();
+        owner.engine.record_purge(&owner.name).await.unwrap();
+        assert!(is_secret_cached());
+        assert!(absent.engine.erase_purged_objects(&mut handled_keys).await.unwrap());
+        assert_eq!(is_secret_cached(), !is_deleted);
+    }
+    sleep(Duration::from_hours(16 * 24 + 1)).await;
+    assert!(!owner.store.objects.list_keys().iter().any(|key| key.starts_with("store/")));
 }

@@ -2,14 +2,18 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_cluster::{Cluster, PermitError, WriteRefusal};
+use coldtier_cluster::{Cluster, PermitError, WriteRefusal, create_peer_request, extract_reply};
 use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 
+use super::peer::{PEER_PATH, PeerMessage};
 use crate::replication::Replicas;
+
+const PIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct ClusterOwnership {
     pub(crate) runtime: Runtime,
@@ -45,6 +49,20 @@ impl Ownership for ClusterOwnership {
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")
+    }
+
+    async fn request_pinned_keys(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+    ) -> Option<Vec<String>> {
+        let map = self.cluster.get_map();
+        let owner = map.find_member(map.get_slot(name.compute_slot()).owner?)?;
+        let message = PeerMessage::ListPinnedKeys { name: name.clone(), incarnation };
+        let exchange = self.cluster.send_request(owner, create_peer_request(PEER_PATH, &message));
+        let deadline = self.runtime.now() + PIN_REQUEST_TIMEOUT;
+        let response = self.runtime.run_until(deadline, exchange).await.ok()?.ok()?;
+        postcard::from_bytes(&extract_reply(&owner.address, response)?).ok()?
     }
 
     async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {

@@ -45,6 +45,8 @@ pub(crate) enum PeerMessage {
     GetUnixTime,
     /// Announces a read that may fall back to the receiver. The reply is `()`.
     PrefetchHead { name: NamespaceName },
+    /// Asks the owner which objects it has pinned. The reply is an `Option<Vec<String>>` of keys.
+    ListPinnedKeys { name: NamespaceName, incarnation: u64 },
 }
 
 pub(super) async fn handle_peer_message(
@@ -92,6 +94,9 @@ async fn answer_message(
         PeerMessage::PrefetchHead { name } => {
             routing.engine.confirm_head(&name).await?;
             encode_message(&())
+        }
+        PeerMessage::ListPinnedKeys { name, incarnation } => {
+            encode_message(&routing.engine.list_pinned_keys(&name, incarnation))
         }
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),

@@ -28,9 +28,9 @@ use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
 
 use self::copy_budget::CopyBudget;
-use self::disk::DiskCache;
+use self::disk::{DiskCache, delete_blocks};
 pub use self::loader::LoadPolicy;
-use self::loader::{Loader, ResidentSet};
+use self::loader::Loader;
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id, get_directory_hash};
 pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};
@@ -50,7 +50,7 @@ pub struct CacheConfig {
 pub struct DiskCacheConfig {
     /// The cache's directory. It is created if absent.
     pub directory: PathBuf,
-    /// The bound on the size of the cache's files.
+    /// The bound on the size of the cache's files. With 0, existing ones are deleted.
     pub capacity: u64,
 }
 
@@ -63,7 +63,7 @@ pub struct CacheMetrics {
     pub disk_bytes: u64,
     /// Bytes read from the disk cache.
     pub disk_read_bytes: u64,
-    /// Failed or corrupt disk reads and failed disk writes.
+    /// Failed or corrupt disk reads, failed disk writes and failures to open the files.
     pub disk_error_count: u64,
     /// Bytes read from the store by prefetch.
     pub prefetch_bytes: u64,
@@ -96,6 +96,8 @@ struct Tiers {
     storage: Storage,
     memory: MemoryCache,
     disk: Option<Arc<DiskCache>>,
+    /// The directory of a disk cache that is turned off, if its blocks could not be deleted.
+    stale_directory: Option<PathBuf>,
     objects: ObjectRegistry,
     loader: Loader,
     copy_budget: CopyBudget,
@@ -110,34 +112,41 @@ struct FillLimits {
 }
 
 impl Tiers {
+    /// Returns the disk cache, unless blocks that are loaded for it would be lost.
+    fn get_writable_disk(&self) -> Option<&Arc<DiskCache>> {
+        self.disk.as_ref().filter(|disk| disk.is_writable())
+    }
+
+    /// Returns the bytes of the objects that the loader may keep cached.
+    fn get_resident_capacity(&self) -> u64 {
+        // The rest of the disk takes uploads and the ranges of other objects.
+        let disk_bytes = self.get_writable_disk().map_or(0, |disk| disk.get_capacity() / 8 * 7);
+        disk_bytes.max(self.memory.get_capacity() / 2)
+    }
+
     fn get_fill_limits(&self) -> FillLimits {
         let memory_bytes = self.memory.get_capacity() / 2;
-        let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_capacity() / 2);
+        let disk_bytes = self.get_writable_disk().map_or(0, |disk| disk.get_capacity() / 2);
         FillLimits { memory_bytes, total_bytes: memory_bytes.max(disk_bytes) }
     }
 }
 
 impl BlockCache {
-    /// Creates a cache and recovers the disk cache's index, which blocks. An unusable disk cache is
-    /// logged and left out.
-    pub fn new(storage: Storage, config: CacheConfig) -> Self {
-        let mut disk = config.disk.and_then(|config| {
-            let directory = config.directory.display();
-            DiskCache::open(&config, storage.get_runtime().clone())
-                .inspect_err(
-                    |error| tracing::warn!(%directory, %error, "the disk cache is disabled"),
-                )
-                .ok()
+    /// Creates a cache and recovers the disk cache's index, which blocks.
+    pub fn new(storage: Storage, mut config: CacheConfig) -> Self {
+        let disabled_disk = config.disk.take_if(|disk| disk.capacity == 0);
+        let stale_directory = disabled_disk.map(|disk| disk.directory).filter(|directory| {
+            let Err(error) = delete_blocks(directory) else { return false };
+            tracing::warn!(directory = %directory.display(), %error, "cannot delete cached blocks");
+            true
         });
-        let disk_capacity = disk.as_ref().map_or(0, DiskCache::get_capacity);
-        // The rest of the disk takes uploads and the ranges of other objects.
-        let resident_capacity = (config.memory_capacity / 2).max(disk_capacity / 8 * 7);
-        let residents = Arc::new(ResidentSet::new(resident_capacity));
-        disk.iter_mut().for_each(|disk| disk.residents = residents.clone());
+        let disk = config.disk.map(|disk| DiskCache::open(disk, storage.get_runtime().clone()));
+        let residents = disk.as_ref().map(|disk| disk.residents.clone()).unwrap_or_default();
         let tiers = Tiers {
             storage,
             memory: MemoryCache::new(config.memory_capacity),
             disk: disk.map(Arc::new),
+            stale_directory,
             objects: ObjectRegistry::default(),
             loader: Loader::new(residents),
             copy_budget: CopyBudget::new(),
@@ -166,12 +175,43 @@ impl BlockCache {
         directory: &str,
         retained_keys: &[String],
     ) -> io::Result<()> {
-        let directory_hash = get_directory_hash(compute_object_id(directory));
+        self.erase_directories([Self::hash_directory(directory)].into(), retained_keys).await
+    }
+
+    /// Identifies `directory`, which ends with a slash, among the cached ones.
+    pub fn hash_directory(directory: &str) -> u64 {
+        get_directory_hash(compute_object_id(directory))
+    }
+
+    /// Reports whether a disk cache is configured.
+    pub fn has_disk(&self) -> bool {
+        self.tiers.disk.is_some()
+    }
+
+    /// Returns the hashes of the directories that have cached or open objects.
+    pub fn list_directory_hashes(&self) -> BTreeSet<u64> {
+        let open_ids = self.tiers.objects.list().into_iter().map(|object| object.id);
+        let disk_ids = self.tiers.disk.iter().flat_map(|disk| disk.list_object_ids());
+        open_ids.chain(disk_ids).map(get_directory_hash).collect()
+    }
+
+    /// Like [`Self::erase_directory`], for several results of [`Self::hash_directory`].
+    pub async fn erase_directories(
+        &self,
+        directory_hashes: BTreeSet<u64>,
+        retained_keys: &[String],
+    ) -> io::Result<()> {
         let retained = BTreeSet::from_iter(retained_keys.iter().map(|key| compute_object_id(key)));
         let is_erased =
-            move |id| get_directory_hash(id) == directory_hash && !retained.contains(&id);
+            move |id| directory_hashes.contains(&get_directory_hash(id)) && !retained.contains(&id);
         let open_ids = self.tiers.objects.list().into_iter().map(|object| object.id);
         open_ids.filter(|&id| is_erased(id)).for_each(|id| self.remove_object(id));
+        if let Some(directory) = self.tiers.stale_directory.clone() {
+            let runtime = self.tiers.storage.get_runtime();
+            return runtime
+                .run_blocking(BlockingClass::Disk, move || delete_blocks(&directory))
+                .await;
+        }
         let Some(disk) = self.tiers.disk.clone() else { return Ok(()) };
         disk.erase_objects(is_erased).await
     }
@@ -195,7 +235,7 @@ impl BlockCache {
     /// Stops loading and retaining `key`, and drops its bytes from memory unless that is the only tier.
     pub fn evict_from_memory(&self, key: &str) {
         self.tiers.loader.remove_object(compute_object_id(key));
-        if self.tiers.disk.is_some()
+        if self.tiers.get_writable_disk().is_some()
             && let Some(object) = self.tiers.objects.find(compute_object_id(key))
         {
             self.tiers.memory.remove_object(&object);

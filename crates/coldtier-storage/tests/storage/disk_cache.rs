@@ -153,3 +153,85 @@ async fn blocks_expire_once_per_retention_period_across_restarts() {
     }
     assert_eq!(expiry_count, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_in_flight_stores_nothing_after_an_erasure() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    let cache = start_cache(&fixture, directory.path(), 64 * MIB);
+    let object = fixture.open_object(&cache);
+    let erase = async {
+        run_background_tasks().await;
+        cache.erase_directory("0000/namespace/", &[]).await.unwrap();
+    };
+    tokio::join!(fixture.check_fetch(&object, &[MIB..2 * MIB]), erase);
+    run_background_tasks().await;
+    assert!(!contains_bytes(&fixture, directory.path(), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_that_is_turned_off_or_cannot_be_opened_loses_its_blocks() {
+    let fixture = Fixture::new(LENGTH).await;
+    for capacity in [0, 64 * MIB] {
+        let directory = tempfile::tempdir().unwrap();
+        read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await;
+        let expiry_path = directory.path().join("blocks.expiry");
+        fs::remove_file(&expiry_path).unwrap();
+        fs::create_dir(expiry_path).unwrap();
+        let cache = start_cache(&fixture, directory.path(), capacity);
+        cache.erase_directory("0000/namespace/", &[]).await.unwrap();
+        assert!(!directory.path().join("blocks.data").exists());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slot_of_an_earlier_release_empties_the_cache() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    for index in [1, 2] {
+        read_after_restart(&fixture, directory.path(), 64 * MIB, index).await;
+    }
+    let path = directory.path().join("blocks.index");
+    let mut slots = fs::read(&path).unwrap();
+    let data_size = 64 * MIB - 2048 * 56;
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&slots[..48], data_size);
+    slots[48..56].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, slots).unwrap();
+    assert_eq!(start_cache(&fixture, directory.path(), 64 * MIB).get_metrics().disk_bytes, 0);
+    assert!(!contains_bytes(&fixture, directory.path(), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unusable_directory_counts_errors_until_it_is_repaired() {
+    let (fixture, parent) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    let directory = parent.path().join("blocks");
+    fs::write(&directory, "").unwrap();
+    let cache = start_cache(&fixture, &directory, 64 * MIB);
+    cache.limit_disk_retention(Duration::from_hours(7 * 24));
+    let mut error_counts = Vec::new();
+    for minute in 0..4 {
+        if minute == 2 {
+            fs::remove_file(&directory).unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(61)).await;
+        error_counts.push(cache.get_metrics().disk_error_count);
+    }
+    assert_eq!(error_counts, [4, 6, 6, 6]);
+    fixture.check_fetch(&fixture.open_object(&cache), &[MIB..2 * MIB]).await;
+    run_background_tasks().await;
+    assert!(contains_bytes(&fixture, &directory, 1));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn failing_writes_do_not_repeat_the_load_of_an_object() {
+    let (fixture, directory) = (Fixture::new(100 * MIB).await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("blocks.data");
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+    let cache = start_cache(&fixture, directory.path(), 1024 * MIB);
+    let object = fixture.open_object(&cache);
+    for query_index in 0..30 {
+        fixture.time_query(&object, query_index).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
+    let loaded_bytes = cache.get_metrics().prefetch_bytes;
+    assert!(loaded_bytes <= 100 * MIB, "{loaded_bytes}");
+}

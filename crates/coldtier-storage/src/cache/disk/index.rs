@@ -13,6 +13,9 @@ use crate::cache::pages::{Block, compute_encoded_length};
 /// Sequence, object id, start, end, position and checksum.
 pub(super) const SLOT_SIZE: usize = 56;
 
+/// Invalidates the slots of earlier releases, whose object ids may lack the directory hash.
+const SLOT_SEED_MASK: u64 = 3 << 56;
+
 /// A range of an object and the position of its first page. Positions only grow; a file offset is a
 /// position modulo the size of the data file.
 #[derive(Clone)]
@@ -46,7 +49,7 @@ impl Geometry {
         slot.put_u64_le(record.range.start);
         slot.put_u64_le(record.range.end);
         slot.put_u64_le(record.position);
-        slot.put_u64_le(xxh3_64_with_seed(&slot, self.data_size));
+        slot.put_u64_le(xxh3_64_with_seed(&slot, self.data_size ^ SLOT_SEED_MASK));
         slot
     }
 
@@ -102,6 +105,15 @@ impl DiskIndex {
 
     pub(super) fn get_used_bytes(&self) -> u64 {
         self.used_bytes
+    }
+
+    /// Returns the sequence number that the next published record gets.
+    pub(super) fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub(super) fn list_object_ids(&self) -> Vec<u128> {
+        self.objects.keys().copied().collect()
     }
 
     pub(super) fn get_extents(&self, object_id: u128) -> Option<&ExtentMap<u64>> {
@@ -162,6 +174,10 @@ impl DiskIndex {
         Some(self.next_sequence - 1)
     }
 
+    pub(super) fn contains_record(&self, position: u64) -> bool {
+        self.records.contains_key(&position)
+    }
+
     pub(super) fn remove_record(&mut self, position: u64) {
         let Some(record) = self.records.remove(&position) else { return };
         self.used_bytes -= get_encoded_length(&record);
@@ -192,7 +208,7 @@ impl DiskIndex {
     }
 
     /// Returns the position of a record that contains the range of `record`.
-    fn find_container(&self, record: &Record) -> Option<u64> {
+    pub(super) fn find_container(&self, record: &Record) -> Option<u64> {
         Some(self.get_extents(record.object_id)?.find(&record.range)?.value)
     }
 

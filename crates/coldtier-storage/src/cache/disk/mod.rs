@@ -4,21 +4,24 @@
 //! write, a concurrent overwrite or a corrupt disk causes a miss. Nothing is synced or locked.
 
 mod erasure;
+mod files;
 mod index;
 
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use coldtier_runtime::{BlockingClass, Instant, Runtime};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::files::CacheFiles;
+pub(super) use self::files::delete_blocks;
 use self::index::{Allocation, DiskIndex, Geometry, Record, SLOT_SIZE};
 use super::extent_map::get_length;
 use super::loader::ResidentSet;
@@ -35,14 +38,16 @@ const WRITE_BACKLOG_MAX: usize = 192 << 20;
 const READS_PER_JOB: usize = 64;
 /// Up to 512 reads reach the device at once. More threads would only keep more allocator pages.
 const CONCURRENT_READ_JOBS_MAX: usize = 8;
+/// For this long after a failed write, nothing is loaded for the disk's sake.
+const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(60);
 
 pub(super) struct DiskCache {
     runtime: Runtime,
     geometry: Geometry,
-    data_file: File,
-    index_file: File,
-    /// Holds the wall-clock time of the last expiry.
-    expiry_file: File,
+    directory: PathBuf,
+    /// Empty while `directory` is unusable.
+    files: OnceLock<CacheFiles>,
+    write_failed_at: Mutex<Option<Instant>>,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
     /// Held during a write. The kernel serializes the writes to a file, so concurrent ones would
@@ -65,34 +70,53 @@ struct DiskRead {
 }
 
 impl DiskCache {
-    pub(super) fn open(config: &DiskCacheConfig, runtime: Runtime) -> io::Result<Self> {
+    /// Recovers the index. If the directory is unusable, each write and expiry tries again.
+    pub(super) fn open(config: DiskCacheConfig, runtime: Runtime) -> Self {
         let slot_count = (config.capacity / BYTES_PER_SLOT).clamp(1, SLOT_COUNT_MAX);
-        let index_size = slot_count * SLOT_SIZE as u64;
-        let geometry =
-            Geometry { data_size: config.capacity.saturating_sub(index_size), slot_count };
-        fs::create_dir_all(&config.directory)?;
-        let data_file = open_file(&config.directory.join("blocks.data"), geometry.data_size)?;
-        // Read-ahead would fetch the pages of unrelated rows.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&data_file, 0, None, rustix::fs::Advice::Random).ok();
-        let mut index_file = open_file(&config.directory.join("blocks.index"), index_size)?;
-        let mut slots = Vec::new();
-        index_file.read_to_end(&mut slots)?;
-        Ok(Self {
+        let data_size = config.capacity.saturating_sub(slot_count * SLOT_SIZE as u64);
+        let geometry = Geometry { data_size, slot_count };
+        let disk = Self {
             runtime,
             geometry,
-            data_file,
-            index_file,
-            expiry_file: open_file(&config.directory.join("blocks.expiry"), u64::MAX)?,
-            index: Mutex::new(DiskIndex::recover(geometry, &slots)),
+            directory: config.directory,
+            files: OnceLock::new(),
+            write_failed_at: Mutex::default(),
+            index: Mutex::new(DiskIndex::recover(geometry, &[])),
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
             writer: Arc::new(Semaphore::new(1)),
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
-            residents: Arc::new(ResidentSet::new(0)),
+            residents: Arc::default(),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
-        })
+        };
+        if let Err(error) = disk.open_files() {
+            disk.report_write_error("opening", &error);
+        }
+        disk
+    }
+
+    /// Returns the files, which it opens if needed. The caller excludes other writers.
+    fn open_files(&self) -> io::Result<&CacheFiles> {
+        if let Some(files) = self.files.get() {
+            return Ok(files);
+        }
+        let (files, slots) = CacheFiles::open(&self.directory, self.geometry)?;
+        let (index, files) =
+            (DiskIndex::recover(self.geometry, &slots), self.files.get_or_init(|| files));
+        *self.index.lock() = index;
+        *self.write_failed_at.lock() = None;
+        Ok(files)
+    }
+
+    /// Reports whether no write has failed recently.
+    pub(super) fn is_writable(&self) -> bool {
+        let failed_at = *self.write_failed_at.lock();
+        failed_at.is_none_or(|time| self.runtime.now() - time >= WRITE_FAILURE_PERIOD)
+    }
+
+    pub(super) fn list_object_ids(&self) -> Vec<u128> {
+        self.index.lock().list_object_ids()
     }
 
     pub(super) fn get_capacity(&self) -> u64 {
@@ -147,7 +171,7 @@ impl DiskCache {
             let mut sequences = blocks.chunk_by(|left, right| left.get_range().end == right.start);
             if let Err(error) = sequences.try_for_each(|blocks| disk.write_records(&token, blocks))
             {
-                disk.report_error("write", &error);
+                disk.report_write_error("write", &error);
             }
         };
         self.run_job(&self.writer, pool, write).await;
@@ -192,7 +216,7 @@ impl DiskCache {
     /// Forgets all records, also for the next start. Later writes reuse the data file's space.
     pub(super) fn clear(&self) {
         self.index.lock().clear();
-        if let Err(error) = self.index_file.set_len(0) {
+        if let Some(Err(error)) = self.files.get().map(|files| files.index.set_len(0)) {
             self.report_error("truncation", &error);
         }
     }
@@ -211,17 +235,18 @@ impl DiskCache {
     }
 
     fn read_batch(&self, reads: &[DiskRead]) -> Vec<Block> {
+        let Some(files) = self.files.get() else { return Vec::new() };
         // The device then serves the reads concurrently, although this thread waits for each in turn.
         #[cfg(target_os = "linux")]
         if reads.len() > 1 {
             for read in reads {
                 let (offset, length) = self.locate_pages(read);
                 let advice = rustix::fs::Advice::WillNeed;
-                rustix::fs::fadvise(&self.data_file, offset, length.try_into().ok(), advice).ok();
+                rustix::fs::fadvise(&files.data, offset, length.try_into().ok(), advice).ok();
             }
         }
         let mut buffer = Vec::new();
-        reads.iter().flat_map(|read| self.read_pages(read, &mut buffer)).collect()
+        reads.iter().flat_map(|read| self.read_pages(files, read, &mut buffer)).collect()
     }
 
     /// Returns the offset and the length of `read` in the data file.
@@ -231,70 +256,111 @@ impl DiskCache {
     }
 
     /// Returns the blocks of `read`. A failure removes the record and returns none.
-    fn read_pages(&self, read: &DiskRead, buffer: &mut Vec<u8>) -> Vec<Block> {
+    fn read_pages(&self, files: &CacheFiles, read: &DiskRead, buffer: &mut Vec<u8>) -> Vec<Block> {
         let (DiskRead { range, record }, (offset, length)) = (read, self.locate_pages(read));
         buffer.resize(buffer.len().max(length as usize), 0);
         let encoded = &mut buffer[..length as usize];
-        let result = self.data_file.read_exact_at(encoded, offset);
+        let result = files.data.read_exact_at(encoded, offset);
         let result = result.and_then(|()| {
             let blocks = PageCodec::for_disk(record.object_id).decode(range.clone(), encoded);
             blocks.map_err(|offset| io::Error::other(format!("invalid page at offset {offset}")))
         });
         self.read_bytes.fetch_add(get_length(range), Ordering::Relaxed);
         result.unwrap_or_else(|error| {
-            self.report_error("read", &error);
-            self.index.lock().remove_record(record.position);
+            let mut index = self.index.lock();
+            // A record that was overwritten or erased since the read was planned is a plain miss.
+            let is_disk_error = index.contains_record(record.position);
+            index.remove_record(record.position);
+            drop(index);
+            if is_disk_error {
+                self.report_error("read", &error);
+            }
             Vec::new()
         })
     }
 
+    /// An erasure revokes `token` before it waits for the writer permit, which the caller holds. So
+    /// no write follows the erasure of its object.
     fn write_records(&self, token: &FillToken, mut blocks: &[Block]) -> io::Result<()> {
+        let files = self.open_files()?;
         let (codec, now) = (PageCodec::for_disk(token.object.id), self.runtime.now());
         let is_retained =
             |record: &Record| self.residents.is_retained(record.object_id, &record.range, now);
-        while !blocks.is_empty() {
+        while !blocks.is_empty() && token.is_valid() {
             let Some(allocation) = self.index.lock().allocate_space(blocks, is_retained) else {
                 break;
             };
             let Allocation { position, block_count, renewed_records } = allocation;
             for (sequence, record) in renewed_records {
-                self.write_slot(sequence, &record)?;
+                self.write_slot(files, sequence, &record)?;
             }
-            let range = blocks[0].start..blocks[block_count - 1].get_range().end;
+            let written;
+            (written, blocks) = blocks.split_at(block_count);
+            let range = written[0].start..written[block_count - 1].get_range().end;
+            let record = Record { object_id: token.object.id, range, position };
+            let index = self.index.lock();
+            if index.find_container(&record).is_some() {
+                continue;
+            }
+            let sequence = index.get_next_sequence();
+            drop(index);
+            // After a crash, the slot keeps an overwritten record from hiding the pages from a purge.
+            self.write_slot(files, sequence, &record)?;
             let mut offset = position % self.geometry.data_size;
             // Encoding block by block keeps the buffer in the CPU's cache and out of fresh pages.
-            for pages in blocks[..block_count].chunks(1).map(|block| codec.encode(block)) {
-                self.data_file.write_all_at(&pages, offset)?;
+            for pages in written.chunks(1).map(|block| codec.encode(block)) {
+                files.data.write_all_at(&pages, offset)?;
                 offset += pages.len() as u64;
             }
-            let record = Record { object_id: token.object.id, range, position };
             let mut index = self.index.lock();
-            let sequence = token.is_valid().then(|| index.publish_record(record.clone())).flatten();
-            drop(index);
-            sequence.map_or(Ok(()), |sequence| self.write_slot(sequence, &record))?;
-            blocks = &blocks[block_count..];
+            if token.is_valid() {
+                index.publish_record(record);
+            }
         }
         Ok(())
     }
 
-    fn write_slot(&self, sequence: u64, record: &Record) -> io::Result<()> {
+    fn write_slot(&self, files: &CacheFiles, sequence: u64, record: &Record) -> io::Result<()> {
         let offset = sequence % self.geometry.slot_count * SLOT_SIZE as u64;
-        self.index_file.write_all_at(&self.geometry.encode_slot(sequence, record), offset)
+        files.index.write_all_at(&self.geometry.encode_slot(sequence, record), offset)
+    }
+
+    fn report_write_error(&self, operation: &str, error: &io::Error) {
+        *self.write_failed_at.lock() = Some(self.runtime.now());
+        self.report_error(operation, error);
     }
 
     /// Counts `error`, and logs it at exponentially growing intervals.
     fn report_error(&self, operation: &str, error: &io::Error) {
         let error_count = self.error_count.fetch_add(1, Ordering::Relaxed) + 1;
         if error_count.is_power_of_two() {
-            tracing::warn!(%error, error_count, "disk cache {operation} failed");
+            let directory = self.directory.display();
+            tracing::warn!(%directory, %error, error_count, "disk cache {operation} failed");
         }
     }
 }
 
-fn open_file(path: &Path, max_size: u64) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    if file.metadata()?.len() > max_size {
-        file.set_len(max_size)?;
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use coldtier_runtime::VirtualPlatform;
+
+    use super::*;
+    use crate::cache::object::ObjectRegistry;
+
+    #[tokio::test(start_paused = true)]
+    async fn record_that_is_overwritten_during_its_read_is_no_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = DiskCacheConfig { directory: directory.path().into(), capacity: 100_000 };
+        let disk = DiskCache::open(config, Runtime::new(VirtualPlatform::new(0)));
+        let blocks = [Block { start: 0, bytes: Bytes::from(vec![1; 65_536]) }];
+        let [first, second] = ["a/a/first", "a/a/second"]
+            .map(|key| FillToken::new(&ObjectRegistry::default().open(key, 65_536)));
+        disk.write_records(&first, &blocks).unwrap();
+        let reads = disk.plan_reads(first.object.id, &[blocks[0].get_range()]);
+        assert!(!disk.read_batch(&reads).is_empty());
+        disk.write_records(&second, &blocks).unwrap();
+        assert!(disk.read_batch(&reads).is_empty());
+        assert_eq!(disk.get_metrics().disk_error_count, 0);
     }
-    Ok(file)
 }

@@ -130,6 +130,11 @@ impl CachedObject {
         self.tiers.loader.residents.contains_object(self.object.id)
     }
 
+    fn try_make_resident(&self, now: Instant) -> bool {
+        let capacity = self.tiers.get_resident_capacity();
+        self.tiers.loader.residents.try_insert_object(&self.object, capacity, now)
+    }
+
     /// Returns the pages of the first of `ranges` that fit the cache.
     fn limit_ranges(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         let (length, mut free_bytes) =
@@ -176,7 +181,7 @@ impl CachedObject {
             has_started: false,
         };
         if load.find_next_chunk().is_none() {
-            loader.residents.try_insert_object(&self.object, runtime.now());
+            self.try_make_resident(runtime.now());
         } else {
             queue.loads.insert(self.object.id, load);
             if !std::mem::replace(&mut queue.has_task, true) {
@@ -257,7 +262,12 @@ impl Load {
         if self.is_query_running(now) {
             return;
         }
+        let has_failed_disk = tiers.disk.is_some() && tiers.get_writable_disk().is_none();
         while let Some(chunk) = self.find_next_chunk() {
+            if has_failed_disk && self.position >= tiers.get_fill_limits().memory_bytes {
+                (self.ranges, self.remaining) = Default::default();
+                return;
+            }
             let stored_key = object.locate_range(chunk[0].clone()).swap_remove(0).stored_key;
             let scheduler = tiers.storage.get_scheduler();
             let Some((length, permits)) =
@@ -266,7 +276,7 @@ impl Load {
                 return;
             };
             let is_resident = (self.has_started || target.is_load_allowed(self.policy, now))
-                && tiers.loader.residents.try_insert_object(object, now);
+                && target.try_make_resident(now);
             if !is_resident && self.policy != LoadPolicy::Unconditional {
                 (self.ranges, self.remaining) = Default::default();
                 return;
@@ -316,7 +326,7 @@ impl Load {
         let CachedObject { tiers, object } = &self.target;
         let (unread, _) = object.pending_reads.lock().join_reads(slice::from_ref(range), ..);
         let mut missing = self.target.find_missing(&unread);
-        if let Some(disk) = tiers.disk.as_ref().filter(|_| !missing.is_empty()) {
+        if let Some(disk) = tiers.get_writable_disk().filter(|_| !missing.is_empty()) {
             // What a query has left only in memory would be missing after its eviction.
             missing = disk.find_missing(object.id, vec![range.clone()]);
         }

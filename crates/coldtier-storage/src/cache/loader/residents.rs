@@ -17,8 +17,8 @@ const RESIDENT_COUNT_MAX: u64 = 16_384;
 /// Below this count, 5 minutes after a single use, uploads may overwrite a resident.
 const RETAINED_USE_COUNT_MIN: f64 = 0.1;
 
+#[derive(Default)]
 pub(in crate::cache) struct ResidentSet {
-    capacity: u64,
     /// Acquired before any object's `demand`, and after the disk's index.
     state: Mutex<State>,
 }
@@ -35,24 +35,25 @@ struct Resident {
 }
 
 impl ResidentSet {
-    pub(in crate::cache) fn new(capacity: u64) -> Self {
-        Self { capacity, state: Mutex::default() }
-    }
-
     pub(super) fn contains_object(&self, object_id: u128) -> bool {
         self.state.lock().residents.contains_key(&object_id)
     }
 
-    /// Adds `object` if it fits, or if it displaces enough others. Returns whether it is resident.
-    pub(super) fn try_insert_object(&self, object: &Arc<Object>, now: Instant) -> bool {
+    /// Adds `object` if it fits `capacity` or displaces enough others. Returns whether it is resident.
+    pub(super) fn try_insert_object(
+        &self,
+        object: &Arc<Object>,
+        capacity: u64,
+        now: Instant,
+    ) -> bool {
         let mut state = self.state.lock();
         let (length, priority) = {
             let demand = object.demand.lock();
             (sum_lengths(&demand.ranges), demand.compute_priority(now))
         };
-        let byte_count = length.max(self.capacity / RESIDENT_COUNT_MAX);
+        let byte_count = length.max(capacity / RESIDENT_COUNT_MAX);
         state.remove_object(object.id);
-        let excess_bytes = (state.used_bytes + byte_count).saturating_sub(self.capacity);
+        let excess_bytes = (state.used_bytes + byte_count).saturating_sub(capacity);
         if !state.evict_residents(excess_bytes, priority / DISPLACEMENT_FACTOR, now) {
             return false;
         }
