@@ -9,17 +9,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use coldtier_runtime::Runtime;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, header};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
+use crate::connection_check::FailedRequests;
 use crate::map::{Incarnation, Member, RoutingMap};
-use crate::peer::{CONTROL_PATH, encode_secret};
+use crate::peer::{CONTROL_PATH, encode_secret, select_control_options};
 use crate::signature::{
     Record, SIGNATURE_HEADER, Tag, compute_checksum, compute_tag, sign_message, verify_headers,
 };
+use crate::timing::LINK_CHECK_TIMEOUT;
 use crate::transport::{PeerTransport, TransportError};
 use crate::wire::SECRET_HEADER;
 
@@ -109,7 +112,8 @@ impl RoutingMap {
 
 /// Signs requests and verifies their responses.
 pub(crate) struct SigningClient {
-    transport: Arc<dyn PeerTransport>,
+    pub(crate) transport: Arc<dyn PeerTransport>,
+    pub(crate) failed_requests: FailedRequests,
     /// This process's latest incarnation that has been a member, or has stored a proof.
     pub(crate) proven_incarnation: RwLock<Option<Incarnation>>,
     request_count: AtomicU64,
@@ -119,9 +123,10 @@ pub(crate) struct SigningClient {
 }
 
 impl SigningClient {
-    pub(crate) fn new(transport: Arc<dyn PeerTransport>) -> Self {
+    pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
         Self {
             transport,
+            failed_requests: FailedRequests::new(runtime),
             proven_incarnation: RwLock::default(),
             request_count: AtomicU64::new(0),
             signing_peers: RwLock::default(),
@@ -153,8 +158,18 @@ impl SigningClient {
             parts.extensions.insert(map.compute_control_token());
         }
 
+        let options =
+            (parts.uri == CONTROL_PATH).then(|| select_control_options(&body, relay.is_some()));
+        if let Some(options) = options {
+            parts.extensions.insert(options);
+        }
+
         let address = &recipient.address;
-        let mut response = self.transport.send(address, Request::from_parts(parts, body)).await?;
+        let exchange = self.transport.send(address, Request::from_parts(parts, body));
+        let mut response = match options.is_none_or(|options| options.requires_new_connection) {
+            true => self.failed_requests.observe_request(recipient.incarnation, exchange).await?,
+            false => exchange.await?,
+        };
         if response.headers().get(REJECTION_HEADER) == Some(&signature) {
             let reason = String::from_utf8_lossy(response.body());
             tracing::debug!(address, %reason, "a peer rejected a request");
@@ -247,7 +262,17 @@ impl Cluster {
         }
         // An encoded member has no format version.
         let target = map.find_member(target.incarnation).unwrap_or(target);
-        Some(Box::pin(self.context.peers.client.send_request(&map, None, target, request)).await)
+        let exchange =
+            Box::pin(self.context.peers.client.send_request(&map, None, target, request));
+        if !(parts.uri == CONTROL_PATH && select_control_options(body, false).is_repeatable) {
+            return Some(exchange.await);
+        }
+        // Without a response, the sender would replace its connection to this node.
+        let runtime = &self.context.runtime;
+        let result = runtime.run_until(runtime.now() + LINK_CHECK_TIMEOUT, exchange).await;
+        Some(result.unwrap_or_else(|_| {
+            Err(TransportError::OutcomeUnknown(format!("{} has not answered", target.address)))
+        }))
     }
 
     /// Verifies the method, the path, the headers and the recipient of `request`. The caller then
@@ -281,7 +306,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns whether a TLS connection that presents `token` may use the control thread.
+    /// Returns whether a TLS connection that presents `token` may be a peer's.
     pub fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
         let map = self.get_map();
         match token {

@@ -12,6 +12,7 @@
 
 mod authentication;
 mod cluster;
+mod connection_check;
 mod context;
 mod forwarded_writes;
 mod lease;
@@ -41,7 +42,7 @@ pub use readiness::ReadinessError;
 pub use signature::SIGNATURE_HEADER;
 pub use state::WriteRefusal;
 pub use timing::LEASE_DURATION;
-pub use transport::{PeerTransport, TransportError};
+pub use transport::{ControlOptions, PeerTransport, TransportError};
 pub use wire::{
     PROTOCOL_VERSION, SECRET_HEADER, UnknownMessage, create_peer_request, decode_message,
     encode_message, extract_reply,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime, TaskClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 
 use crate::authentication::SigningClient;
@@ -44,6 +44,8 @@ struct Link {
     failed_at: Option<Instant>,
     /// The first and the latest of the peer's requests without a gap of [`SUSPICION_TIMEOUT`].
     inbound_period: Option<(Instant, Instant)>,
+    /// When the connections were closed because new ones fail, until the direct link answers again.
+    closed_at: Option<Instant>,
 }
 
 pub(crate) struct Links {
@@ -59,6 +61,10 @@ impl Links {
 
     fn get_route(&self, member: &Member) -> Route {
         self.table.lock().get(&member.incarnation).map(|link| link.route).unwrap_or_default()
+    }
+
+    fn is_closed(&self, member: &Member) -> bool {
+        self.table.lock().get(&member.incarnation).is_some_and(|link| link.closed_at.is_some())
     }
 
     pub(crate) fn get_round_trip(&self, member: &Member) -> Duration {
@@ -117,6 +123,8 @@ impl Links {
         if let Some(relay) = relay.filter(|_| link.route.relay.is_none()) {
             tracing::warn!(member.name, relay.name, "relaying around a broken or slow link");
         }
+        let is_direct = route.is_some_and(|route| route.relay.is_none());
+        link.closed_at.take_if(|&mut closed_at| is_direct && closed_at < started_at);
         link.route = route.unwrap_or_default();
         link.failed_at = route.is_none().then_some(started_at);
         link.is_check_running = false;
@@ -147,8 +155,14 @@ impl Links {
         if relay.is_some() {
             self.runtime.sleep(RELAY_DELAY).await;
         }
+        // A joiner may have been evicted for refusing connections.
+        let is_doubtful = !map.has_member(member.incarnation) || self.is_closed(member);
+        let message = match relay.is_some() && is_doubtful {
+            true => Message::TestConnection,
+            false => Message::Heartbeat,
+        };
         let sent_at = self.runtime.now();
-        if !self.exchange_heartbeat(map, relay, member).await {
+        if !self.exchange_message(map, relay, member, &message).await {
             return None;
         }
         Some(match (relay, self.runtime.now() - sent_at) {
@@ -157,16 +171,44 @@ impl Links {
         })
     }
 
-    /// Returns whether `member` answers a heartbeat that passes through `relay`. There is no timeout.
-    pub(crate) async fn exchange_heartbeat(
+    /// Returns whether `member` answers `message` when it passes through `relay`. There is no timeout.
+    pub(crate) async fn exchange_message(
         &self,
         map: &RoutingMap,
         relay: Option<&Member>,
         member: &Member,
+        message: &Message,
     ) -> bool {
-        let request = create_peer_request(CONTROL_PATH, &Message::Heartbeat);
+        let request = create_peer_request(CONTROL_PATH, message);
         let response = self.client.send_request(map, relay, member, request).await;
-        response.is_ok_and(|response| response.status().is_success())
+        // An older release does not know every message.
+        response.is_ok_and(|response| {
+            response.status().is_success() || response.status() == StatusCode::NOT_IMPLEMENTED
+        })
+    }
+
+    /// Stops using the established connections to `member`, since no new one can be opened.
+    pub(crate) fn close_connections(self: &Arc<Self>, map: &Arc<RoutingMap>, member: &Member) {
+        self.client.transport.close_control_connections(&member.address);
+        self.table.lock().entry(member.incarnation).or_default().closed_at =
+            Some(self.runtime.now());
+        self.start_check(map, member);
+    }
+
+    /// Follows an eviction. If new connections have failed, this node must not rejoin on an old one.
+    pub(crate) fn close_remaining_connections(&self, map: &RoutingMap) {
+        if !self.list_refusing_peers().is_empty() {
+            let transport = &self.client.transport;
+            map.members
+                .iter()
+                .for_each(|member| transport.close_control_connections(&member.address));
+        }
+    }
+
+    /// Returns the peers that have not answered directly since [`Self::close_connections`].
+    pub(crate) fn list_refusing_peers(&self) -> Vec<Incarnation> {
+        let table = self.table.lock();
+        table.iter().filter(|(_, link)| link.closed_at.is_some()).map(|(&peer, _)| peer).collect()
     }
 
     /// Records a request from `member`, and checks the opposite direction.

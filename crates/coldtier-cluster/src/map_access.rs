@@ -216,7 +216,11 @@ impl Context {
             if epoch > state.map.epoch {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
+                let was_member = state.is_member();
                 state.install_map(map, spare_incarnation, now);
+                if was_member && !state.is_member() {
+                    self.peers.links.close_remaining_connections(&state.map);
+                }
                 if state.is_member() {
                     *self.peers.client.proven_incarnation.write() =
                         Some(state.identity.incarnation);

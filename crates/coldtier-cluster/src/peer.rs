@@ -20,7 +20,7 @@ use crate::timing::{
     AVAILABILITY_TIMEOUT, FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_ATTEMPT_COUNT,
     PROBE_REPEAT_INTERVAL, PROBE_REUSE_DURATION, PROBE_TIMEOUT, VETO_TIMEOUT,
 };
-use crate::transport::PeerTransport;
+use crate::transport::{ControlOptions, PeerTransport};
 use crate::wire::{create_peer_request, extract_reply};
 
 /// The route of membership messages, whose handler is
@@ -66,6 +66,31 @@ pub(crate) enum Message {
         commit_id: u128,
         number: u64,
     },
+    /// A heartbeat that reaches the receiver on a new connection.
+    TestConnection,
+    /// Asks the receiver to send [`Self::TestConnection`] to `member`. The reply does not wait for that.
+    RequestConnection {
+        member: Incarnation,
+    },
+    /// Gets a reply only if the receiver can write to this bucket.
+    TestBucket {
+        bucket_index: usize,
+    },
+}
+
+/// Returns how a request with `body` is sent to its first recipient.
+pub(crate) fn select_control_options(body: &[u8], is_relayed: bool) -> ControlOptions {
+    use Message::*;
+    let message = postcard::from_bytes(body);
+    ControlOptions {
+        is_repeatable: matches!(
+            message,
+            Ok(Heartbeat | Refresh { .. } | Submit(_) | Report { .. })
+                | Ok(TestConnection | RequestConnection { .. })
+        ),
+        is_relayed,
+        requires_new_connection: !is_relayed && matches!(message, Ok(TestConnection)),
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -166,7 +191,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
-        let client = Arc::new(SigningClient::new(transport));
+        let client = Arc::new(SigningClient::new(runtime.clone(), transport));
         let links = Arc::new(Links::new(runtime.clone(), client.clone()));
         Self { runtime, client, links, probes: Mutex::default() }
     }

@@ -66,6 +66,8 @@ pub(crate) struct State {
     pub(crate) shared_fault_seen_at: Option<Instant>,
     /// Since when at least half of the observed members have been healthy.
     pub(crate) peers_healthy_since: Option<Instant>,
+    /// When a peer last opened a connection to this node as a test.
+    pub(crate) connection_tested_at: Instant,
     /// The latest attempt to join found no member that answers.
     pub(crate) is_isolated: bool,
     pub(crate) was_evicted: bool,
@@ -103,6 +105,7 @@ impl State {
             proven_peers: ProvenPeers::default(),
             shared_fault_seen_at: None,
             peers_healthy_since: None,
+            connection_tested_at: now,
             is_isolated: false,
             was_evicted: false,
             was_fully_active: false,

@@ -125,3 +125,9 @@ pub(crate) const LINK_RETENTION: Duration = Duration::from_secs(10);
 /// A node whose test writes have failed for this long is not ready. It exceeds the time that a node
 /// takes to notice the end of a shared fault: one timeout of a test, and one interval.
 pub(crate) const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The minimum interval between the checks of whether a peer accepts connections.
+pub(crate) const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The minimum interval between the new connections of such a check.
+pub(crate) const CONNECTION_TEST_INTERVAL: Duration = Duration::from_secs(1);

@@ -18,6 +18,17 @@ pub enum TransportError {
     OutcomeUnknown(String),
 }
 
+/// An extension of a membership message, which selects its connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ControlOptions {
+    /// Its sender repeats the message while it is unanswered, so it may wait for a connection.
+    pub is_repeatable: bool,
+    /// The receiver answers only after a third node has.
+    pub is_relayed: bool,
+    /// The message tests whether a connection can be opened, and is its only request.
+    pub requires_new_connection: bool,
+}
+
 /// Sends HTTP requests to other nodes.
 #[async_trait]
 pub trait PeerTransport: Send + Sync + 'static {
@@ -29,4 +40,7 @@ pub trait PeerTransport: Send + Sync + 'static {
         address: &str,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError>;
+
+    /// Makes the later membership messages to `address` use new connections.
+    fn close_control_connections(&self, _address: &str) {}
 }

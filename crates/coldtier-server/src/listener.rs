@@ -3,7 +3,7 @@
 //! The control thread accepts every connection and looks at its first bytes. It keeps those that
 //! start with an authenticated membership message, so that request load cannot delay a heartbeat,
 //! and passes the others to the request threads. With TLS it reads only the client's hello, so the
-//! handshakes of clients run on the request threads too.
+//! handshakes of clients run on the request threads too. So do those of peers without a token.
 //!
 //! The connections are bounded. Above three quarters of the limit, a new client connection serves
 //! one request, so idle ones cannot fill it. From thirteen sixteenths on, it also displaces the
@@ -34,7 +34,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -55,9 +55,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
 
 /// The longest wait for the first bytes of a connection, and then for an authenticated request.
 pub(crate) const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The longest wait for the TLS handshake of a connection for membership messages.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The newest unauthenticated connections are not displaced: a sixteenth of the limit, or this many.
 const UNAUTHENTICATED_COUNT_MIN: usize = 16;
@@ -89,7 +86,7 @@ pub(crate) trait RequestService:
     /// Returns whether the sender of `request` knows the cluster's secret.
     fn is_peer_request(&self, request: &Parts) -> bool;
 
-    /// Returns whether a TLS client that presents `token` is a peer.
+    /// Returns whether a TLS client that presents `token` may be a peer.
     fn accepts_control_token(&self, token: Option<ControlToken>) -> bool;
 
     /// Returns whether `request` has a valid API key, or the node requires none.
@@ -140,10 +137,30 @@ impl PendingHandshake {
     }
 
     fn offers_control_protocol(&self, router: &impl RequestService) -> bool {
-        let hello = self.hello.client_hello();
-        let mut protocols = hello.alpn().into_iter().flatten();
-        protocols.next() == Some(CONTROL_PROTOCOL)
-            && router.accepts_control_token(protocols.next().and_then(decode_token_protocol))
+        self.hello.client_hello().alpn().into_iter().flatten().next() == Some(CONTROL_PROTOCOL)
+            && router.accepts_control_token(self.find_token())
+    }
+
+    fn find_token(&self) -> Option<ControlToken> {
+        decode_token_protocol(self.hello.client_hello().alpn()?.nth(1)?)
+    }
+
+    /// Returns the stream if it starts with a peer's membership message, and otherwise answers one
+    /// request.
+    async fn authenticate_peer(
+        self,
+        stream: Socket,
+        router: impl RequestService,
+        control_router: Router,
+    ) -> io::Result<Option<TlsStream<Socket>>> {
+        let mut stream = self.finish_handshake(stream).await?;
+        if is_control_request(stream.fill_buf().await?, &router) {
+            return Ok(Some(stream));
+        }
+        let service = TowerToHyperService::new(control_router);
+        let connection =
+            create_server().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        connection.await.map(|()| None).map_err(io::Error::other)
     }
 
     async fn finish_handshake(self, stream: Socket) -> io::Result<TlsStream<Socket>> {
@@ -175,8 +192,7 @@ impl<S: RequestService> Listener<S> {
         let (sender, client_streams) = mpsc::unbounded_channel();
         let accept = accept_connections(
             socket,
-            router.clone(),
-            control_router,
+            (runtime.clone(), router.clone(), control_router),
             tls,
             sender,
             connection_limit,
@@ -245,8 +261,7 @@ impl<S: RequestService> Listener<S> {
 
 async fn accept_connections(
     socket: std::net::TcpListener,
-    router: impl RequestService,
-    control_router: Router,
+    services: (Runtime, impl RequestService, Router),
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
     connection_limit: usize,
@@ -275,7 +290,7 @@ async fn accept_connections(
                     counter.clone(),
                     level,
                     unauthenticated.add_connection(),
-                    (router.clone(), control_router.clone()),
+                    services.clone(),
                     tls.clone(),
                     client_streams.clone(),
                 ));
@@ -295,7 +310,7 @@ async fn dispatch_connection(
     counter: ConnectionCounter,
     level: ServiceLevel,
     authentication: Arc<Authentication>,
-    (router, control_router): (impl RequestService, Router),
+    (runtime, router, control_router): (Runtime, impl RequestService, Router),
     tls: Option<Arc<ServerConfig>>,
     client_streams: mpsc::UnboundedSender<ClientStream>,
 ) -> io::Result<()> {
@@ -320,15 +335,25 @@ async fn dispatch_connection(
         let stream = ClientStream { socket, handshake, counter, level, authentication };
         return client_streams.send(stream).map_err(|_| ErrorKind::ConnectionAborted.into());
     }
-    drop((client_streams, authentication, router));
+    drop(client_streams);
     let stream = Socket::new(stream, counter);
-    let (server, service) = (create_server(), TowerToHyperService::new(control_router));
+    let (server, service) = (create_server(), TowerToHyperService::new(control_router.clone()));
     let result = match handshake {
         Some(handshake) => {
-            let stream = timeout(HANDSHAKE_TIMEOUT, handshake.finish_handshake(stream)).await??;
+            // Anyone can send a hello without a token, as the nodes of older releases do.
+            let class = handshake.find_token().map_or(TaskClass::Normal, |_| TaskClass::Control);
+            let task = handshake.authenticate_peer(stream, router, control_router);
+            let task = runtime.spawn_scoped(class, task);
+            let Some(stream) = authentication.run_task(AUTHENTICATION_TIMEOUT, task).await? else {
+                return Ok(());
+            };
+            drop(authentication);
             server.serve_connection(TokioIo::new(stream), service).await
         }
-        None => server.serve_connection(TokioIo::new(stream), service).await,
+        None => {
+            drop((authentication, router));
+            server.serve_connection(TokioIo::new(stream), service).await
+        }
     };
     result.map_err(io::Error::other)
 }
@@ -339,7 +364,11 @@ async fn starts_with_control_request(
 ) -> io::Result<bool> {
     let mut prefix = [0; 2048];
     let length = stream.peek(&mut prefix).await?;
-    Ok(parse_control_request(&prefix[..length]).is_some_and(|parts| router.is_peer_request(&parts)))
+    Ok(is_control_request(&prefix[..length], router))
+}
+
+fn is_control_request(bytes: &[u8], router: &impl RequestService) -> bool {
+    parse_control_request(bytes).is_some_and(|parts| router.is_peer_request(&parts))
 }
 
 /// Returns `None` unless `bytes` hold all headers of a membership message.

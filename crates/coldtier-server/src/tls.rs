@@ -232,7 +232,7 @@ pub(crate) fn create_client_config(roots: RootCertStore) -> ClientConfig {
     builder.with_root_certificates(roots).with_no_client_auth()
 }
 
-fn parse_host(address: &str) -> Option<ServerName<'static>> {
+pub(crate) fn parse_host(address: &str) -> Option<ServerName<'static>> {
     address.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned().try_into().ok()
 }
 

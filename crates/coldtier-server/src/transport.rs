@@ -1,5 +1,9 @@
 //! Requests to peers over pooled HTTP/1.1 connections.
 
+mod control_pool;
+#[cfg(test)]
+mod control_pool_tests;
+
 use std::error::Error;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -13,11 +17,11 @@ use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::{Client, ResponseFuture};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, oneshot};
+use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
@@ -26,6 +30,7 @@ use crate::api::BODY_BYTES_MAX;
 use crate::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
+use control_pool::ControlPool;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,32 +39,24 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
-/// Shorter than the listener's idle timeout, so that a request never races with a close.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// Shorter than the listener's timeout for a first request, since the pool also keeps connections
 /// that it opened and did not need.
 const FORWARDING_POOL_IDLE_TIMEOUT: Duration =
     AUTHENTICATION_TIMEOUT.saturating_sub(Duration::from_secs(2));
-
-/// A membership message whose caller has left may still complete within this time, so that its
-/// connection returns to the pool. On a slow link, a new connection would make the next one late too.
-const ABANDONED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
-const ABANDONED_MESSAGE_COUNT_MAX: usize = 128;
 
 type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
 type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
 
 /// The production [`PeerTransport`].
 pub(crate) struct HttpTransport {
-    scheme: Scheme,
     /// A connection is driven by the executor that opened it. Only the control thread uses this
     /// pool, so request load cannot delay heartbeats.
-    control_client: PeerClient,
-    /// Replaces `control_client` for requests with a [`ControlToken`], which never changes.
-    token_client: OnceLock<PeerClient>,
-    control_tls: ClientConfig,
-    abandoned_message_permits: Arc<Semaphore>,
+    control_pool: ControlPool<Socket>,
+    /// `None` for plain HTTP.
+    control_tls: Option<TlsConnector>,
+    /// Replaces `control_tls` for requests with a [`ControlToken`], which never changes.
+    token_tls: OnceLock<TlsConnector>,
+    /// Uses TLS only for `https` URIs, and retries only requests of which it has written no byte.
     forwarding_client: PeerClient,
     /// Bounds the requests in flight of `forwarding_client`.
     budget: ConnectionBudget,
@@ -71,72 +68,44 @@ pub(crate) struct HttpTransport {
 impl HttpTransport {
     /// Sends plain HTTP if `tls` is `None`. Half of `connection_count` may be idle.
     pub(crate) fn new(tls: Option<&ClientConfig>, connection_count: usize) -> Self {
-        let scheme = if tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
         let forwarding_tls =
             tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
-        let mut control_tls = forwarding_tls.clone();
-        control_tls.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
         let counter = Arc::<ConnectionCounter>::default();
         Self {
-            scheme,
-            control_client: create_client(control_tls.clone(), Arc::default(), POOL_IDLE_TIMEOUT),
-            token_client: OnceLock::new(),
-            control_tls,
-            abandoned_message_permits: Arc::new(Semaphore::new(ABANDONED_MESSAGE_COUNT_MAX)),
-            forwarding_client: create_client(
-                forwarding_tls,
-                counter.clone(),
-                FORWARDING_POOL_IDLE_TIMEOUT,
-            ),
+            control_pool: ControlPool::new(create_connector(Arc::default())),
+            control_tls: tls.map(|tls| create_control_tls(tls, None)),
+            token_tls: OnceLock::new(),
+            forwarding_client: Client::builder(TokioExecutor::new())
+                .pool_timer(TokioTimer::new())
+                .pool_idle_timeout(FORWARDING_POOL_IDLE_TIMEOUT)
+                .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
+                .build(HttpsConnector::from((create_connector(counter.clone()), forwarding_tls))),
             budget: ConnectionBudget::new(connection_count / 2),
             counter,
             pool_size: connection_count / 2,
         }
     }
 
-    async fn receive_control_response(
-        &self,
-        response: ResponseFuture,
-    ) -> Result<Response<Bytes>, TransportError> {
-        let (mut sender, receiver) = oneshot::channel();
-        let permits = self.abandoned_message_permits.clone();
-        tokio::spawn(async move {
-            let cancellation = async {
-                sender.closed().await;
-                if let Ok(_permit) = permits.try_acquire() {
-                    tokio::time::sleep(ABANDONED_MESSAGE_TIMEOUT).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                result = receive_response(response) => drop(sender.send(result)),
-                () = cancellation => {}
-            }
-        });
-        receiver.await.map_err(|error| TransportError::OutcomeUnknown(error.to_string()))?
-    }
-
-    fn select_control_client(&self, token: Option<ControlToken>) -> &PeerClient {
-        let Some(token) = token else { return &self.control_client };
-        self.token_client.get_or_init(|| {
-            let mut tls = self.control_tls.clone();
-            tls.alpn_protocols.push(encode_token_protocol(token));
-            create_client(tls, Arc::default(), POOL_IDLE_TIMEOUT)
+    fn select_control_tls(&self, token: Option<ControlToken>) -> Option<&TlsConnector> {
+        let tls = self.control_tls.as_ref()?;
+        Some(match token {
+            Some(_) => self.token_tls.get_or_init(|| create_control_tls(tls.config(), token)),
+            None => tls,
         })
     }
 }
 
-/// The client uses `tls` only for `https` URIs, and retries only requests of which it has written
-/// no byte.
-///
+fn create_control_tls(config: &ClientConfig, token: Option<ControlToken>) -> TlsConnector {
+    let mut config = config.clone();
+    config.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
+    config.alpn_protocols.extend(token.map(encode_token_protocol));
+    Arc::new(config).into()
+}
+
 /// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
 /// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
 /// its idle timeout, and a close is a reset. See `journal/load-shedding.md`.
-fn create_client(
-    tls: ClientConfig,
-    counter: Arc<ConnectionCounter>,
-    idle_timeout: Duration,
-) -> PeerClient {
+fn create_connector(counter: Arc<ConnectionCounter>) -> Connector {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
@@ -150,17 +119,12 @@ fn create_client(
         let connector = connector.clone();
         hedge_connect(move || connector.clone().oneshot(uri.clone()))
     });
-    let connector = Connector::new(connector.map_err(BoxError::from).map_response(
+    Connector::new(connector.map_err(BoxError::from).map_response(
         move |stream: TokioIo<TcpStream>| {
             stream.inner().set_zero_linger().ok();
             TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
         },
-    ));
-    Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(idle_timeout)
-        .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
-        .build(HttpsConnector::from((connector, tls)))
+    ))
 }
 
 #[async_trait]
@@ -172,37 +136,35 @@ impl PeerTransport for HttpTransport {
     ) -> Result<Response<Bytes>, TransportError> {
         let path =
             request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
-        let is_control = path == CONTROL_PATH;
-        let (client, _permit) = if is_control {
-            (self.select_control_client(request.extensions().get().copied()), None)
-        } else {
-            let permit =
-                self.budget.reserve_connection(address).ok_or(TransportError::ConnectionLimit)?;
-            if self.counter.count_connections() >= self.pool_size {
-                request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            (&self.forwarding_client, Some(permit))
-        };
-        *request.uri_mut() = (Uri::builder().scheme(self.scheme.clone()).authority(address))
+        if path == CONTROL_PATH {
+            let tls = self.select_control_tls(request.extensions().get().copied());
+            return self.control_pool.send_request(address, tls, request).await;
+        }
+        let _permit =
+            self.budget.reserve_connection(address).ok_or(TransportError::ConnectionLimit)?;
+        if self.counter.count_connections() >= self.pool_size {
+            request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        let scheme = if self.control_tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
+        *request.uri_mut() = (Uri::builder().scheme(scheme).authority(address))
             .path_and_query(path)
             .build()
             .map_err(|error| TransportError::NotSent(describe_error(&error)))?;
-        let response = client.request(request.map(Full::new));
-        match is_control {
-            true => self.receive_control_response(response).await,
-            false => receive_response(response).await,
+        match self.forwarding_client.request(request.map(Full::new)).await {
+            Ok(response) => read_response(response).await,
+            Err(error) if error.is_connect() => {
+                Err(TransportError::NotSent(describe_error(&error)))
+            }
+            Err(error) => Err(TransportError::OutcomeUnknown(describe_error(&error))),
         }
+    }
+
+    fn close_control_connections(&self, address: &str) {
+        self.control_pool.close_connections(address);
     }
 }
 
-async fn receive_response(response: ResponseFuture) -> Result<Response<Bytes>, TransportError> {
-    let response = response.await.map_err(|error| {
-        if error.is_connect() {
-            TransportError::NotSent(describe_error(&error))
-        } else {
-            TransportError::OutcomeUnknown(describe_error(&error))
-        }
-    })?;
+async fn read_response(response: Response<Incoming>) -> Result<Response<Bytes>, TransportError> {
     let (parts, body) = response.into_parts();
     match read_body(body).await {
         Ok(body) => Ok(Response::from_parts(parts, body)),

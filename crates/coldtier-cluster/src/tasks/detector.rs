@@ -33,8 +33,14 @@ impl Detector {
         self.context.state.write().record_tick(now);
         self.context.peers.remove_expired_probes(now);
         let (map, observer) = (self.context.get_map(), self.context.get_incarnation());
-        let observed: Vec<_> = map.get_observed_members(observer).collect();
-        let suspects = self.find_suspects(&observed, now);
+        let mut observed: Vec<_> = map.get_observed_members(observer).collect();
+        let successor_count = observed.len();
+        // Their other observers may not need a new connection.
+        for peer in self.context.peers.links.list_refusing_peers() {
+            let member = map.find_member(peer).filter(|_| map.has_member(observer));
+            observed.extend(member.filter(|member| !observed.contains(member)));
+        }
+        let suspects = self.find_suspects(&observed, successor_count, now);
         let heartbeats = join_all(observed.iter().map(|member| self.send_heartbeat(&map, member)));
         let report = async {
             if !suspects.is_empty() {
@@ -45,13 +51,22 @@ impl Detector {
         join(heartbeats, report).await;
     }
 
-    fn find_suspects(&self, observed: &[&Member], now: Instant) -> Vec<Incarnation> {
+    /// The first `successor_count` of `observed` are a random sample of the members.
+    fn find_suspects(
+        &self,
+        observed: &[&Member],
+        successor_count: usize,
+        now: Instant,
+    ) -> Vec<Incarnation> {
         let mut healthy_at = self.healthy_at.lock();
         healthy_at.retain(|&key, _| observed.iter().any(|member| member.incarnation == key));
         let suspects: Vec<_> = (observed.iter().map(|member| member.incarnation))
             .filter(|&member| now - *healthy_at.entry(member).or_insert(now) >= SUSPICION_TIMEOUT)
             .collect();
-        let are_peers_healthy = !observed.is_empty() && suspects.len() * 2 <= observed.len();
+        let failed_count = (observed[..successor_count].iter())
+            .filter(|member| suspects.contains(&member.incarnation))
+            .count();
+        let are_peers_healthy = successor_count > 0 && failed_count * 2 <= successor_count;
         let mut state = self.context.state.write();
         state.peers_healthy_since =
             are_peers_healthy.then(|| state.peers_healthy_since.unwrap_or(now));

@@ -68,6 +68,10 @@ impl EvictionPolicy {
         // These probes follow the majority's replies, which show that this node's links work.
         let statuses =
             self.context.collect_statuses(map, suspects.clone(), usize::MAX, VETO_TIMEOUT).await;
+        // A suspect may answer only because its connection is older than the fault.
+        for (&suspect, _) in statuses.iter().filter(|(_, status)| status.is_operational()) {
+            self.context.peers.client.failed_requests.request_check(suspect);
+        }
         let lease_age_max = match statuses.values().all(Status::is_healthy) {
             true => LEASE_DURATION,
             false => self.select_lease_age_max(map).await,

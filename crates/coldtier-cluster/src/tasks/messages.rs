@@ -13,7 +13,9 @@ use crate::timing::{ANNOUNCEMENT_HOLD_DURATION, LEASE_DURATION};
 impl Context {
     pub(crate) async fn process_message(&self, message: Message) {
         match message {
-            Message::Heartbeat | Message::ConfirmWrite { .. } => {}
+            Message::Heartbeat | Message::ConfirmWrite { .. } | Message::TestBucket { .. } => {}
+            Message::TestConnection => self.state.write().connection_tested_at = self.runtime.now(),
+            Message::RequestConnection { member } => self.start_connection_test(member),
             Message::AnnounceWrite { commit_id, number } => {
                 let delivery = self.forwarded_writes.deliver_announcement(commit_id, number);
                 let deadline = self.runtime.now() + ANNOUNCEMENT_HOLD_DURATION;
@@ -56,6 +58,9 @@ impl Context {
         let map = self.get_map();
         if let Some(member) = map.find_member(sender) {
             self.peers.links.check_return_link(&map, member);
+            if !self.peers.links.list_refusing_peers().is_empty() {
+                self.peers.client.failed_requests.request_check(sender);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use futures::StreamExt;
 use futures::future::{FutureExt, RemoteHandle};
 use futures::stream::FuturesUnordered;
 
+use crate::connection_check::check_connections;
 use crate::context::Context;
 use crate::readiness::log_unreadiness;
 use crate::store_proof::{maintain_proof, sweep_proofs_periodically};
@@ -32,6 +33,7 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         membership::maintain_membership(context.clone()).boxed(),
         coordinator::coordinate(context.clone()).boxed(),
         write_check::check_writes(context.clone()).boxed(),
+        check_connections(context.clone()).boxed(),
         maintain_proof(context.clone()).boxed(),
         sweep_proofs_periodically(context.clone()).boxed(),
         log_unreadiness(context.clone()).boxed(),

@@ -76,7 +76,7 @@ async fn can_join_through(
     identity: &Member,
 ) -> bool {
     let Context { peers, runtime, .. } = context;
-    let return_trip = peers.links.exchange_heartbeat(map, Some(node), identity);
+    let return_trip = peers.links.exchange_message(map, Some(node), identity, &Message::Heartbeat);
     // A first contact needs a connection and a read of the proof, which can outlast a probe.
     let status = peers.send(map, node, &Message::Heartbeat, LINK_CHECK_TIMEOUT).await;
     status.is_some_and(|status| status.is_isolated && status.is_healthy())

@@ -2,16 +2,18 @@
 
 use std::net::SocketAddr;
 
-use coldtier_runtime::SystemPlatform;
+use coldtier_cluster::SIGNATURE_HEADER;
+use coldtier_runtime::{SystemPlatform, VirtualPlatform};
 use coldtier_storage::MemoryBackend;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::TlsConnector;
 
 use super::*;
 use crate::api::ApiKeyArgs;
 use crate::routing::build_control_router;
 use crate::transport::HttpTransport;
-use crate::{Node, NodeConfig};
+use crate::{Node, NodeConfig, TlsArgs};
 
 const CONNECTION_LIMIT: usize = 64;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,6 +21,14 @@ const KEYED_REQUEST: &str = "GET /healthz HTTP/1.1\r\nauthorization: Bearer key\
 const LAST_REQUEST: &str = "GET /healthz HTTP/1.1\r\nconnection: close\r\n\r\n";
 
 async fn run_with_node(check: impl AsyncFnOnce(SocketAddr)) {
+    run_with_tls_node(None, async |address, _| check(address).await).await;
+}
+
+/// With `tls`, the node has format version 2, whose peers present no token.
+async fn run_with_tls_node(
+    tls: Option<Arc<ServerConfig>>,
+    check: impl AsyncFnOnce(SocketAddr, &Node),
+) {
     let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
     let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     socket.set_nonblocking(true).unwrap();
@@ -34,13 +44,16 @@ async fn run_with_node(check: impl AsyncFnOnce(SocketAddr)) {
     let args = ApiKeyArgs { api_keys_file: Some(key_file.path().into()) };
     let mut config = NodeConfig::new(&address.to_string());
     config.api_keys = args.load_keys(address.ip(), &runtime).unwrap();
+    if tls.is_some() {
+        config.cluster.format_version_max = 2;
+    }
     let transport = Arc::new(HttpTransport::new(None, CONNECTION_LIMIT));
     let node = Node::start(config, runtime.clone(), Arc::new(MemoryBackend::default()), transport);
     let (router, control_router) =
         (node.get_router(), build_control_router(node.get_cluster().clone()));
     let mut listener =
-        Listener::start(socket, &runtime, router, control_router, None, CONNECTION_LIMIT);
-    listener.serve_until(check(address)).await.unwrap();
+        Listener::start(socket, &runtime, router, control_router, tls, CONNECTION_LIMIT);
+    listener.serve_until(check(address, &node)).await.unwrap();
 }
 
 async fn send_text(address: SocketAddr, text: &str) -> TcpStream {
@@ -50,11 +63,11 @@ async fn send_text(address: SocketAddr, text: &str) -> TcpStream {
 }
 
 /// Returns what arrives before a close or a reset.
-async fn read_until_closed(mut stream: TcpStream) -> String {
+async fn read_until_closed(mut stream: impl AsyncRead + Unpin) -> String {
     let mut bytes = Vec::new();
     let result = timeout(RESPONSE_TIMEOUT, stream.read_to_end(&mut bytes)).await;
     assert!(result.is_ok(), "the connection is open after {RESPONSE_TIMEOUT:?}");
-    String::from_utf8(bytes).unwrap()
+    String::from_utf8_lossy(&bytes).into_owned()
 }
 
 #[tokio::test]
@@ -105,4 +118,55 @@ async fn only_an_authenticated_connection_outlasts_the_authentication_timeout() 
         assert_eq!(read_until_closed(keyed_stream).await.matches("HTTP/1.1 200").count(), 2);
     })
     .await;
+}
+
+#[tokio::test]
+async fn silent_tls_connections_without_a_token_do_not_exhaust_the_connections() {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, pem: String| {
+        std::fs::write(directory.path().join(name), pem).unwrap();
+        Some(directory.path().join(name))
+    };
+    let args = TlsArgs {
+        tls_certificate_file: write_file("certificate.pem", identity.cert.pem()),
+        tls_key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
+        tls_ca_file: write_file("ca.pem", identity.cert.pem()),
+    };
+    let runtime = Runtime::new(VirtualPlatform::new(0));
+    let tls = args.load_config("127.0.0.1:80", &runtime).unwrap().unwrap();
+    let mut config = tls.client.clone();
+    config.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
+    let connector = TlsConnector::from(Arc::new(config));
+    run_with_tls_node(Some(tls.server.clone()), async |address, node| {
+        node.get_cluster().wait_for_newer_map(0).await;
+        let connect = async || {
+            let stream = TcpStream::connect(address).await.unwrap();
+            let handshake = connector.connect(address.ip().into(), stream);
+            timeout(RESPONSE_TIMEOUT, handshake).await.expect("the node accepts no connection")
+        };
+        let mut peer_stream = connect().await.unwrap();
+        let heartbeat = create_heartbeat(node, "keep-alive").await;
+        peer_stream.write_all(&heartbeat).await.unwrap();
+        assert_eq!(peer_stream.read_u8().await.unwrap(), b'H');
+
+        let mut streams = Vec::new();
+        for _ in 0..2 * CONNECTION_LIMIT {
+            streams.extend(connect().await);
+        }
+        assert_eq!(read_until_closed(streams.remove(0)).await, "");
+        peer_stream.write_all(&create_heartbeat(node, "close").await).await.unwrap();
+        assert_eq!(read_until_closed(peer_stream).await.matches("TTP/1.1 200").count(), 2);
+    })
+    .await;
+}
+
+/// Returns the bytes of a heartbeat that `node` signs for itself, with this `connection` header.
+async fn create_heartbeat(node: &Node, connection: &str) -> Vec<u8> {
+    let (map, incarnation) = (node.get_cluster().get_map(), node.get_cluster().get_incarnation());
+    let mut parts = Request::post(CONTROL_PATH).body(()).unwrap().into_parts().0;
+    map.sign_request((incarnation, 0), incarnation, None, &mut parts, &[0]).await;
+    let signature = parts.headers[SIGNATURE_HEADER].to_str().unwrap();
+    let headers = format!("{SIGNATURE_HEADER}: {signature}\r\nconnection: {connection}");
+    format!("POST {CONTROL_PATH} HTTP/1.1\r\n{headers}\r\ncontent-length: 1\r\n\r\n\0").into_bytes()
 }

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, PeerTransport, TransportError};
+use coldtier_cluster::{CONTROL_PATH, ControlOptions, PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
 use coldtier_storage::keys::MAP_KEY;
@@ -142,6 +142,11 @@ pub(crate) struct Environment {
     pub(crate) listeners: Mutex<BTreeMap<String, (Router, Arc<Process>)>>,
     /// The pairs of source and target addresses between which requests are lost.
     pub(crate) broken_links: Mutex<BTreeSet<(String, String)>>,
+    /// Likewise for those on which new connections fail. The value tells whether membership messages
+    /// still have an established connection.
+    pub(crate) refusing_links: Mutex<BTreeMap<(String, String), bool>>,
+    /// New connections on `refusing_links` get no response, instead of a refusal.
+    pub(crate) is_refusal_silent: Mutex<bool>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
     /// For a source and a target address, the number of membership messages that will be lost.
@@ -211,6 +216,16 @@ impl PeerTransport for Endpoint {
         if self.environment.broken_links.lock().contains(&link) {
             return pending().await;
         }
+        let options = request.extensions().get::<ControlOptions>();
+        let may_reuse =
+            options.is_some_and(|options| !options.requires_new_connection && !options.is_relayed);
+        let is_established = self.environment.refusing_links.lock().get(&link).copied();
+        if is_established.is_some_and(|is_established| !(is_established && may_reuse)) {
+            if *self.environment.is_refusal_silent.lock() {
+                return pending().await;
+            }
+            return Err(TransportError::NotSent("refused".into()));
+        }
         if request.uri().path() == CONTROL_PATH && self.environment.lose_message(&link) {
             return pending().await;
         }
@@ -219,6 +234,11 @@ impl PeerTransport for Endpoint {
             sleep(delay).await;
         }
         self.environment.send_request(address, request).await
+    }
+
+    fn close_control_connections(&self, address: &str) {
+        let link = (self.address.clone(), address.to_owned());
+        self.environment.refusing_links.lock().entry(link).and_modify(|is_open| *is_open = false);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Writes resume, dead nodes leave and new ones join while a partial fault lasts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -214,4 +215,98 @@ async fn throttled_writes_of_all_nodes_evict_nobody() {
     };
     let _ = timeout(Duration::from_secs(200), join_all((0..42).map(send_writes))).await;
     assert_eq!(cluster.read_map().get_members(), map.get_members());
+}
+
+/// Makes new connections from `sources` to `targets` fail, while the established ones continue.
+fn refuse_connections(cluster: &TestCluster, sources: Range<usize>, targets: Range<usize>) {
+    let mut links = cluster.environment.refusing_links.lock();
+    for source in sources {
+        let create_link = |target| ((format_address(source), format_address(target)), true);
+        links.extend(targets.clone().map(create_link));
+    }
+}
+
+/// Writes through node `entry` to a namespace of `owner` until `task` completes.
+async fn write_during<F: Future>(
+    cluster: &TestCluster,
+    entry: usize,
+    owner: usize,
+    task: F,
+) -> F::Output {
+    let client = cluster.create_client(entry, &cluster.find_namespace(owner));
+    let send_writes = async {
+        loop {
+            let _ = client.write_value(1).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        output = task => output,
+        never = send_writes => never,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_new_connections_fail_is_evicted_until_they_succeed() {
+    // The directions that fail are inbound and outbound; a write enters at `entry`.
+    let cases = [((true, false), 1), ((false, true), 0), ((true, true), 1), ((true, true), 0)];
+    for (node_count, ((is_inbound, is_outbound), entry)) in
+        [3, 5, 20].into_iter().flat_map(|count| cases.map(|case| (count, case)))
+    {
+        let cluster = TestCluster::start(node_count).await;
+        if is_inbound {
+            refuse_connections(&cluster, 0..node_count, 0..1);
+        }
+        if is_outbound {
+            refuse_connections(&cluster, 0..1, 0..node_count);
+        }
+        let eviction = cluster.wait_for_members((1..node_count).collect());
+        let elapsed = write_during(&cluster, entry, 1 - entry, eviction).await;
+        assert!(elapsed < Duration::from_secs(15), "{elapsed:?}");
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        assert!(!cluster.get_cluster(0).is_ready());
+        assert_all_writes_succeed(&cluster, &[1, 2]).await;
+        cluster.environment.refusing_links.lock().clear();
+        cluster.wait_until_converged().await;
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_new_connections_get_no_response_is_evicted() {
+    let cluster = TestCluster::start(3).await;
+    *cluster.environment.is_refusal_silent.lock() = true;
+    refuse_connections(&cluster, 0..3, 0..1);
+    let elapsed = write_during(&cluster, 1, 0, cluster.wait_for_members(vec![1, 2])).await;
+    assert!(elapsed < Duration::from_secs(25), "{elapsed:?}");
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_pass_around_a_link_that_refuses_new_connections() {
+    for node_count in [3, 12] {
+        let cluster = TestCluster::start(node_count).await;
+        refuse_connections(&cluster, 1..2, 0..1);
+        assert_all_writes_succeed(&cluster, &[0, 1, 2]).await;
+        write_during(&cluster, 1, 0, cluster.assert_stable(OBSERVATION_PERIOD)).await;
+        assert_all_writes_succeed(&cluster, &[0, 1, 2]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_of_all_new_connections_evicts_nobody() {
+    for (node_count, is_silent) in [(2, false), (5, false), (5, true)] {
+        let cluster = TestCluster::start(node_count).await;
+        *cluster.environment.is_refusal_silent.lock() = is_silent;
+        // Each fault ends at another phase of the checks.
+        for duration_ms in (0..12).map(|index| 20_000 + index * 450) {
+            refuse_connections(&cluster, 0..node_count, 0..node_count);
+            let duration = Duration::from_millis(duration_ms);
+            write_during(&cluster, 1, 0, cluster.assert_stable(duration)).await;
+            let links = std::mem::take(&mut *cluster.environment.refusing_links.lock());
+            assert!(links.values().all(|&is_established| is_established));
+            cluster.assert_stable(Duration::from_secs(10)).await;
+        }
+    }
 }
