@@ -11,6 +11,7 @@
 //! [`Cluster`] is one node's view of both.
 
 mod authentication;
+mod clocks;
 mod cluster;
 mod connection_check;
 mod context;

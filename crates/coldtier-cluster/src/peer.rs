@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::authentication::SigningClient;
+use crate::clocks::PeerClocks;
 use crate::lease::Tenure;
 use crate::links::Links;
 use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
@@ -111,6 +112,8 @@ pub(crate) struct Status {
     /// The node could join, but no member answers it.
     pub(crate) is_isolated: bool,
     pub(crate) process_start: Option<ProcessStart>,
+    /// The node's wall clock.
+    pub(crate) unix_time_ms: Option<i64>,
 }
 
 /// Orders the processes that share a name.
@@ -125,7 +128,7 @@ pub(crate) struct ProcessStart {
 impl Status {
     fn decode(reply: &[u8]) -> Option<Self> {
         // The replies of older releases lack the last fields, whose defaults are zero bytes.
-        let status: Self = postcard::from_bytes(&[reply, &[0; 8]].concat()).ok()?;
+        let status: Self = postcard::from_bytes(&[reply, &[0; 16]].concat()).ok()?;
         Some(Self { format_version: status.format_version.max(FIRST_FORMAT_VERSION), ..status })
     }
 
@@ -186,6 +189,7 @@ pub(crate) struct Peers {
     runtime: Runtime,
     pub(crate) client: Arc<SigningClient>,
     pub(crate) links: Arc<Links>,
+    pub(crate) clocks: Arc<PeerClocks>,
     probes: Mutex<BTreeMap<Incarnation, Probe>>,
 }
 
@@ -193,7 +197,7 @@ impl Peers {
     pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
         let client = Arc::new(SigningClient::new(runtime.clone(), transport));
         let links = Arc::new(Links::new(runtime.clone(), client.clone()));
-        Self { runtime, client, links, probes: Mutex::default() }
+        Self { runtime, client, links, clocks: Arc::default(), probes: Mutex::default() }
     }
 
     /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`,
@@ -207,8 +211,9 @@ impl Peers {
     ) -> impl Future<Output = Option<Status>> + use<> {
         let request = create_peer_request(CONTROL_PATH, message);
         let (runtime, links) = (self.runtime.clone(), self.links.clone());
-        let (map, member) = (map.clone(), member.clone());
+        let (map, member, clocks) = (map.clone(), member.clone(), self.clocks.clone());
         async move {
+            let sent_at_ms = runtime.get_unix_time_ms();
             let (sent_at, timeout) = (runtime.now(), timeout + links.get_extra_timeout(&member));
             let mut exchange = std::pin::pin!(links.send_request(&map, &member, request));
             let mut result = runtime.run_until(sent_at + VETO_TIMEOUT, &mut exchange).await;
@@ -218,8 +223,13 @@ impl Peers {
             if result.is_err() {
                 result = runtime.run_until(sent_at + timeout, exchange).await;
             }
-            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
-                .filter(|status| status.incarnation == member.incarnation)
+            let status = Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
+                .filter(|status| status.incarnation == member.incarnation)?;
+            if let Some(time_ms) = status.unix_time_ms {
+                let period = (sent_at_ms, runtime.get_unix_time_ms());
+                clocks.record_reading(member.incarnation, time_ms, period, runtime.now());
+            }
+            Some(status)
         }
     }
 

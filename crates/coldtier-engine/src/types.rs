@@ -9,7 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
-pub use crate::commit::order::{OrderRegistration, WritePosition};
+pub use crate::commit::order::{OrderRegistration, WriteOrigin, WritePosition};
 use crate::{NamespaceName, WriteGuard};
 
 /// The longest time by which an eventual query lags.
@@ -51,7 +51,7 @@ pub struct WriteOptions {
 pub struct WriteArrival {
     /// The arrival of its body at the first node.
     pub arrived_at: Instant,
-    /// The start of its search for an owner, which restarts when a former owner returns it.
+    /// Up to this time, former owners have found no newer write that it could undo.
     pub routed_at: Instant,
 }
 

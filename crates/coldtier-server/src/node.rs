@@ -115,6 +115,7 @@ impl Node {
             replicas,
             resumed_reads: routing::create_resumed_read_queue(),
             pending_reads: Default::default(),
+            routed_writes: Default::default(),
             handover_timeout: config.handover_timeout,
             cluster,
             engine,

@@ -73,6 +73,7 @@ impl Context {
             write_failure_duration: state.write_check.get_failure_duration(now),
             is_isolated: state.is_isolated && state.requires_proof() && !state.is_superseded(),
             process_start: state.process_start,
+            unix_time_ms: Some(self.runtime.get_unix_time_ms()),
             pinned_slot_index: state.slot_pin.get_slot_index(now),
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,

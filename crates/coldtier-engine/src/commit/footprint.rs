@@ -1,11 +1,12 @@
 //! What a write may touch, so that only writes whose order matters wait for each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_index::model::{
     AttributeChange, BoundWrite, Comparison, Filter, ID_ATTRIBUTE, Id, Predicate, Schema, Value,
     WriteConditions, WriteRequest,
 };
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The prefix of a string that its hash covers.
@@ -22,10 +23,25 @@ pub(crate) struct Footprint {
     declarations: BTreeMap<u64, AttributeChange>,
     /// The values of its upserts.
     values: Vec<u64>,
-    /// Whether it has a patch or a condition.
+    /// Whether it has a patch by id or a condition.
     reads_rows: bool,
+    /// The attributes that it patches, and those that its operations by filter read.
+    patched_names: Vec<u64>,
+    filter_names: Vec<u64>,
+    has_filter_patch: bool,
     /// For each operation by filter, values of which every match has one; `None` for any row.
     filters: Vec<Option<Vec<u64>>>,
+    matches: Mutex<FilterMatches>,
+}
+
+/// The rows that the filters of a write matched when a group last applied it.
+#[derive(Default)]
+enum FilterMatches {
+    /// The group compares them with the earlier writes when it finds them.
+    #[default]
+    NotEvaluated,
+    Unknown,
+    Keys(Vec<u64>),
 }
 
 impl Footprint {
@@ -67,6 +83,17 @@ impl Footprint {
         let declarations = request.schema.iter().filter(|_| base_schema.is_none());
         let patch_filter = write.patch_by_filter.as_ref().map(|(filter, _)| filter);
         let filters = write.delete_by_filter.iter().chain(patch_filter);
+        // Unlike the bound write, the request also names the attributes that have no type.
+        let mut filter_names = Vec::new();
+        let filter_patch = request.patch_by_filter.as_ref();
+        for filter in request.delete_by_filter.iter().chain(filter_patch.map(|(filter, _)| filter))
+        {
+            collect_name_hashes(filter, &mut filter_names);
+        }
+        let row_names = request.patches.iter().flat_map(|row| &row.attributes);
+        let patched_names = (row_names.map(|(name, _)| hash_name(name))).chain(
+            filter_patch.iter().flat_map(|(_, patch)| patch).map(|(name, _)| hash_name(name)),
+        );
         Self {
             is_global,
             keys: sort_hashes(keys),
@@ -74,21 +101,51 @@ impl Footprint {
                 .map(|(name, change)| (hash_name(name), change.clone()))
                 .collect(),
             values: sort_hashes(values),
-            reads_rows: !write.patches.is_empty()
-                || patch_filter.is_some()
-                || write.conditions != WriteConditions::default(),
+            reads_rows: !write.patches.is_empty() || write.conditions != WriteConditions::default(),
+            patched_names: Vec::from_iter(BTreeSet::from_iter(patched_names)),
+            filter_names: sort_hashes(filter_names),
+            has_filter_patch: patch_filter.is_some(),
+            matches: Mutex::default(),
             filters: filters.map(|filter| list_required_values(filter).map(sort_hashes)).collect(),
         }
     }
 
-    /// Reports whether the resulting rows or schema may depend on the order of the two writes.
-    pub(super) fn overlaps_footprint(&self, other: &Self) -> bool {
+    /// Reports whether the resulting rows or schema may change if this write precedes `earlier`.
+    pub(super) fn overlaps_footprint(&self, earlier: &Self) -> bool {
         self.is_global
-            || other.is_global
-            || have_common_hash(&self.keys, &other.keys)
-            || self.has_conflicting_declaration(other)
-            || self.may_match_rows_of(other)
-            || other.may_match_rows_of(self)
+            || earlier.is_global
+            || have_common_hash(&self.keys, &earlier.keys)
+            || self.has_conflicting_declaration(earlier)
+            || self.may_match_new_rows_of(earlier)
+            || earlier.may_match_new_rows_of(self)
+            || (self.reads_rows && earlier.has_filter())
+            || (earlier.reads_rows && self.has_filter() && self.matches_keys(&earlier.keys))
+            || (self.has_filter_patch
+                && earlier.has_filter_patch
+                && have_common_hash(&self.patched_names, &earlier.patched_names))
+    }
+
+    pub(super) fn has_filter(&self) -> bool {
+        !self.filters.is_empty()
+    }
+
+    pub(super) fn reads_rows(&self) -> bool {
+        self.reads_rows
+    }
+
+    /// Records the `ids` that the filters match, or `None` if they were not read.
+    pub(super) fn set_matches(&self, ids: Option<&[Id]>) {
+        let convert =
+            |ids: &[Id]| FilterMatches::Keys(sort_hashes(ids.iter().map(hash_id).collect()));
+        *self.matches.lock() = ids.map_or(FilterMatches::Unknown, convert);
+    }
+
+    fn matches_keys(&self, keys: &[u64]) -> bool {
+        match &*self.matches.lock() {
+            FilterMatches::NotEvaluated => false,
+            FilterMatches::Unknown => true,
+            FilterMatches::Keys(matches) => have_common_hash(matches, keys),
+        }
     }
 
     fn has_conflicting_declaration(&self, other: &Self) -> bool {
@@ -96,19 +153,32 @@ impl Footprint {
         declarations.any(|(name, change)| other.declarations.get(name).is_some_and(|c| c != change))
     }
 
-    fn may_match_rows_of(&self, other: &Self) -> bool {
-        self.filters.iter().any(|required| match required {
-            _ if other.reads_rows => true,
-            Some(values) => have_common_hash(values, &other.values),
-            None => !other.values.is_empty(),
-        })
+    fn may_match_new_rows_of(&self, other: &Self) -> bool {
+        have_common_hash(&self.filter_names, &other.patched_names)
+            || self.filters.iter().any(|required| match required {
+                Some(values) => have_common_hash(values, &other.values),
+                None => !other.values.is_empty(),
+            })
     }
 
     pub(super) fn count_bytes(&self) -> usize {
-        let lists = self.filters.iter().flatten().chain([&self.keys, &self.values]);
+        let matches = self.matches.lock();
+        let matches = if let FilterMatches::Keys(keys) = &*matches { Some(keys) } else { None };
+        let lists = [&self.keys, &self.values, &self.patched_names, &self.filter_names];
+        let lists = self.filters.iter().flatten().chain(lists).chain(matches);
         size_of::<Self>()
             + self.declarations.len() * size_of::<(u64, AttributeChange)>()
             + lists.map(|hashes| size_of_val(&hashes[..])).sum::<usize>()
+    }
+}
+
+fn collect_name_hashes(filter: &Filter, hashes: &mut Vec<u64>) {
+    match filter {
+        Filter::And(filters) | Filter::Or(filters) => {
+            filters.iter().for_each(|filter| collect_name_hashes(filter, hashes));
+        }
+        Filter::Not(filter) => collect_name_hashes(filter, hashes),
+        Filter::Attribute(name, _) => hashes.push(hash_name(name)),
     }
 }
 

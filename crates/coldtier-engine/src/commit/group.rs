@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
 use super::swap::SwapResult;
 use super::{
     Claimant, CommitError, CommitResult, CommitScope, Committed, Mutation, PendingCommit,
-    WriteStage, receipt,
+    WritePosition, WriteStage, receipt,
 };
 use crate::engine::create_context;
 use crate::head::{Head, StoredHead};
@@ -18,7 +18,7 @@ use crate::namespace::Namespace;
 use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
-pub(super) const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 
 /// A group that has been applied for this long defers its other mutations to the next one.
 const APPLY_TIME_MAX: Duration = Duration::from_millis(250);
@@ -78,8 +78,14 @@ impl Engine {
                 context: &context,
                 now_ms,
                 is_ambiguous_retry: false,
+                position: None,
             };
-            let results = match self.attempt_commit(&scope, &mut group).await {
+            let attempt = self.attempt_commit(&scope, &mut group).await;
+            if !matches!(attempt, Ok(Some(_)) | Err(EngineError::UnknownOutcome(_))) {
+                let positions = group.iter().filter_map(PendingCommit::get_position);
+                positions.for_each(WritePosition::revoke_application);
+            }
+            let results = match attempt {
                 Ok(None) => continue,
                 Ok(Some(results)) => {
                     self.start_maintenance(namespace);
@@ -160,7 +166,8 @@ impl Engine {
         let has_refusal = (outcomes.iter())
             .any(|outcome| matches!(outcome, Err(CommitError::Failed(e)) if e.is_refusal()));
         if outcomes.iter().any(Result::is_ok) || (has_refusal && namespace.is_head_in_doubt()) {
-            match self.compact_tail(scope, &mut head).await {
+            let ticket = group.iter().find_map(|pending| pending.ticket.clone());
+            match run_with_ticket(ticket.as_ref(), self.compact_tail(scope, &mut head)).await {
                 Err(CommitError::Failed(error)) => return Err(error),
                 Err(_) => return Ok(None),
                 Ok(()) => {}
@@ -193,6 +200,13 @@ impl Engine {
     }
 }
 
+/// Charges the threads and the memory of `work` to `ticket`.
+async fn run_with_ticket<F: Future>(ticket: Option<&Arc<Ticket>>, work: F) -> F::Output {
+    let Some(ticket) = ticket else { return work.await };
+    scopeguard::defer!(ticket.release_memory());
+    ticket.run_delegated_work(work).await
+}
+
 /// Applies `pending`. A client's mutation runs under its ticket, and ends at its deadline, when its
 /// client leaves and when the namespace moves. Returns `None` if it was interrupted so that the
 /// group can swap before `earliest_deadline`, that of the mutations which precede it.
@@ -211,12 +225,8 @@ async fn apply_within_limits(
     }
     let context = &create_context(&namespace.name, RequestClass::Foreground, *deadline);
     let scope = &CommitScope { context, ..*scope };
-    let apply = async {
-        let apply = apply_pending(scope, &**mutation, options, base, head);
-        let Some(ticket) = ticket else { return apply.await };
-        scopeguard::defer!(ticket.release_memory());
-        ticket.run_delegated_work(apply).await
-    };
+    let apply =
+        run_with_ticket(ticket.as_ref(), apply_pending(scope, &**mutation, options, base, head));
     let wait_until_swap_is_due = async {
         let remaining = earliest_deadline? - engine.runtime.now();
         let delay = remaining.saturating_sub(SWAP_TIME_RESERVE).max(SWAP_TIME_RESERVE);
@@ -250,7 +260,8 @@ async fn apply_pending(
         None => {
             options.position.iter().try_for_each(|p| p.check_order(scope, &base.head))?;
             let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
-            let scope = &CommitScope { is_ambiguous_retry, ..*scope };
+            let position = options.position.as_ref();
+            let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let mut outcome = mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;

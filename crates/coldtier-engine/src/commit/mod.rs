@@ -19,7 +19,6 @@ use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
 pub(crate) use self::footprint::Footprint;
-use self::group::SWAP_TIMEOUT_MIN;
 pub(crate) use self::order::WriteOrder;
 use self::order::{WritePosition, WriteStage};
 pub(crate) use self::queue::CommitQueue;
@@ -30,6 +29,9 @@ use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 
 /// The time in which a mutation without a client must commit.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The time after its deadline for which a write waits for a swap that may carry it.
+const OUTCOME_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A slow write checks at this interval that its namespace has not moved.
 const TENURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,6 +63,7 @@ pub(crate) struct CommitScope<'a> {
     pub(crate) now_ms: i64,
     /// An earlier attempt of the client's call may have applied, so this one must change nothing.
     pub(crate) is_ambiguous_retry: bool,
+    pub(crate) position: Option<&'a WritePosition>,
 }
 
 impl CommitScope<'_> {
@@ -84,6 +87,9 @@ pub(crate) enum CommitError {
     /// The mutation must be submitted again after an earlier write.
     #[error("an earlier write to the same rows is pending")]
     Blocked,
+    /// The mutation must be submitted again after [`PreparedMutation::continue_preparation`].
+    #[error("the write patches too many rows to build them inside the commit")]
+    Unprepared,
     #[error(transparent)]
     Failed(EngineError),
 }
@@ -151,7 +157,7 @@ impl PendingCommit {
 
 impl Engine {
     /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied. A
-    /// client's mutation ends by its deadline, or [`SWAP_TIMEOUT_MIN`] later if a swap may carry it.
+    /// client's mutation ends by its deadline, or [`OUTCOME_TIMEOUT`] later if a swap may carry it.
     pub(crate) async fn commit(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -159,8 +165,8 @@ impl Engine {
         options: Option<WriteOptions>,
     ) -> CommitResult<Committed> {
         loop {
-            if let Some(WriteOptions { position: Some(position), deadline, .. }) = &options {
-                self.wait_for_predecessors(position, *deadline).await?;
+            if let Some(options) = &options {
+                self.wait_for_turn(options).await?;
             }
             match self.submit_mutation(namespace, mutation.clone(), options.clone()).await {
                 Err(CommitError::Blocked) => {}
@@ -203,7 +209,7 @@ impl Engine {
             return Err(EngineError::DeadlineExceeded.into());
         }
         // A definite error would make the caller delete segments that the swap may publish.
-        match self.runtime.run_until(deadline + SWAP_TIMEOUT_MIN, receiver).await {
+        match self.runtime.run_until(deadline + OUTCOME_TIMEOUT, receiver).await {
             Ok(result) => result.map_err(create_error)?,
             Err(_) => Err(EngineError::UnknownOutcome("its swap has not ended".into()).into()),
         }
@@ -279,7 +285,7 @@ impl Engine {
         };
         match result {
             Ok(committed) => Ok(Some(committed.outcome)),
-            Err(CommitError::Stale | CommitError::Blocked) => Ok(None),
+            Err(CommitError::Stale | CommitError::Blocked | CommitError::Unprepared) => Ok(None),
             Err(CommitError::Backpressure) => {
                 Err(EngineError::CompactionBehind(namespace.name.clone()))
             }
@@ -290,12 +296,22 @@ impl Engine {
     async fn commit_with_backpressure(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
-        mutation: &Arc<impl Mutation>,
+        mutation: &Arc<impl PreparedMutation>,
         options: &WriteOptions,
     ) -> CommitResult<Committed> {
+        let options = &mut options.clone();
         loop {
             let head_changed = namespace.head_changed.notified();
             let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
+            if matches!(result, Err(CommitError::Unprepared)) {
+                tokio::select! {
+                    biased;
+                    result = mutation.continue_preparation(self, namespace, options) => result?,
+                    // The next commit refuses the write.
+                    () = self.wait_until_moved(namespace) => {}
+                }
+                continue;
+            }
             if !matches!(result, Err(CommitError::Backpressure)) {
                 return result;
             }
@@ -320,10 +336,21 @@ impl Engine {
 }
 
 /// A client's mutation, with the objects that were uploaded for it.
+#[async_trait]
 pub(crate) trait PreparedMutation: Mutation {
     /// Returns the segments that only this mutation can add.
     fn get_new_segments(&self) -> Vec<HeadSegment> {
         Vec::new()
+    }
+
+    /// Does the work that [`CommitError::Unprepared`] asked for, and may extend the deadline for it.
+    async fn continue_preparation(
+        &self,
+        _engine: &Arc<Engine>,
+        _namespace: &Arc<Namespace>,
+        _options: &mut WriteOptions,
+    ) -> Result<()> {
+        Ok(())
     }
 }
 

@@ -1,27 +1,26 @@
 //! Commits overlapping writes in their order of arrival, so that a write whose client has left
 //! unnoticed cannot overwrite a newer one. See `journal/loss-8-abandoned-write.md`.
 
+mod wait;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use coldtier_index::model::Id;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{CommitError, CommitResult, CommitScope, Footprint};
 use crate::head::Head;
-use crate::{Engine, EngineError, NamespaceName, Result, WriteArrival};
+use crate::{Engine, EngineError, NamespaceName, OwnershipError, Result, WriteArrival};
 
-/// Writes that reach the owner in reverse order count as concurrent if they arrived within this time.
+/// A write may follow a later one that could not know of it, if they arrived within this time and its
+/// client is still connected.
 const REORDERING_TOLERANCE: Duration = Duration::from_millis(400);
-
-/// The longest wait for an earlier write if it is unknown whether the two overlap.
-const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The share of its remaining time for which a write waits before it overtakes earlier ones.
-const WAIT_SHARE: f64 = 0.75;
 
 /// For this time after an overtaken write was refused, those that overlap it overtake none, so that
 /// its retry commits.
@@ -36,6 +35,19 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 type OrderKey = (Instant, u64);
 
 type OrderTable = Mutex<BTreeMap<NamespaceName, Weak<NamespaceOrder>>>;
+
+/// The node that received a write from its client, which may be this one.
+#[async_trait]
+pub trait WriteOrigin: Send + Sync {
+    /// Returns whether the client's connection acknowledges a probe that is sent after this call.
+    async fn confirm_client(&self) -> Result<bool, OwnershipError>;
+
+    /// Returns whether that node now waits for the response for another `extension`.
+    async fn extend_deadline(&self, extension: Duration) -> bool;
+
+    /// Returns the largest time by which a peer's wall clock is known to trail that of this node.
+    fn get_clock_lag(&self) -> Duration;
+}
 
 /// The pending and recently applied writes of a node.
 #[derive(Default)]
@@ -93,6 +105,8 @@ struct OrderState {
     untracked_write_at: Instant,
     /// The version up to which these three fields cover the writes.
     snapshot_version: u64,
+    /// When this node, as the owner, last applied a write.
+    applied_at: Instant,
     protected: Vec<ProtectedWrite>,
 }
 
@@ -107,8 +121,14 @@ struct ProtectedWrite {
 struct PendingWrite {
     /// `None` until the write is bound to a schema.
     footprint: Option<Arc<Footprint>>,
+    origin: Option<Arc<dyn WriteOrigin>>,
     routed_at: Instant,
     is_overtaken: bool,
+    is_client_confirmed: bool,
+    /// Its body is late, so small writes do not wait for it.
+    is_stalled: bool,
+    /// While a group applies it, the earlier writes that it has stopped waiting for.
+    passed_keys: Option<Vec<OrderKey>>,
     stage: WriteStage,
     wait_policy: WaitPolicy,
     changed: Arc<Notify>,
@@ -118,7 +138,8 @@ struct PendingWrite {
 
 struct AppliedWrite {
     footprint: Arc<Footprint>,
-    tolerance: Duration,
+    passed_keys: Vec<OrderKey>,
+    snapshot_version: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -131,9 +152,11 @@ pub(super) enum WriteStage {
 }
 
 /// The earlier writes that a write still waits for.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 enum WaitPolicy {
     #[default]
+    AnyUnboundWrite,
+    /// Excludes the stalled ones.
     PossibleOverlap,
     KnownOverlap,
     Never,
@@ -155,22 +178,34 @@ impl OrderRegistration {
         self.0.clone()
     }
 
+    /// Records that the body of the write is late, unless it has arrived.
+    pub fn mark_stalled(&self) {
+        self.0.update_write(|write| write.is_stalled = write.origin.is_none());
+    }
+
+    /// Records that the body of the write has arrived from `origin`.
+    pub fn set_origin(&self, origin: Arc<dyn WriteOrigin>) {
+        self.0.update_write(|write| (write.origin, write.is_stalled) = (Some(origin), false));
+    }
+
     /// Fails if this node has applied a newer write that this one could undo on another owner.
-    pub fn check_handover(&self) -> Result<()> {
+    /// Otherwise returns the [`WriteArrival::routed_at`] for that owner.
+    pub fn check_handover(&self) -> Result<Instant> {
         let WritePosition { order, key } = &self.0;
         let state = order.state.lock();
-        match state.pending.get(key).is_some_and(|write| state.is_overtaken(*key, write)) {
+        let write = &state.pending[key];
+        match state.is_overtaken(*key, write) {
             true => Err(EngineError::WriteOvertaken(order.name.clone())),
-            false => Ok(()),
+            false => Ok(write.routed_at.max(state.applied_at)),
         }
     }
 }
 
 impl Drop for OrderRegistration {
     fn drop(&mut self) {
-        if let Some(write) = self.0.order.state.lock().pending.remove(&self.0.key) {
-            write.changed.notify_waiters();
-        }
+        // The origin may hold the last reference to the engine, so it is dropped outside the lock.
+        let write = self.0.order.state.lock().pending.remove(&self.0.key);
+        write.inspect(|write| write.changed.notify_waiters());
     }
 }
 
@@ -186,24 +221,45 @@ impl Drop for NamespaceOrder {
 impl OrderState {
     /// Returns an earlier write that must reach `stage` before the write `key` does.
     fn find_predecessor(&self, key: OrderKey, stage: WriteStage) -> Option<&PendingWrite> {
-        let write =
-            self.pending.get(&key).filter(|write| write.wait_policy != WaitPolicy::Never)?;
-        let earlier = self.pending.range(..key).rev().map(|(_, other)| other);
-        earlier.filter(|other| other.stage < stage).find(|other| {
-            match write.footprint.as_ref().zip(other.footprint.as_ref()) {
-                Some((footprint, other)) => footprint.overlaps_footprint(other),
-                None => write.wait_policy == WaitPolicy::PossibleOverlap,
-            }
+        let write = self.pending.get(&key)?;
+        let mut earlier = self.pending.range(..key).rev().map(|(_, other)| other);
+        earlier.find(|other| {
+            other.stage < stage
+                && match (write.wait_policy, write.overlaps_write(other)) {
+                    (WaitPolicy::Never, _) => false,
+                    (_, Some(is_overlapping)) => is_overlapping,
+                    (WaitPolicy::AnyUnboundWrite, None) => true,
+                    (WaitPolicy::PossibleOverlap, None) => !other.is_stalled,
+                    (WaitPolicy::KnownOverlap, None) => false,
+                }
         })
+    }
+
+    fn list_unresolved_writes(
+        &self,
+        key: OrderKey,
+    ) -> impl Iterator<Item = (&OrderKey, &PendingWrite)> {
+        self.pending.range(..key).filter(|(_, other)| other.stage < WriteStage::Resolved)
+    }
+
+    /// Fails if the write `key` must wait. Otherwise records the writes that it overtakes.
+    fn admit_write(&mut self, key: OrderKey) -> CommitResult<()> {
+        if self.find_predecessor(key, WriteStage::Resolved).is_some() {
+            return Err(CommitError::Blocked);
+        }
+        let write = self.pending.get(&key).ok_or(EngineError::DeadlineExceeded)?;
+        let passed = (self.list_unresolved_writes(key))
+            .filter(|(_, other)| write.overlaps_write(other) != Some(false));
+        let passed_keys = Some(passed.map(|(key, _)| *key).collect());
+        self.pending.entry(key).and_modify(|write| write.passed_keys = passed_keys);
+        Ok(())
     }
 
     fn is_overtaken(&self, key: OrderKey, write: &PendingWrite) -> bool {
         write.is_overtaken
             || self.untracked_write_at - write.routed_at > REORDERING_TOLERANCE
-            || self
-                .applied
-                .range(key..)
-                .any(|(later, other)| other.excludes_write(write, later.0 - key.0))
+            || (self.applied.range(key..))
+                .any(|(later, other)| other.excludes_write(*later, key, write))
     }
 
     fn overlaps_protected_write(&self, key: OrderKey, now: Instant) -> bool {
@@ -218,16 +274,27 @@ impl OrderState {
         let Some(applied) = self.applied.remove(&key) else { return };
         self.forgotten_write_at = self.forgotten_write_at.max(key.0);
         for (earlier, write) in self.pending.range_mut(..key) {
-            write.is_overtaken |= applied.excludes_write(write, key.0 - earlier.0);
+            write.is_overtaken |= applied.excludes_write(key, *earlier, write);
         }
     }
 }
 
+impl PendingWrite {
+    /// Returns `None` if either footprint is unknown.
+    fn overlaps_write(&self, earlier: &Self) -> Option<bool> {
+        Some(self.footprint.as_ref()?.overlaps_footprint(earlier.footprint.as_ref()?))
+    }
+}
+
 impl AppliedWrite {
-    /// Reports whether `write`, which arrived `interval` before this one, must not follow it.
-    fn excludes_write(&self, write: &PendingWrite, interval: Duration) -> bool {
-        interval > self.tolerance
-            && write.footprint.as_ref().is_none_or(|other| self.footprint.overlaps_footprint(other))
+    /// Reports whether `earlier` must not follow this write, whose position is `key`.
+    fn excludes_write(&self, key: OrderKey, earlier_key: OrderKey, earlier: &PendingWrite) -> bool {
+        (key.0 - earlier_key.0 > REORDERING_TOLERANCE || self.passed_keys.contains(&earlier_key))
+            && self.may_overlap_write(earlier)
+    }
+
+    fn may_overlap_write(&self, earlier: &PendingWrite) -> bool {
+        earlier.footprint.as_ref().is_none_or(|other| self.footprint.overlaps_footprint(other))
     }
 }
 
@@ -260,6 +327,38 @@ impl WritePosition {
         }
     }
 
+    pub(crate) fn get_origin(&self) -> Option<Arc<dyn WriteOrigin>> {
+        self.order.state.lock().pending.get(&self.key)?.origin.clone()
+    }
+
+    /// Reports whether an earlier write may read the rows that the filters of this one match.
+    pub(crate) fn needs_matches(&self) -> bool {
+        let state = self.order.state.lock();
+        let footprint = state.pending.get(&self.key).and_then(|write| write.footprint.as_ref());
+        footprint.is_some_and(|footprint| footprint.has_filter())
+            && (state.list_unresolved_writes(self.key))
+                .any(|(_, other)| other.footprint.as_ref().is_none_or(|other| other.reads_rows()))
+    }
+
+    /// Fails if the write must wait because its filters match `ids`. `None` stands for any ids.
+    pub(crate) fn check_matches(&self, ids: Option<&[Id]>) -> CommitResult<()> {
+        let state = &mut *self.order.state.lock();
+        let footprint = state.pending.get(&self.key).and_then(|write| write.footprint.as_ref());
+        let Some(footprint) = footprint.filter(|footprint| footprint.has_filter()) else {
+            return Ok(());
+        };
+        footprint.set_matches(ids);
+        state.admit_write(self.key)
+    }
+
+    /// Forgets that a group has applied the write, since no swap commits that group.
+    pub(super) fn revoke_application(&self) {
+        let state = &mut *self.order.state.lock();
+        if let Some(applied) = state.applied.remove(&self.key) {
+            state.snapshot_version = state.snapshot_version.min(applied.snapshot_version - 1);
+        }
+    }
+
     pub(super) fn set_stage(&self, stage: WriteStage) {
         self.update_write(|write| write.stage = stage);
     }
@@ -271,34 +370,20 @@ impl WritePosition {
         }
     }
 
-    /// Completes when every earlier write that may overlap this one is in the commit queue.
-    async fn wait_until_unblocked(&self) {
-        let find_notification = || {
-            let state = self.order.state.lock();
-            let predecessor = state.find_predecessor(self.key, WriteStage::Queued)?;
-            if predecessor.footprint.is_none() {
-                predecessor.footprint_requested.notify_one();
-            }
-            Some(predecessor.changed.clone().notified_owned())
-        };
-        while let Some(changed) = find_notification() {
-            changed.await;
-        }
-    }
-
     /// Fails unless the write may be the next one that a group applies to `base`.
     pub(super) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
         let CommitScope { engine, namespace, .. } = *scope;
         let (now, state) = (engine.runtime.now(), &mut *self.order.state.lock());
+        let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
         if base.log.snapshot_version > state.snapshot_version {
+            let clock_lag = write.origin.as_ref().map_or(Duration::ZERO, |o| o.get_clock_lag());
             // Unlike the head's wall-clock time, this bound holds whatever the clock offsets.
             let activated_at = engine.ownership.get_activation_time(namespace.slot).unwrap_or(now);
-            let written_at =
-                estimate_write_time(engine, base).min(activated_at.max(self.order.created_at));
+            let written_at = estimate_write_time(engine, base, clock_lag)
+                .min(activated_at.max(self.order.created_at));
             state.untracked_write_at = state.untracked_write_at.max(written_at);
             state.snapshot_version = base.log.snapshot_version;
         }
-        let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
         if state.is_overtaken(self.key, write) {
             let retain = |footprint| engine.write_order.refused.lock().retain_footprint(footprint);
             let footprint = write.footprint.as_ref().map(retain).unwrap_or_default();
@@ -306,21 +391,19 @@ impl WritePosition {
             state.protected.push(ProtectedWrite { footprint, expires_at: now + PROTECTION_PERIOD });
             return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
         }
-        match state.find_predecessor(self.key, WriteStage::Resolved) {
-            Some(_) => Err(CommitError::Blocked),
-            None => Ok(()),
-        }
+        state.admit_write(self.key)
     }
 }
 
-/// Converts the time of the last write of `head` to this node's monotonic clock.
-fn estimate_write_time(engine: &Engine, head: &Head) -> Instant {
+/// Converts the time of the last write of `head` to this node's monotonic clock. The wall clock of its
+/// owner may trail by `clock_lag`.
+fn estimate_write_time(engine: &Engine, head: &Head, clock_lag: Duration) -> Instant {
     let time_ms = match &head.contents {
         Some(contents) => Some(contents.updated_at_ms),
         None => head.log.request_history.as_ref().and_then(|history| history.get_latest_time_ms()),
     };
     let age_ms = engine.runtime.get_unix_time_ms().saturating_sub(time_ms.unwrap_or(i64::MIN));
-    engine.runtime.now() - Duration::from_millis(age_ms.max(0) as u64)
+    engine.runtime.now() - Duration::from_millis(age_ms.max(0) as u64).saturating_sub(clock_lag)
 }
 
 impl Engine {
@@ -348,32 +431,6 @@ impl Engine {
         OrderRegistration(WritePosition { order, key })
     }
 
-    /// Waits a bounded time for the earlier writes that may overlap the one at `position`.
-    pub(super) async fn wait_for_predecessors(
-        &self,
-        position: &WritePosition,
-        deadline: Instant,
-    ) -> Result<()> {
-        let now = self.runtime.now();
-        let timeout = (deadline - now).mul_f64(WAIT_SHARE);
-        let steps = [
-            (timeout.min(UNBOUND_WAIT_TIMEOUT), WaitPolicy::KnownOverlap),
-            (timeout, WaitPolicy::Never),
-        ];
-        for (timeout, next_policy) in steps {
-            if self.runtime.run_until(now + timeout, position.wait_until_unblocked()).await.is_ok()
-            {
-                return Ok(());
-            }
-            if !position.order.state.lock().overlaps_protected_write(position.key, now) {
-                position.update_write(|write| write.wait_policy = next_policy);
-            } else if next_policy == WaitPolicy::Never {
-                return Err(EngineError::CommitQueueFull(position.order.name.clone()));
-            }
-        }
-        Ok(())
-    }
-
     /// Remembers that this node has replaced `base` with `head`, so that the version of a merge does
     /// not count as an untracked write.
     pub(super) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {
@@ -389,15 +446,15 @@ impl Engine {
     pub(super) fn record_applied_write(&self, position: &WritePosition, snapshot_version: u64) {
         let byte_count = {
             let state = &mut *position.order.state.lock();
-            let write = state.pending.get(&position.key);
-            let footprint = write.and_then(|write| write.footprint.clone());
+            let write = state.pending.get_mut(&position.key);
+            let footprint = write.as_ref().and_then(|write| write.footprint.clone());
             let footprint = footprint.unwrap_or_else(|| Arc::new(Footprint::create_global()));
-            let byte_count = footprint.count_bytes() + ENTRY_OVERHEAD_BYTES;
-            let tolerance = match write.map(|write| write.wait_policy) {
-                Some(WaitPolicy::Never) => Duration::ZERO,
-                _ => REORDERING_TOLERANCE,
-            };
-            state.applied.insert(position.key, AppliedWrite { footprint, tolerance });
+            let passed_keys = write.and_then(|write| write.passed_keys.take()).unwrap_or_default();
+            let byte_count =
+                footprint.count_bytes() + size_of_val(&passed_keys[..]) + ENTRY_OVERHEAD_BYTES;
+            let applied = AppliedWrite { footprint, passed_keys, snapshot_version };
+            state.applied.insert(position.key, applied);
+            state.applied_at = self.runtime.now();
             state.snapshot_version = snapshot_version;
             byte_count
         };

@@ -45,12 +45,13 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         head: &Head,
         resolution: &Resolution,
-        patched: Option<&HeadSegment>,
+        patched: &[HeadSegment],
     ) -> Result<()> {
         let CommitScope { engine, namespace, context, .. } = *scope;
         let upserts = self.upserts.as_ref().map(|upserts| &upserts.segment);
         let upsert_count = upserts.map_or(0, |segment| segment.count_rows());
-        let added_count = upsert_count + patched.map_or(0, HeadSegment::count_rows);
+        let added_count =
+            upsert_count + patched.iter().map(HeadSegment::count_live_rows).sum::<u64>();
         if self.has_condition
             || head.contents.as_ref().is_none_or(|contents| contents.schema != self.schema)
             || count_rows(&resolution.deleted_rows) != added_count

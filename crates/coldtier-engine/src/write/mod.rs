@@ -3,6 +3,7 @@
 
 mod ambiguous_retry;
 mod build;
+mod prebuild;
 mod resolve;
 mod rewrite;
 mod rows;
@@ -19,8 +20,10 @@ use coldtier_index::segment::{FormatVersion, SegmentBuilder, Snapshot};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{ready, try_join};
+use parking_lot::Mutex;
 
 use self::build::{check_build_size, estimate_staged_size};
+use self::prebuild::PrebuildState;
 use self::resolve::{Resolution, RowOperations};
 use self::serial::SerialWrite;
 use crate::commit::{
@@ -42,7 +45,7 @@ use crate::{
 const FOREGROUND_ROW_COUNT_MAX: usize = 128;
 
 /// A write with a body up to this size never queues behind bulk writes.
-const SMALL_BODY_BYTES: usize = 512 << 10;
+pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;
 
 /// A write before its preparation.
 #[derive(Clone)]
@@ -84,6 +87,7 @@ struct PreparedWrite {
     has_condition: bool,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
+    prebuild: Mutex<PrebuildState>,
 }
 
 impl Engine {
@@ -182,6 +186,7 @@ impl Engine {
             may_create,
             has_condition,
             incarnation,
+            prebuild: Mutex::default(),
         })
     }
 
@@ -251,9 +256,20 @@ fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<(
     check_writable(name, head)
 }
 
+#[async_trait]
 impl PreparedMutation for PreparedWrite {
     fn get_new_segments(&self) -> Vec<HeadSegment> {
-        self.upserts.iter().map(|upserts| upserts.segment.clone()).collect()
+        let upserts = self.upserts.iter().map(|upserts| upserts.segment.clone());
+        upserts.chain(self.prebuild.lock().rows.segments.iter().cloned()).collect()
+    }
+
+    async fn continue_preparation(
+        &self,
+        engine: &Arc<Engine>,
+        namespace: &Arc<Namespace>,
+        options: &mut WriteOptions,
+    ) -> Result<()> {
+        self.prebuild_rows(engine, namespace, options).await
     }
 }
 
@@ -303,10 +319,13 @@ impl PreparedWrite {
         head: &mut Head,
     ) -> CommitResult<WriteOutcome> {
         let CommitScope { engine, namespace, now_ms, .. } = *scope;
-        let (resolution, patched) = self.rewrite_rows(scope, head.get_segments()).await?;
+        let targets = self.locate_targets(scope, head.get_segments()).await?;
+        let (resolution, patched) = self.rewrite_rows(scope, head.get_segments(), &targets).await?;
+        let mut rewritten = targets.prebuilt.select_segments(&targets.reused_rows);
+        rewritten.extend(patched.clone());
         let check_result = async {
             if scope.is_ambiguous_retry {
-                self.check_unchanged_rows(scope, head, &resolution, patched.as_ref()).await?;
+                self.check_unchanged_rows(scope, head, &resolution, &rewritten).await?;
             }
             check_generation(head, &patched)?;
             engine.check_capacity(namespace, head, patched.as_slice())
@@ -320,7 +339,7 @@ impl PreparedWrite {
         for (segment, ordinals) in contents.segments.iter_mut().zip(&deleted_rows) {
             segment.delete_rows(ordinals);
         }
-        contents.segments.extend(patched);
+        contents.segments.extend(rewritten);
         if let Some(NewSegment { mut segment, ordinals }) = self.upserts.clone() {
             segment.delete_rows(&skipped_upserts.iter().map(|&index| ordinals[index]).collect());
             contents.segments.push(segment);

@@ -15,9 +15,10 @@ use coldtier_runtime::BlockingClass;
 use futures::future::{try_join, try_join3};
 use roaring::RoaringBitmap;
 
+use super::prebuild::PrebuiltView;
 use super::rows::{
-    RowAddress, RowSet, count_rows, find_rows, limit_rows, locate_ids, read_ids, split_rows,
-    visit_documents,
+    RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_ids,
+    split_rows, visit_documents,
 };
 use super::staging::PatchStaging;
 use crate::WriteOutcome;
@@ -93,6 +94,10 @@ impl RowOperations {
         !self.bound.patches.is_empty() || self.bound.patch_by_filter.is_some()
     }
 
+    pub(super) fn has_partial_patch(&self) -> bool {
+        self.allow_partial_patch && self.bound.patch_by_filter.is_some()
+    }
+
     /// Returns the ids whose value of `attribute` the write replaces or deletes without reading it.
     pub(super) fn collect_replaced_ids(&self, attribute: AttributeId) -> BTreeSet<&Id> {
         let BoundWrite { patches, deletes, conditions, delete_by_filter, .. } = &self.bound;
@@ -156,10 +161,36 @@ pub(super) struct Targets {
     id_batches: Vec<RowSet>,
     /// The other rows of `patched_rows`.
     filter_batches: Vec<RowSet>,
+    /// The rows that are in no batch, since `prebuilt` has their effects.
+    pub(super) reused_rows: RowSet,
+    pub(super) prebuilt: PrebuiltView,
     /// The estimated size of the documents of all batches, after `patch_by_filter`.
     pub(super) document_bytes: u64,
     /// The memory of the reported ids of `deleted_rows`.
     pub(super) reported_id_bytes: u64,
+}
+
+impl Targets {
+    /// Returns the rows that the operations by filter change.
+    pub(super) fn collect_matches(&self) -> RowSet {
+        self.deleted_rows.iter().zip(&self.patched_rows).map(|(left, right)| left | right).collect()
+    }
+
+    pub(super) fn count_batches(&self) -> usize {
+        self.id_batches.len() + self.filter_batches.len()
+    }
+}
+
+/// What a write without a partial patch does to a row whose document it needs. It depends on no
+/// other row.
+#[derive(Clone)]
+pub(super) struct RowEffect {
+    id: Id,
+    /// Whether the operation by id fails its condition.
+    is_skipped: bool,
+    /// Whether a new version of the row was staged.
+    pub(super) is_rewritten: bool,
+    pub(super) has_changed_value: bool,
 }
 
 /// The effect of a write on a snapshot.
@@ -179,6 +210,7 @@ pub(super) async fn find_targets(
     snapshot: &Snapshot,
     reader: &Reader,
     operations: &RowOperations,
+    prebuilt: PrebuiltView,
 ) -> Result<Targets> {
     let bound = &operations.bound;
     let ids: Vec<Id> = operations.list_ids().map(|(id, _)| id.clone()).collect();
@@ -215,8 +247,17 @@ pub(super) async fn find_targets(
             operation_indexes.insert((index, ordinal), operation_index);
         }
     }
-    let filter_rows =
+    let mut filter_rows =
         Vec::from_iter(patched_rows.iter().zip(&id_rows).map(|(all, some)| all - some));
+    let mut reused_rows = vec![RoaringBitmap::new(); patched_rows.len()];
+    for (index, reused) in reused_rows.iter_mut().enumerate() {
+        let ordinals = id_rows[index].iter().chain(&filter_rows[index]);
+        reused.extend(ordinals.filter(|&ordinal| prebuilt.get_effect((index, ordinal)).is_some()));
+        id_rows[index] -= &*reused;
+        filter_rows[index] -= &*reused;
+    }
+    let unbuilt_count = count_rows(&patched_rows)
+        - reused_rows.iter().zip(&patched_rows).map(|(a, b)| a.intersection_len(b)).sum::<u64>();
     let (id_batches, filter_batches) = try_join(
         split_rows(snapshot, reader, &id_rows),
         split_rows(snapshot, reader, &filter_rows),
@@ -227,7 +268,7 @@ pub(super) async fn find_targets(
     });
     let reported_count = u64::from(operations.return_affected_ids) * count_rows(&deleted_rows);
     Ok(Targets {
-        document_bytes: stored_bytes.sum::<u64>() + count_rows(&patched_rows) * patch_bytes as u64,
+        document_bytes: stored_bytes.sum::<u64>() + unbuilt_count * patch_bytes as u64,
         reported_id_bytes: reported_count * REPORTED_ID_BYTES,
         deleted_rows,
         patched_rows,
@@ -236,6 +277,8 @@ pub(super) async fn find_targets(
         operation_indexes,
         id_batches,
         filter_batches,
+        reused_rows,
+        prebuilt,
     })
 }
 
@@ -258,37 +301,59 @@ pub(super) async fn resolve_write(
     staging: &mut PatchStaging,
     is_late: impl Fn() -> bool,
 ) -> Result<Resolution> {
-    let compile = |filter| Condition::compile(&snapshot.schema, filter);
-    let [upsert, patch, delete] =
-        operations.list_conditions().map(|filter| filter.map(compile).transpose());
-    let mut outcome = WriteOutcome::default();
+    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging)?;
+    let Resolution { deleted_rows, outcome, .. } = &mut resolver.resolution;
+    deleted_rows.clone_from(&targets.deleted_rows);
     outcome.row_counts.deleted = count_rows(&targets.deleted_rows);
     if operations.return_affected_ids {
         outcome.affected_ids.deleted = read_ids(snapshot, reader, &targets.deleted_rows).await?;
     }
-    let deleted_rows = targets.deleted_rows.clone();
-    let mut resolver = Resolver {
-        reader,
-        operations,
-        targets,
-        staging,
-        conditions: [upsert?, patch?, delete?],
-        skipped_indexes: BTreeSet::new(),
-        is_truncated: false,
-        resolution: Resolution { deleted_rows, outcome, ..Resolution::default() },
-    };
+    for address in list_addresses(&targets.reused_rows) {
+        let effect = targets.prebuilt.get_effect(address).expect("a reused row is prebuilt");
+        resolver.record_effect(address, effect);
+    }
     for batch in &targets.id_batches {
-        let visit = |address, document| resolver.resolve_id_row(address, document);
+        let visit = |address, document| resolver.resolve_row(address, document);
         visit_documents(snapshot, reader, batch, visit).await?;
     }
     for batch in &targets.filter_batches {
         resolver.is_truncated |= resolver.staging.optional_row_count > 0 && is_late();
         if !resolver.is_truncated {
-            let visit = |address, document| resolver.resolve_filter_row(address, document);
+            let visit = |address, document| match operations.allow_partial_patch {
+                true => resolver.resolve_optional_row(address, document),
+                false => resolver.resolve_row(address, document),
+            };
             visit_documents(snapshot, reader, batch, visit).await?;
         }
     }
     Ok(resolver.finish())
+}
+
+/// Adds the patched rows of the batches from `first_index` on to `staging`, until that has
+/// `staged_bytes_max`. Returns the effects in the order of staging, and the index of the next batch.
+pub(super) async fn stage_batches(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    (operations, targets): (&RowOperations, &Targets),
+    staging: &mut PatchStaging,
+    first_index: usize,
+    staged_bytes_max: u64,
+) -> Result<(Vec<(RowAddress, RowEffect)>, usize)> {
+    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging)?;
+    let (mut effects, mut next_index) = (Vec::new(), first_index);
+    for batch in targets.id_batches.iter().chain(&targets.filter_batches).skip(first_index) {
+        let visit = |address, document| {
+            effects.push((address, resolver.stage_row(address, document)?));
+            Ok(())
+        };
+        visit_documents(snapshot, reader, batch, visit).await?;
+        next_index += 1;
+        let builder = resolver.staging.builder.as_ref();
+        if builder.is_some_and(|builder| builder.get_staged_size() >= staged_bytes_max) {
+            break;
+        }
+    }
+    Ok((effects, next_index))
 }
 
 /// Applies operations to their documents, one at a time.
@@ -306,39 +371,74 @@ struct Resolver<'a> {
     resolution: Resolution,
 }
 
-impl Resolver<'_> {
-    /// Resolves a row that has an operation by id.
-    fn resolve_id_row(&mut self, address: RowAddress, mut document: Document) -> Result<()> {
-        let mut is_patched = self.matches_patch_filter(address);
-        if is_patched {
-            self.apply_filter_patch(&mut document);
-            self.count_patched_row(&document.id);
-        }
-        let index = self.targets.operation_indexes[&address];
-        let operation = self.operations.get_operation(index);
-        if !self.check_condition(&operation, &document)? {
-            self.skipped_indexes.insert(index);
-        } else if let Operation::Patch(_, patch) = operation {
-            self.resolution.has_changed_value |= apply_patch(&mut document, patch);
-            is_patched = true;
-        } else {
-            is_patched = false;
-        }
-        if is_patched {
-            self.staging.add_document(&document)?;
-            self.delete_row(address);
-        }
+impl<'a> Resolver<'a> {
+    fn new(
+        snapshot: &'a Snapshot,
+        reader: &'a Reader,
+        operations: &'a RowOperations,
+        targets: &'a Targets,
+        staging: &'a mut PatchStaging,
+    ) -> Result<Self> {
+        let compile = |filter| Condition::compile(&snapshot.schema, filter);
+        let [upsert, patch, delete] =
+            operations.list_conditions().map(|filter| filter.map(compile).transpose());
+        Ok(Self {
+            reader,
+            operations,
+            targets,
+            staging,
+            conditions: [upsert?, patch?, delete?],
+            skipped_indexes: BTreeSet::new(),
+            is_truncated: false,
+            resolution: Resolution::default(),
+        })
+    }
+
+    fn resolve_row(&mut self, address: RowAddress, document: Document) -> Result<()> {
+        let effect = self.stage_row(address, document)?;
+        self.record_effect(address, &effect);
         Ok(())
     }
 
-    /// Resolves a row that only `patch_by_filter` addresses.
-    fn resolve_filter_row(&mut self, address: RowAddress, mut document: Document) -> Result<()> {
-        let has_changed = self.apply_filter_patch(&mut document);
-        if !self.operations.allow_partial_patch {
+    /// Applies `patch_by_filter` and then the operation by id, and stages the result of a patch.
+    fn stage_row(&mut self, address: RowAddress, mut document: Document) -> Result<RowEffect> {
+        let (mut is_rewritten, mut is_skipped) = (self.matches_patch_filter(address), false);
+        let mut has_changed_value = is_rewritten && self.apply_filter_patch(&mut document);
+        if let Some(&index) = self.targets.operation_indexes.get(&address) {
+            let operation = self.operations.get_operation(index);
+            if !self.check_condition(&operation, &document)? {
+                is_skipped = true;
+            } else if let Operation::Patch(_, patch) = operation {
+                has_changed_value |= apply_patch(&mut document, patch);
+                is_rewritten = true;
+            } else {
+                is_rewritten = false;
+            }
+        }
+        if is_rewritten {
             self.staging.add_document(&document)?;
+        }
+        Ok(RowEffect { id: document.id, is_skipped, is_rewritten, has_changed_value })
+    }
+
+    fn record_effect(&mut self, address: RowAddress, effect: &RowEffect) {
+        self.resolution.has_changed_value |= effect.has_changed_value;
+        if self.matches_patch_filter(address) {
+            self.count_patched_row(&effect.id);
+        }
+        if effect.is_skipped {
+            self.skipped_indexes.insert(self.targets.operation_indexes[&address]);
+        }
+        if effect.is_rewritten {
             self.delete_row(address);
-        } else if has_changed {
-            // The unchanged rows stay, or each repeat could spend its limit on the same ones.
+        }
+    }
+
+    /// Resolves a row that only a partial `patch_by_filter` addresses.
+    fn resolve_optional_row(&mut self, address: RowAddress, mut document: Document) -> Result<()> {
+        // The unchanged rows stay, or each repeat could spend its limit on the same ones.
+        if self.apply_filter_patch(&mut document) {
+            self.resolution.has_changed_value = true;
             if !self.staging.add_optional_document(&document)? {
                 self.is_truncated = true;
                 return Ok(());
@@ -354,11 +454,9 @@ impl Resolver<'_> {
     }
 
     /// Returns whether `document` has changed.
-    fn apply_filter_patch(&mut self, document: &mut Document) -> bool {
+    fn apply_filter_patch(&self, document: &mut Document) -> bool {
         let patch_by_filter = self.operations.bound.patch_by_filter.as_ref();
-        let has_changed = patch_by_filter.is_some_and(|(_, patch)| apply_patch(document, patch));
-        self.resolution.has_changed_value |= has_changed;
-        has_changed
+        patch_by_filter.is_some_and(|(_, patch)| apply_patch(document, patch))
     }
 
     fn check_condition(&self, operation: &Operation, document: &Document) -> Result<bool> {

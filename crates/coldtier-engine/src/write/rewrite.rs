@@ -10,9 +10,10 @@ use coldtier_runtime::{BlockingClass, Instant};
 
 use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
+use super::rows::{count_rows, read_ids};
 use super::staging::PatchStaging;
 use super::{PreparedWrite, create_snapshot};
-use crate::commit::CommitScope;
+use crate::commit::{CommitResult, CommitScope};
 use crate::compaction::policy::WriteKind;
 use crate::head::HeadSegment;
 use crate::{EngineError, Result};
@@ -31,6 +32,9 @@ const COST_REDUCTION_DIVISOR: u64 = 8;
 const READ_TIME_SHARE: f64 = 0.3;
 const BUILD_TIME_SHARE: f64 = 0.6;
 
+/// Above this many matches, a filter waits for every earlier write that reads rows.
+const COMPARED_MATCH_COUNT_MAX: u64 = 4096;
+
 /// The effect of a write, and the segment of its patched rows.
 type Rewrite = (Resolution, Option<HeadSegment>);
 
@@ -41,29 +45,59 @@ impl CommitScope<'_> {
     }
 }
 
+/// Runs `rewrite` with the scratch directory, and again without it if that fails.
+pub(super) async fn run_with_scratch_fallback<'a, T, F: Future<Output = Result<T>>>(
+    scope: &CommitScope<'a>,
+    rewrite: impl Fn(Option<&'a PathBuf>) -> F,
+) -> Result<T> {
+    let scratch_directory = scope.engine.config.scratch_directory.as_ref();
+    match rewrite(scratch_directory).await {
+        Err(EngineError::Index(error @ (IndexError::Io(_) | IndexError::Corrupt(_))))
+            if scratch_directory.is_some() =>
+        {
+            tracing::warn!(namespace = %scope.namespace.name, %error, "patch failed, repeating it in memory");
+            rewrite(None).await
+        }
+        result => result,
+    }
+}
+
 impl PreparedWrite {
+    /// Finds the rows that the write addresses. Fails if it must wait, or build them outside the commit.
+    pub(super) async fn locate_targets(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+    ) -> CommitResult<Arc<Targets>> {
+        let row_count = segments.iter().map(HeadSegment::count_rows).sum();
+        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count));
+        let prebuilt = self.view_prebuilt_rows(segments);
+        let needs_matches = scope.position.is_some_and(|position| position.needs_matches());
+        let find = |snapshot, reader, operations: Arc<_>| async move {
+            let targets = find_targets(&snapshot, &reader, &operations, prebuilt).await?;
+            let matches = needs_matches.then(|| targets.collect_matches());
+            let ids = match matches.filter(|rows| count_rows(rows) <= COMPARED_MATCH_COUNT_MAX) {
+                Some(rows) => Some(read_ids(&snapshot, &reader, &rows).await?),
+                None => None,
+            };
+            Ok((Arc::new(targets), ids))
+        };
+        let (targets, ids) = self.run_plan(scope, segments, pool, true, find).await?;
+        scope.position.map_or(Ok(()), |position| position.check_matches(ids.as_deref()))?;
+        self.check_patch_size(scope, segments, &targets)?;
+        Ok(targets)
+    }
+
     pub(super) async fn rewrite_rows(
         &self,
         scope: &CommitScope<'_>,
         segments: &[HeadSegment],
+        targets: &Arc<Targets>,
     ) -> Result<Rewrite> {
-        let row_count = segments.iter().map(HeadSegment::count_rows).sum();
-        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count));
-        let find = |snapshot, reader, operations: Arc<_>| async move {
-            find_targets(&snapshot, &reader, &operations).await
-        };
-        let targets = Arc::new(self.run_plan(scope, segments, pool, true, find).await?);
-
-        let scratch_directory = scope.engine.config.scratch_directory.as_ref();
-        match self.rewrite_targets(scope, segments, &targets, scratch_directory).await {
-            Err(EngineError::Index(error @ (IndexError::Io(_) | IndexError::Corrupt(_))))
-                if scratch_directory.is_some() =>
-            {
-                tracing::warn!(namespace = %scope.namespace.name, %error, "patch failed, repeating it in memory");
-                self.rewrite_targets(scope, segments, &targets, None).await
-            }
-            result => result,
-        }
+        run_with_scratch_fallback(scope, |directory| {
+            self.rewrite_targets(scope, segments, targets, directory)
+        })
+        .await
     }
 
     async fn rewrite_targets(
@@ -130,7 +164,7 @@ impl PreparedWrite {
         }
     }
 
-    async fn run_plan<T, F>(
+    pub(super) async fn run_plan<T, F>(
         &self,
         scope: &CommitScope<'_>,
         segments: &[HeadSegment],

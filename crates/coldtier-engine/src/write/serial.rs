@@ -6,9 +6,10 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use super::{PreparedWrite, WriteInput};
-use crate::WriteOutcome;
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, PreparedMutation};
 use crate::head::{Head, HeadSegment};
+use crate::namespace::Namespace;
+use crate::{Engine, Result, WriteOptions, WriteOutcome};
 
 pub(super) struct SerialWrite {
     input: WriteInput,
@@ -22,9 +23,20 @@ impl SerialWrite {
     }
 }
 
+#[async_trait]
 impl PreparedMutation for SerialWrite {
     fn get_new_segments(&self) -> Vec<HeadSegment> {
         self.prepared.lock().iter().flat_map(|prepared| prepared.get_new_segments()).collect()
+    }
+
+    async fn continue_preparation(
+        &self,
+        engine: &Arc<Engine>,
+        namespace: &Arc<Namespace>,
+        options: &mut WriteOptions,
+    ) -> Result<()> {
+        let Some(prepared) = self.prepared.lock().clone() else { return Ok(()) };
+        prepared.continue_preparation(engine, namespace, options).await
     }
 }
 

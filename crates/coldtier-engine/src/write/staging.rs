@@ -55,11 +55,14 @@ impl PatchStaging {
             SegmentBuilder::new(self.schema.clone(), self.version, self.scratch_directory.clone())
         });
         builder.add(document)?;
+        if self.scratch_directory.is_some() {
+            return Ok(());
+        }
         check_build_size(
             builder.get_staged_size(),
-            self.scratch_directory.is_some(),
-            "the rows that the write patches",
-            "patch fewer rows, or set patch_by_filter_allow_partial",
+            false,
+            "without a scratch disk, the rows that the write patches",
+            "send patch_rows and a partial patch_by_filter in separate writes",
         )
     }
 

@@ -98,18 +98,57 @@ async fn queued_write_is_parsed_on_demand_and_blocks_only_overlapping_writes() {
     upsert(1, 4).await.expect_err("the overlapping write did not wait");
 }
 
-/// A footprint lacks the stored values of the rows that a condition reads.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the filter waited for a disjoint write")]
-async fn filter_does_not_wait_for_a_conditional_upsert_of_other_rows() {
-    let node = TestNode::start_owner().await;
+async fn filter_waits_only_for_conditions_and_patches_that_concern_its_rows() {
     let create_tag = |text: &str| Value::String(text.into());
     let create_filter = |text| {
         Some(Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, create_tag(text))))
     };
-    node.write_rows(create_tagged_upsert(1, create_tag("x"))).await.unwrap();
-    let mut older = create_tagged_upsert(2, create_tag("y"));
-    older.conditions.upsert = create_filter("y");
-    let newer = WriteRequest { delete_by_filter: create_filter("x"), ..Default::default() };
-    assert!(is_overtaken(&node, older, newer).await, "the filter waited for a disjoint write");
+    let create_conditional_upsert = |id| {
+        let mut request = create_tagged_upsert(id, create_tag("y"));
+        request.conditions.upsert = create_filter("y");
+        request
+    };
+    let create_patch = |id, name| WriteRequest {
+        patches: vec![create_row(id, name, create_tag("x"))],
+        ..Default::default()
+    };
+    for (older, is_disjoint, row_count) in [
+        (create_conditional_upsert(2), true, 1),
+        (create_conditional_upsert(1), false, 1),
+        (create_patch(2, "other"), true, 1),
+        (create_patch(2, "tag"), false, 0),
+    ] {
+        let node = TestNode::start_owner().await;
+        let mut rows = [(1, "x"), (2, "y")].map(|(id, tag)| create_row(id, "tag", create_tag(tag)));
+        rows[0].attributes.push(("other".into(), create_tag("z")));
+        node.write_rows(WriteRequest { upserts: rows.into(), ..Default::default() }).await.unwrap();
+        let newer = WriteRequest { delete_by_filter: create_filter("x"), ..Default::default() };
+        assert_eq!(is_overtaken(&node, older.clone(), newer).await, is_disjoint, "{older:?}");
+        assert_eq!(node.get_metadata().await.row_count, row_count, "{older:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unparsed_write_does_not_follow_one_that_has_stopped_waiting_for_it() {
+    let node = TestNode::start_owner().await;
+    let create_write = || create_tagged_upsert(1, Value::Null);
+    let unparsed = register_write(&node, 0);
+    write_in_order(&node, create_write(), 0).await.unwrap();
+    let options = WriteOptions { position: Some(unparsed.get_position()), ..node.create_options() };
+    let result = node.engine.write_rows(&node.name, create_write(), options).await;
+    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_whose_swap_is_rejected_does_not_overtake_itself() {
+    let node = TestNode::start_owner().await;
+    let upsert = |id, age| write_in_order(&node, create_tagged_upsert(id, Value::Null), age);
+    upsert(0, 0).await.unwrap();
+    sleep_seconds(5).await;
+    let other_owner = node.start_peer(create_config()).activate().await;
+    other_owner.write_rows(create_tagged_upsert(2, Value::Null)).await.unwrap();
+    sleep_seconds(5).await;
+    let (older, newer) = tokio::join!(upsert(1, 1), upsert(1, 0));
+    assert!(older.unwrap() <= newer.unwrap());
 }

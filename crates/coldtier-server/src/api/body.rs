@@ -17,6 +17,7 @@ use futures::FutureExt;
 use http::{HeaderMap, header};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use self::upload_progress::UploadProgress;
 use super::Route;
@@ -36,7 +37,8 @@ const READ_BUDGET_BYTES: u64 = 48 << 20;
 const SMALL_WRITE_BUDGET_BYTES: u64 = 40 << 20;
 /// The part of the budget for clients' large bodies that one namespace cannot hold.
 const SPARE_UPLOAD_BYTES: u64 = 32 << 20;
-/// A body reserves memory when more than this has arrived, at its start and after a stall.
+/// A body reserves memory when more than this has arrived, at its start and after a stall. If others
+/// wait for memory, one of a larger declared size does so before it is read.
 const UNRESERVED_BYTES: usize = 16 << 10;
 /// The budget for the bytes that stalled bodies have received. One namespace may hold
 /// [`SPARE_UPLOAD_BYTES`].
@@ -59,6 +61,8 @@ const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time to read the body of a refused request.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The refused bodies that are read at once. Reading enlarges the buffer of a connection to 64 KiB.
+const DISCARDED_BODY_COUNT_MAX: usize = 512;
 /// For this period after a read, a large body pauses between its frames.
 const PACING_PERIOD: Duration = Duration::from_millis(200);
 const FRAME_INTERVAL: Duration = Duration::from_millis(1);
@@ -117,6 +121,7 @@ pub(super) struct BodyReader {
     runtime: Runtime,
     budgets: [StageBudgets; BodyStage::ALL.len()],
     stalled_bodies: Arc<FairQueue>,
+    discard_permits: Arc<Semaphore>,
     has_new_read: AtomicBool,
     paced_until: Mutex<Instant>,
 }
@@ -134,6 +139,7 @@ impl BodyReader {
         };
         Self {
             stalled_bodies: FairQueue::new(RESOURCE_NAME, SPARE_UPLOAD_BYTES, STALLED_BUDGET_BYTES),
+            discard_permits: Arc::new(Semaphore::new(DISCARDED_BODY_COUNT_MAX)),
             has_new_read: AtomicBool::new(false),
             paced_until: Mutex::new(runtime.now()),
             runtime,
@@ -178,6 +184,15 @@ impl BodyReader {
         let (mut reserved_size, mut reservation, mut stall_permit) = (UNRESERVED_BYTES, None, None);
         let (mut buffer, mut progress) = (Vec::new(), None::<UploadProgress>);
         let mut next_pause_size = SMALL_BODY_BYTES;
+        // Once a body is polled, its connection reads ahead, into buffers that no budget counts.
+        if let Some(size) = declared_size.filter(|&size| size > UNRESERVED_BYTES)
+            && self.budgets[stage as usize].select_budget(size, route).has_waiters()
+        {
+            reservation = Some(self.reserve_bytes(stage, size, route, ticket).await?);
+            buffer = self.allocate_buffer(buffer, size).await;
+            (reserved_size, progress) =
+                (size, Some(UploadProgress::new(self.runtime.now(), 0, size)));
+        }
         loop {
             let frame = match &mut progress {
                 Some(progress) => {
@@ -203,7 +218,7 @@ impl BodyReader {
             };
             let Ok(bytes) = frame.into_data() else { continue };
             let size = buffer.len() + bytes.len();
-            if buffer.is_empty() && Some(size) == declared_size {
+            if buffer.is_empty() && Some(size) == declared_size && reservation.is_none() {
                 let reservation = self.reserve_bytes(stage, size, route, ticket).await?;
                 return Ok(BufferedBody { bytes, _reservation: Some(reservation) });
             }
@@ -293,9 +308,10 @@ impl BodyReader {
         if body.is_end_stream() {
             return;
         }
-        let runtime = self.runtime.clone();
+        let (runtime, permits) = (self.runtime.clone(), self.discard_permits.clone());
         self.runtime.spawn(async move {
             let read_frames = async {
+                let _permit = permits.acquire().await;
                 while let Some(Ok(_)) = body.frame().await {
                     tokio::task::coop::consume_budget().await;
                 }

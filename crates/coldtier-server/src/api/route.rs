@@ -82,7 +82,7 @@ pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation)
 
 impl Route {
     /// Finds the route. One segment before `/v1` or `/v2`, an SDK's region, is ignored.
-    pub(super) fn parse(method: &Method, path: &str) -> Result<Self> {
+    pub(crate) fn parse(method: &Method, path: &str) -> Result<Self> {
         let segments: Vec<&str> = path.split('/').skip(1).take(8).collect();
         let segments = match segments.as_slice() {
             [_, "v1" | "v2", "namespaces", ..] => &segments[1..],

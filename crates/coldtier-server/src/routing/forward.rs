@@ -18,6 +18,10 @@ pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtie
 /// Marks a response as a definite refusal. The value is the epoch of the refusing node's map.
 const REFUSAL_HEADER: HeaderName = HeaderName::from_static("x-coldtier-refusal");
 
+/// In the refusal of a write, the microseconds from its arrival to the time up to which the refusing
+/// node has found no newer write that it could undo. Releases before 0.3 omit it.
+pub(super) const CHECKED_TIME_HEADER: HeaderName = HeaderName::from_static("x-coldtier-checked-us");
+
 /// What a forwarder tells the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ForwardHeader {
@@ -53,7 +57,7 @@ pub(super) struct ForwardedWrite {
 pub(super) struct WriteAge {
     pub(super) since_arrival: Duration,
     pub(super) since_routing: Duration,
-    /// That time on the forwarder's wall clock.
+    /// That time on the owner's wall clock, as far as the forwarder knows it.
     pub(super) sent_at_ms: i64,
 }
 
@@ -74,6 +78,8 @@ pub(super) enum ForwardOutcome {
     /// The owner did not execute the request and never will. Its map had `map_epoch`, if known.
     Refused {
         map_epoch: u64,
+        /// See [`CHECKED_TIME_HEADER`].
+        checked_time: Option<Duration>,
     },
     /// The owner may have executed the request, or may execute it later.
     Unknown(String),
@@ -111,12 +117,17 @@ impl Routing {
                 let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
                 return ForwardOutcome::Answered(error.into_response());
             }
-            Err(TransportError::NotSent(_)) => return ForwardOutcome::Refused { map_epoch: 0 },
+            Err(TransportError::NotSent(_)) => {
+                return ForwardOutcome::Refused { map_epoch: 0, checked_time: None };
+            }
             Err(error) => return ForwardOutcome::Unknown(error.to_string()),
         };
-        if let Some(value) = response.headers().get(REFUSAL_HEADER) {
-            let map_epoch = value.to_str().ok().and_then(|text| text.parse().ok());
-            return ForwardOutcome::Refused { map_epoch: map_epoch.unwrap_or(0) };
+        if response.headers().contains_key(REFUSAL_HEADER) {
+            let parse = |name| response.headers().get(name)?.to_str().ok()?.parse().ok();
+            return ForwardOutcome::Refused {
+                map_epoch: parse(REFUSAL_HEADER).unwrap_or(0),
+                checked_time: parse(CHECKED_TIME_HEADER).map(Duration::from_micros),
+            };
         }
         // A member of an older release signs no response, but it echoes the request id.
         if response.headers().get(REQUEST_ID_HEADER) != request.parts.headers.get(REQUEST_ID_HEADER)

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use coldtier_cluster::{Cluster, Incarnation, WriteRefusal};
 use coldtier_engine::{OwnershipError, WriteGuard};
-use coldtier_runtime::Instant;
 use http::request::Parts;
 
 use super::forward::ForwardedWrite;
@@ -29,14 +28,9 @@ impl ClientConnection {
     }
 }
 
-/// A request extension with the result of [`Cluster::admit_write`] when the headers arrived, and
-/// that time.
+/// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
 #[derive(Clone, Copy)]
-pub(super) struct ArrivalState(pub(super) Result<Incarnation, WriteRefusal>, pub(super) Instant);
-
-pub(super) fn get_arrival_state(request: &Parts) -> ArrivalState {
-    *request.extensions.get().expect("`receive_request` wraps every route")
-}
+pub(super) struct ArrivalState(pub(super) Result<Incarnation, WriteRefusal>);
 
 pub(super) fn check_admission(
     admission: Result<Incarnation, WriteRefusal>,
@@ -61,7 +55,8 @@ impl ReplayGuard {
         request: &Parts,
         forwarded: Option<ForwardedWrite>,
     ) -> Result<Self, OwnershipError> {
-        let ArrivalState(admission, _) = get_arrival_state(request);
+        let ArrivalState(admission) =
+            *request.extensions.get().expect("`receive_request` wraps every route");
         Ok(Self {
             cluster: cluster.clone(),
             incarnation: check_admission(admission)?,

@@ -44,6 +44,7 @@ pub(crate) use ownership::ClusterOwnership;
 pub(crate) use peer::PeerMessage;
 use peer::{PEER_PATH, handle_peer_message};
 pub(crate) use read::create_resumed_read_queue;
+use write::RoutedWrites;
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -64,6 +65,7 @@ pub(crate) struct Routing {
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
+    pub(crate) routed_writes: RoutedWrites,
     pub(crate) handover_timeout: Duration,
     pub(crate) metrics: Arc<RoutingMetrics>,
     pub(crate) api_state: ApiState,
@@ -146,7 +148,7 @@ async fn receive_request(
 ) -> Response {
     let (routing, cluster, is_head) =
         (&routing, &routing.cluster, request.method() == Method::HEAD);
-    request.extensions_mut().insert(ArrivalState(cluster.admit_write(), routing.runtime.now()));
+    request.extensions_mut().insert(ArrivalState(cluster.admit_write()));
     if let Some(peer) = &peer {
         let Some(header) = ForwardHeader::decode(request.headers()) else {
             return create_rejection(PeerRejection::Unauthenticated);
@@ -154,6 +156,7 @@ async fn receive_request(
         if let Err(rejection) = cluster.verify_sender(peer).await {
             return create_rejection(rejection);
         }
+        routing.register_forwarded_write(&mut request, header);
         request.extensions_mut().insert(header);
         request.extensions_mut().insert(Forwarded { read_timeout: header.read_timeout });
     }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Routing;
 use super::authentication::{create_rejection, receive_message};
+use super::write::OwnerRequest;
 use crate::api::ApiError;
 use crate::replication::HeadCheck;
 
@@ -41,8 +42,8 @@ pub(crate) enum PeerMessage {
     /// Asks the receiver to erase the namespace's cached objects, except for `stored_keys`. The
     /// reply is `true` if it has.
     EraseCache { name: NamespaceName, stored_keys: Vec<String> },
-    /// Asks for the receiver's wall clock. The reply is an `i64` of milliseconds.
-    GetUnixTime,
+    /// Concerns a write that the receiver has forwarded. The reply is a `bool`.
+    AskEntryNode { commit_id: u128, request: OwnerRequest },
     /// Announces a read that may fall back to the receiver. The reply is `()`.
     PrefetchHead { name: NamespaceName },
     /// Asks the owner which objects it has pinned. The reply is an `Option<Vec<String>>` of keys.
@@ -90,7 +91,9 @@ async fn answer_message(
         PeerMessage::InheritHead { name, known, epoch } => {
             encode_message(&routing.export_tenure_head(&name, &known, epoch))
         }
-        PeerMessage::GetUnixTime => encode_message(&routing.runtime.get_unix_time_ms()),
+        PeerMessage::AskEntryNode { commit_id, request } => {
+            encode_message(&routing.routed_writes.answer_request(commit_id, request).await)
+        }
         PeerMessage::PrefetchHead { name } => {
             routing.engine.confirm_head(&name).await?;
             encode_message(&())

@@ -139,7 +139,7 @@ impl Routing {
     ) -> Response {
         let was_paused = matches!(
             request.parts.extensions.get(),
-            Some(ArrivalState(Err(WriteRefusal::RecentlyPaused), _))
+            Some(ArrivalState(Err(WriteRefusal::RecentlyPaused)))
         );
         let _permit = match received {
             None if was_paused => {
@@ -197,7 +197,7 @@ impl Routing {
                     }
                     return Some(response);
                 }
-                ForwardOutcome::Refused { map_epoch: map_epoch @ 1.. } => {
+                ForwardOutcome::Refused { map_epoch: map_epoch @ 1.., .. } => {
                     self.cluster.refresh_map(map_epoch, self.runtime.now() + REFRESH_TIMEOUT).await;
                     break;
                 }

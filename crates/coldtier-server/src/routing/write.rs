@@ -2,6 +2,7 @@
 //! once.
 
 mod arrival;
+mod owner_requests;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,21 +11,30 @@ use std::time::Duration;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
 use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteArrival, WriteOptions};
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
 
-use super::forward::{ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal};
+use self::arrival::ForwardedArrival;
+use self::owner_requests::EntryNode;
+pub(crate) use self::owner_requests::{OwnerRequest, RoutedWrites};
+use super::forward::{
+    CHECKED_TIME_HEADER, ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal,
+};
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
 
-/// The time in which a write must start its swap, plus one second per `BODY_BYTES_PER_SECOND` up
+/// The time in which a write gets its response, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const BODY_BYTES_PER_SECOND: f64 = 1e6;
 const STAGING_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// How long after a write's deadline the forwarder waits for the result of a swap in flight, to
-/// which the owner gives 3 s.
-const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(4);
+/// The end of that time is for the result of a swap in flight, to which the owner gives 400 ms.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+/// The [`WriteOptions::deadline`] of a client's write, which its owner may extend.
+type SharedDeadline = Arc<Mutex<Instant>>;
 
 /// The interval between attempts while the map does not change.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,24 +42,41 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 impl Routing {
     /// Attempts a client's write until an owner accepts it or its deadline passes.
     pub(super) async fn route_write(
-        &self,
+        self: &Arc<Self>,
         request: NamespaceRequest,
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
-        let mut options = WriteOptions {
+        let timeout = WRITE_TIMEOUT + compute_staging_time(&request.body) - RESPONSE_GRACE_PERIOD;
+        let options = WriteOptions {
             commit_id: self.runtime.generate_u128(),
             idempotency: None,
             attempt: None,
             position: None,
-            deadline: self.runtime.now() + WRITE_TIMEOUT + compute_staging_time(&request.body),
+            deadline: self.runtime.now() + timeout,
             guard: Arc::new(guard),
         };
-        let mut arrival = self.confirm_arrival(&request, options.deadline).await?;
+        let arrival = self.confirm_arrival(&request, options.deadline).await?;
+        let deadline = Arc::new(Mutex::new(options.deadline));
+        let serve_owner = self.serve_owner_requests(&request, options.commit_id, &deadline);
+        tokio::select! {
+            biased;
+            never = serve_owner => match never {},
+            result = self.repeat_attempts(&request, options, arrival, &deadline) => result,
+        }
+    }
+
+    async fn repeat_attempts(
+        self: &Arc<Self>,
+        request: &NamespaceRequest,
+        mut options: WriteOptions,
+        mut arrival: WriteArrival,
+        deadline: &SharedDeadline,
+    ) -> Result<Response, ApiError> {
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
-            let (map, started_at) = (self.cluster.get_map(), self.runtime.now());
+            let map = self.cluster.get_map();
             if let Some(response) =
-                self.attempt_write(&request, &options, &mut arrival, &map).await?
+                self.attempt_write(request, &options, &mut arrival, deadline, &map).await?
             {
                 if request.is_operation(NamespaceOperation::Purge) && response.status().is_success()
                 {
@@ -57,15 +84,30 @@ impl Routing {
                 }
                 return Ok(response);
             }
-            if request.has_extended_deadline() {
-                // The next owner starts again, so the time up to a refusal does not count.
-                options.deadline = options.deadline + (arrival.routed_at - started_at);
-            }
+            options.deadline = *deadline.lock();
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
         }
         let message = "no owner accepted the write before its deadline";
         Err(ApiError::new(ErrorKind::Unavailable, message))
+    }
+
+    /// The next owner starts again, so an attempt on the owner in `earlier_map` does not count if that
+    /// has given the namespace away without a failure, or if the write has no fixed deadline.
+    fn discount_attempt(
+        &self,
+        request: &NamespaceRequest,
+        earlier_map: &RoutingMap,
+        started_at: Instant,
+        deadline: &SharedDeadline,
+    ) {
+        let map = self.cluster.get_map();
+        let [earlier, current] = [earlier_map, &map].map(|map| map.get_slot(request.key_slot));
+        let is_owner_alive = earlier.owner.is_some_and(|owner| map.has_member(owner));
+        if (current.epoch != earlier.epoch && is_owner_alive) || request.has_extended_deadline() {
+            let mut deadline = deadline.lock();
+            *deadline = *deadline + (self.runtime.now() - started_at);
+        }
     }
 
     fn check_write(&self, options: &WriteOptions) -> Result<(), OwnershipError> {
@@ -75,18 +117,27 @@ impl Routing {
 
     /// Returns `None` if the write was not applied and may be attempted again.
     async fn attempt_write(
-        &self,
+        self: &Arc<Self>,
         request: &NamespaceRequest,
         options: &WriteOptions,
         arrival: &mut WriteArrival,
+        deadline: &SharedDeadline,
         map: &RoutingMap,
     ) -> Result<Option<Response>, ApiError> {
         let (incarnation, slot) = (self.cluster.get_incarnation(), map.get_slot(request.key_slot));
+        let started_at = self.runtime.now();
         let owner = slot.owner.and_then(|owner| map.find_member(owner));
         let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
         if owner.incarnation == incarnation {
-            let response = self.write_locally(request, options.clone(), *arrival).await;
-            arrival.routed_at = self.runtime.now();
+            let registration = self.register_write(request, *arrival);
+            let response =
+                self.write_locally(request, options.clone(), registration.as_ref(), None).await;
+            if response.is_none() {
+                if let Some(registration) = registration {
+                    arrival.routed_at = registration.check_handover()?;
+                }
+                self.discount_attempt(request, map, started_at, deadline);
+            }
             return Ok(response);
         }
         // A write that is sent to a failed owner has an unknown outcome; one that waits does not.
@@ -99,15 +150,19 @@ impl Routing {
             forwarder: incarnation,
             map_epoch: map.get_epoch(),
             timeout: options.deadline - self.runtime.now(),
-            age: Some(self.measure_write_age(*arrival)),
+            age: Some(self.measure_write_age(*arrival, owner)),
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
         let (guard, runtime) = (options.guard.clone(), self.runtime.clone());
-        let (deadline, has_extended_deadline) = (options.deadline, request.has_extended_deadline());
+        let has_extended_deadline = request.has_extended_deadline();
         // The owner's deadline is later by the time that the request has spent in transit.
-        let registration = self.cluster.register_write(options.commit_id, move || {
-            (has_extended_deadline || runtime.now() < deadline) && guard.check_write().is_ok()
+        let registration = self.cluster.register_write(options.commit_id, {
+            let deadline = deadline.clone();
+            move || {
+                (has_extended_deadline || runtime.now() < *deadline.lock())
+                    && guard.check_write().is_ok()
+            }
         });
         let outcome = tokio::select! {
             biased;
@@ -116,23 +171,37 @@ impl Routing {
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }
-            () = self.runtime.sleep_until(deadline + RESPONSE_GRACE_PERIOD), if !has_extended_deadline => {
+            () = self.wait_until_overdue(deadline), if !has_extended_deadline => {
                 ForwardOutcome::Unknown("the owner did not answer before the deadline".into())
             }
         };
         match outcome {
             ForwardOutcome::Answered(response) => Ok(Some(response)),
-            ForwardOutcome::Refused { map_epoch } => {
-                if map_epoch > 0 {
-                    arrival.routed_at = self.runtime.now();
+            ForwardOutcome::Refused { map_epoch, checked_time } => {
+                match checked_time {
+                    Some(time) => arrival.routed_at = arrival.arrived_at + time,
+                    // A release before 0.3 checks no order.
+                    None if map_epoch > 0 => arrival.routed_at = self.runtime.now(),
+                    None => {}
                 }
-                self.cluster.refresh_map(map_epoch, options.deadline).await;
+                let refresh_deadline = *deadline.lock();
+                self.cluster.refresh_map(map_epoch, refresh_deadline).await;
+                if map_epoch > 0 {
+                    self.discount_attempt(request, map, started_at, deadline);
+                }
                 Ok(None)
             }
             ForwardOutcome::Unknown(cause) => {
                 self.metrics.unknown_outcome_count.fetch_add(1, Ordering::Relaxed);
                 Err(EngineError::UnknownOutcome(cause).into())
             }
+        }
+    }
+
+    async fn wait_until_overdue(&self, deadline: &SharedDeadline) {
+        let get_response_deadline = || *deadline.lock() + RESPONSE_GRACE_PERIOD;
+        while self.runtime.now() < get_response_deadline() {
+            self.runtime.sleep_until(get_response_deadline()).await;
         }
     }
 
@@ -158,13 +227,17 @@ impl Routing {
 
     /// Returns `None` if this node turns out not to own the namespace.
     async fn write_locally(
-        &self,
+        self: &Arc<Self>,
         request: &NamespaceRequest,
         mut options: WriteOptions,
-        arrival: WriteArrival,
+        registration: Option<&OrderRegistration>,
+        forwarded: Option<ForwardedWrite>,
     ) -> Option<Response> {
-        let registration = self.register_write(request, arrival);
-        options.position = registration.as_ref().map(|registration| registration.get_position());
+        if let Some(registration) = registration {
+            let (routing, commit_id) = (self.clone(), options.commit_id);
+            registration.set_origin(Arc::new(EntryNode { routing, commit_id, forwarded }));
+            options.position = Some(registration.get_position());
+        }
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
         let handler = self.serve_locally(&parts, &request.body, None);
@@ -172,44 +245,45 @@ impl Routing {
             request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
         (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))
             .then_some(response)
-            .or_else(|| refuse_overtaken_write(registration))
     }
 
     pub(super) async fn serve_forwarded_write(
-        &self,
+        self: &Arc<Self>,
         request: NamespaceRequest,
         header: ForwardHeader,
     ) -> Response {
         let attempt = WriteAttempt::from_headers(&request.parts.headers);
+        let arrival = request.parts.extensions.get::<ForwardedArrival>();
+        let registration = arrival.map(|arrival| &*arrival.registration);
         let error = match self.accept_forwarded_write(&request, header).await {
-            Ok((options, arrival)) => match self.write_locally(&request, options, arrival).await {
-                Some(response) => return attempt.qualify_refusal(response),
-                None => OwnershipError::NotOwner,
-            },
-            Err(error) => {
-                if let Some(write) = header.write
-                    && let arrival =
-                        self.estimate_arrival(&request, write, self.runtime.now()).await
-                    && let Some(response) =
-                        refuse_overtaken_write(self.register_write(&request, arrival))
-                {
-                    return response;
+            Ok(options) => {
+                match self.write_locally(&request, options, registration, header.write).await {
+                    Some(response) => return attempt.qualify_refusal(response),
+                    None => OwnershipError::NotOwner,
                 }
-                error
             }
+            Err(error) => error,
         };
-        create_refusal(self.cluster.get_map().get_epoch(), convert_error(error))
+        let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
+        if let Some(ForwardedArrival { registration, arrived_at }) = arrival {
+            let checked_time = match registration.check_handover() {
+                Ok(routed_at) => routed_at - *arrived_at,
+                Err(error) => return ApiError::from(error).into_response(),
+            };
+            (refusal.headers_mut())
+                .insert(CHECKED_TIME_HEADER, (checked_time.as_micros() as u64).into());
+        }
+        refusal
     }
 
     async fn accept_forwarded_write(
         &self,
         request: &NamespaceRequest,
         header: ForwardHeader,
-    ) -> Result<(WriteOptions, WriteArrival), OwnershipError> {
+    ) -> Result<WriteOptions, OwnershipError> {
         let write = header.write.ok_or(OwnershipError::NotOwner)?;
         let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write))?;
-        let received_at = self.runtime.now();
-        let deadline = received_at + write.timeout;
+        let deadline = self.runtime.now() + write.timeout;
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);
         if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
@@ -225,7 +299,7 @@ impl Routing {
             guard,
         };
         self.check_write(&options)?;
-        Ok((options, self.estimate_arrival(request, write, received_at).await))
+        Ok(options)
     }
 }
 
@@ -239,11 +313,6 @@ impl NamespaceRequest {
     fn is_operation(&self, expected: NamespaceOperation) -> bool {
         matches!(self.parts.extensions.get(), Some(&Route::Namespace(_, actual)) if actual == expected)
     }
-}
-
-/// Returns the response to a write that its next owner must not apply.
-fn refuse_overtaken_write(registration: Option<OrderRegistration>) -> Option<Response> {
-    Some(ApiError::from(registration?.check_handover().err()?).into_response())
 }
 
 fn compute_staging_time(body: &[u8]) -> Duration {

@@ -16,8 +16,11 @@ use tokio::net::TcpStream;
 
 use super::tcp_state::{TcpState, read_tcp_state};
 
-/// Every response starts with these bytes. Linux acknowledges a second small segment without delay.
-const RESPONSE_PREFIX: &[u8] = b"HT";
+/// Every response starts with these bytes.
+const RESPONSE_PREFIX: &[u8] = b"HTTP/1";
+
+/// The one-byte segments of a probe. Linux acknowledges a second small segment without delay.
+const PROBE_LENGTH: usize = 2;
 
 /// The least retransmission timeout. A request that follows the previous response sooner was not lost.
 const UNPROBED_DELAY_MAX: Duration = Duration::from_millis(200);
@@ -69,18 +72,26 @@ impl ClientProbe {
             || tcp.has_retransmitted
             || tcp.has_unacknowledged_bytes
         {
-            let state = self.state.upgrade().ok_or(ErrorKind::NotConnected)?;
-            self.wait_until(|_| !state.lock().is_unflushed).await?;
-            for byte in RESPONSE_PREFIX.chunks(1) {
-                let write =
-                    poll_fn(|context| Pin::new(&mut state.lock().stream).poll_write(context, byte));
-                let length = write.await?;
-                state.lock().prefix_length += length;
-                poll_fn(|context| Pin::new(&mut state.lock().stream).poll_flush(context)).await?;
-            }
-            self.wait_until(|tcp| !tcp.has_unacknowledged_bytes).await?;
+            self.send_probe().await?;
         }
         Ok(tcp.time_since_receive)
+    }
+
+    /// Completes once the client has acknowledged further bytes of the response, which must not start
+    /// meanwhile. Fails if [`RESPONSE_PREFIX`] has too few left.
+    pub(crate) async fn send_probe(&self) -> io::Result<()> {
+        let state = self.state.upgrade().ok_or(ErrorKind::NotConnected)?;
+        self.wait_until(|_| !state.lock().is_unflushed).await?;
+        let offset = state.lock().prefix_length;
+        let bytes = RESPONSE_PREFIX.get(offset..offset + PROBE_LENGTH);
+        for byte in bytes.ok_or(ErrorKind::QuotaExceeded)?.chunks(1) {
+            let write =
+                poll_fn(|context| Pin::new(&mut state.lock().stream).poll_write(context, byte));
+            let length = write.await?;
+            state.lock().prefix_length += length;
+            poll_fn(|context| Pin::new(&mut state.lock().stream).poll_flush(context)).await?;
+        }
+        self.wait_until(|tcp| !tcp.has_unacknowledged_bytes).await
     }
 
     fn read_state(&self) -> io::Result<TcpState> {

@@ -10,7 +10,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::secure_cluster::{ADMIN_KEY, SecureCluster};
-use crate::support::{create_http_client, reserve_core, start_cluster};
+use crate::support::{
+    create_http_client, find_owner, reserve_cluster_cores, reserve_core, start_cluster, wait_until,
+    wait_until_balanced,
+};
 
 /// Makes a request on an open connection as late as a retransmitted one.
 const IDLE_TIME: Duration = Duration::from_millis(300);
@@ -30,6 +33,11 @@ async fn start_relay(node_url: &str) -> (String, std::net::TcpStream) {
     (url, socket)
 }
 
+fn drop_incoming_packets(socket: &std::net::TcpStream) {
+    const BPF_RETURN: u16 = 6;
+    SockRef::from(socket).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+}
+
 async fn write_value(request: RequestBuilder, value: &str) -> reqwest::Result<Value> {
     let request = request.json(&json!({"upsert_rows": [{"id": 1, "text": value}]}));
     request.send().await?.error_for_status()?.json().await
@@ -41,7 +49,6 @@ async fn assert_late_write_is_not_applied(
     post: impl Fn(String) -> RequestBuilder,
     is_link_cut: bool,
 ) {
-    const BPF_RETURN: u16 = 6;
     let (relay_url, socket) = start_relay(node_url).await;
     for _ in 0..2 {
         write_value(post(format!("{relay_url}{WRITE_PATH}")), "initial").await.unwrap();
@@ -50,7 +57,7 @@ async fn assert_late_write_is_not_applied(
     write_value(post(format!("{node_url}{WRITE_PATH}")), "newer").await.unwrap();
 
     if is_link_cut {
-        SockRef::from(&socket).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+        drop_incoming_packets(&socket);
     }
     let timeout = Duration::from_secs(if is_link_cut { 1 } else { 60 });
     let _ = write_value(post(format!("{relay_url}{WRITE_PATH}")).timeout(timeout), "late").await;
@@ -76,6 +83,41 @@ async fn late_write_is_not_applied_with_tls_or_through_a_forwarder() {
     for node_url in &cluster.urls {
         let post = |url| http.post(url).bearer_auth(ADMIN_KEY);
         assert_late_write_is_not_applied(node_url, post, true).await;
+    }
+}
+
+/// The new owner cannot know the rows of its predecessor's last writes, or trust their times.
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_waits_for_a_failover_applies_only_if_its_client_is_connected() {
+    let _reservation = reserve_cluster_cores().await;
+    for (is_link_cut, expected) in [(false, "waiting"), (true, "initial")] {
+        let (mut cluster, http) = (start_cluster(3, "instant").await, create_http_client());
+        wait_until_balanced(&cluster).await;
+        let owner_index = find_owner(&cluster, "abandoned").await.unwrap();
+        let node_url = cluster.get_node_urls()[(owner_index + 1) % 3].clone();
+        let (relay_url, socket) = start_relay(&node_url).await;
+        write_value(http.post(format!("{relay_url}{WRITE_PATH}")), "initial").await.unwrap();
+        cluster.kill_node(owner_index);
+        sleep(IDLE_TIME).await;
+        let write =
+            tokio::spawn(write_value(http.post(format!("{relay_url}{WRITE_PATH}")), "waiting"));
+        sleep(IDLE_TIME).await;
+        if is_link_cut {
+            drop_incoming_packets(&socket);
+        } else {
+            write.await.unwrap().unwrap();
+        }
+
+        // This write commits after the outcome of the waiting one.
+        let patch = json!({"patch_rows": [{"id": 1, "other": 1}]});
+        wait_until("the patch commits", async || {
+            let response = http.post(format!("{node_url}{WRITE_PATH}")).json(&patch).send().await;
+            response.unwrap().status().is_success()
+        })
+        .await;
+        let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["text"]});
+        let response = http.post(format!("{node_url}{WRITE_PATH}/query")).json(&query).send().await;
+        assert_eq!(response.unwrap().json::<Value>().await.unwrap()["rows"][0]["text"], expected);
     }
 }
 

@@ -160,7 +160,7 @@ async fn write_that_expires_during_its_swap_keeps_its_segment() {
     node.store.swap_faults.lock().extend([SwapFault::LateArrival(Duration::from_secs(20)); 1000]);
     let (_, result, ()) = join3(
         node.write_rows(create_delete(0..1)),
-        timeout(Duration::from_millis(13_100), node.write_rows(create_upsert(10..300))),
+        timeout(Duration::from_millis(10_500), node.write_rows(create_upsert(10..300))),
         fixture.write_with_long_timeout(300, create_delete(1..2)),
     )
     .await;

@@ -1,6 +1,7 @@
 //! Patches of more rows than fit the memory or the deadline.
 
-use coldtier_engine::EngineConfig;
+use async_trait::async_trait;
+use coldtier_engine::{EngineConfig, OwnershipError, WriteArrival, WriteOptions, WriteOrigin};
 use coldtier_runtime::SystemPlatform;
 
 use super::*;
@@ -45,11 +46,73 @@ async fn large_patch_commits_with_a_working_or_a_failed_scratch_disk() {
         node.runtime = Runtime::new(SystemPlatform::start(CORE_COUNT).unwrap());
         let config = EngineConfig { scratch_directory: Some(path), ..create_config() };
         let node = node.start_peer(config).activate().await;
-        for request in [create_large_rows(0..300, 40_000), create_tag_patch()] {
+        // The first patch is built inside its commit, and the second before it.
+        let patch_rows = |row_count| [create_large_rows(0..row_count, 40_000), create_tag_patch()];
+        for request in [patch_rows(300), patch_rows(2000)].concat() {
             let mut options = node.create_options();
             options.deadline = options.deadline + Duration::from_secs(300);
             node.engine.write_rows(&node.name, request, options).await.unwrap();
         }
-        assert_eq!(count_patched_rows(&node.fail_over().await).await, 300);
+        assert_eq!(count_patched_rows(&node.fail_over().await).await, 2000);
     }
+}
+
+struct WaitingClient;
+
+#[async_trait]
+impl WriteOrigin for WaitingClient {
+    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
+        Ok(true)
+    }
+
+    async fn extend_deadline(&self, _: Duration) -> bool {
+        true
+    }
+
+    fn get_clock_lag(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_complete_patch_commits_on_top_of_the_writes_during_its_build() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    let mut is_first = true;
+    fixture.select_slow_functions(move |class| {
+        class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+    });
+    let mut request = WriteRequest { return_affected_ids: true, ..create_tag_patch() };
+    // The filter's patch precedes the condition, which holds only for row 11.
+    request.patches = [10, 11].map(|id| create_row(id, "tag", Value::Int(2))).into();
+    let is_row = Predicate::Compare(Comparison::Eq, Value::Uint(11));
+    request.conditions.patch = Some(Filter::Attribute("id".into(), is_row));
+    let now = node.runtime.now();
+    let arrival = WriteArrival { arrived_at: now, routed_at: now };
+    let registration = node.engine.register_write(&node.name, arrival);
+    registration.set_origin(Arc::new(WaitingClient));
+    let position = Some(registration.get_position());
+    let options = WriteOptions { position, ..node.create_options() };
+    let write_others = async {
+        sleep_seconds(5).await;
+        for request in [create_delete(0..3), create_large_rows(999..1001, 10)] {
+            let write = fixture.write_rows(node, request);
+            tokio::time::timeout(Duration::from_secs(1), write).await.unwrap().unwrap();
+        }
+    };
+    let (outcome, ()) =
+        tokio::join!(node.engine.write_rows(&node.name, request, options), write_others);
+    let outcome = outcome.unwrap();
+    assert!(node.runtime.now() - now >= SLOW_FUNCTION_DURATION);
+    assert_eq!((outcome.row_counts.patched, outcome.affected_ids.patched.len()), (998, 998));
+    let node = node.fail_over().await;
+    assert_eq!(node.get_metadata().await.row_count, 998);
+    assert_eq!(count_patched_rows(&node).await, 997);
+    let is_replaced = Predicate::Compare(Comparison::Eq, Value::Uint(999));
+    let filter = Some(Filter::Attribute("id".into(), is_replaced));
+    let query = create_query(create_id_ranking(), filter, &["content"]);
+    let rows = node.query_rows(query, Default::default()).await.unwrap().0;
+    assert_eq!(rows[0].attributes, [("content".into(), Value::String("x".repeat(10)))]);
 }

@@ -1,21 +1,29 @@
 //! Determines when a write arrived, and converts that time to the owner's clock.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_engine::WriteArrival;
+use axum::body::HttpBody;
+use axum::extract::Request;
+use coldtier_cluster::Member;
+use coldtier_engine::{OrderRegistration, WriteArrival};
 use coldtier_runtime::Instant;
 
-use super::compute_staging_time;
-use crate::api::{ApiError, ErrorKind};
-use crate::routing::forward::{ForwardedWrite, WriteAge};
-use crate::routing::guard::{ArrivalState, get_arrival_state};
-use crate::routing::{NamespaceRequest, PeerMessage, Routing};
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
+use crate::routing::forward::{ForwardHeader, WriteAge};
+use crate::routing::{NamespaceRequest, Routing};
 use crate::socket::ClientProbe;
 
-/// A larger difference between the wall-clock times of sending and receiving may be a clock offset.
-const UNVERIFIED_TRANSIT_MS_MAX: i64 = 200;
+/// A forwarded body counts as stalled after this time, plus one second per `TRANSFER_BYTES_PER_SECOND`.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(200);
+const TRANSFER_BYTES_PER_SECOND: f64 = 50e6;
 
-const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request extension with the position that a forwarded write has had since its headers arrived.
+#[derive(Clone)]
+pub(super) struct ForwardedArrival {
+    pub(super) registration: Arc<OrderRegistration>,
+    pub(super) arrived_at: Instant,
+}
 
 impl Routing {
     /// Returns the arrival of a client's write, or fails if that client may have left before it.
@@ -33,53 +41,50 @@ impl Routing {
             };
             buffered_time = time;
         }
-        let now = self.runtime.now();
-        Ok(WriteArrival { arrived_at: now - buffered_time, routed_at: now })
+        let arrived_at = self.runtime.now() - buffered_time;
+        Ok(WriteArrival { arrived_at, routed_at: arrived_at })
     }
 
-    pub(super) fn measure_write_age(&self, arrival: WriteArrival) -> WriteAge {
+    pub(super) fn measure_write_age(&self, arrival: WriteArrival, owner: &Member) -> WriteAge {
         let now = self.runtime.now();
         WriteAge {
             since_arrival: now - arrival.arrived_at,
             since_routing: now - arrival.routed_at,
-            sent_at_ms: self.runtime.get_unix_time_ms(),
+            sent_at_ms: self.cluster.estimate_unix_time_ms(owner),
         }
     }
 
-    /// The usual time to receive a large body does not count, or small writes would always overtake it.
-    pub(super) async fn estimate_arrival(
+    /// Gives a forwarded write its position before its body is read, so that later ones wait for it.
+    pub(in crate::routing) fn register_forwarded_write(
         &self,
-        request: &NamespaceRequest,
-        write: ForwardedWrite,
-        body_received_at: Instant,
-    ) -> WriteArrival {
-        let Some(age) = write.age else {
-            return WriteArrival { arrived_at: body_received_at, routed_at: body_received_at };
+        request: &mut Request,
+        header: ForwardHeader,
+    ) {
+        let Some(write) = header.write else { return };
+        let name = match Route::parse(request.method(), request.uri().path()) {
+            Ok(Route::Namespace(name, operation)) if operation != NamespaceOperation::Purge => name,
+            _ => return,
         };
-        let ArrivalState(_, headers_received_at) = get_arrival_state(&request.parts);
-        let sent_at = self.estimate_send_time(write, age.sent_at_ms).await.min(headers_received_at);
-        let receive_time = body_received_at - headers_received_at;
-        let sent_at = sent_at + receive_time.min(compute_staging_time(&request.body));
-        WriteArrival {
-            arrived_at: sent_at - age.since_arrival,
-            routed_at: sent_at - age.since_routing,
-        }
-    }
+        let now = self.runtime.now();
+        let arrival = write.age.map_or(WriteArrival { arrived_at: now, routed_at: now }, |age| {
+            let transit_ms = self.runtime.get_unix_time_ms().saturating_sub(age.sent_at_ms);
+            let sent_at = now - Duration::from_millis(transit_ms.max(0) as u64);
+            WriteArrival {
+                arrived_at: sent_at - age.since_arrival,
+                routed_at: sent_at - age.since_routing,
+            }
+        });
+        let registration = Arc::new(self.engine.register_write(&name, arrival));
 
-    /// Trusts the wall clocks, unless they show a delay that the forwarder's own clock contradicts.
-    async fn estimate_send_time(&self, write: ForwardedWrite, sent_at_ms: i64) -> Instant {
-        let measure_time = |now_ms: i64| Duration::from_millis((now_ms - sent_at_ms).max(0) as u64);
-        let (asked_at, now_ms) = (self.runtime.now(), self.runtime.get_unix_time_ms());
-        let estimate = asked_at - measure_time(now_ms);
-        let (map, deadline) = (self.cluster.get_map(), asked_at + CLOCK_QUERY_TIMEOUT);
-        if (now_ms - sent_at_ms).abs() > UNVERIFIED_TRANSIT_MS_MAX
-            && let Some(forwarder) = map.find_member(write.forwarder)
-            && let Some(reply_ms) =
-                self.send_message(forwarder, &PeerMessage::GetUnixTime, deadline).await
-        {
-            let elapsed = measure_time(reply_ms);
-            return estimate.clamp(asked_at - elapsed, self.runtime.now() - elapsed);
-        }
-        estimate
+        let transfer_seconds =
+            request.body().size_hint().lower() as f64 / TRANSFER_BYTES_PER_SECOND;
+        let stalls_at = now + TRANSFER_TIMEOUT + Duration::from_secs_f64(transfer_seconds);
+        let (runtime, weak_registration) = (self.runtime.clone(), Arc::downgrade(&registration));
+        self.runtime.spawn(async move {
+            runtime.sleep_until(stalls_at).await;
+            weak_registration.upgrade().inspect(|registration| registration.mark_stalled());
+        });
+        let arrived_at = arrival.arrived_at;
+        request.extensions_mut().insert(ForwardedArrival { registration, arrived_at });
     }
 }

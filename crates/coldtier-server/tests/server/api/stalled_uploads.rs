@@ -1,13 +1,18 @@
 //! Uploads that stall hold little memory, and do not fail or delay other tenants.
 
 use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use hyper::body::{Frame, SizeHint};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::authentication::start_node;
 use super::client::{Reply, TestNode};
@@ -74,4 +79,44 @@ async fn upload_that_stalls_with_many_bytes_fails_only_if_others_wait() {
     stall_upload().await.expect_json();
     let others = assert_requests_succeed(&node, "acme", Duration::from_secs(5));
     futures::join!(stall_upload(), others).0.assert_error(408, "stalled");
+}
+
+/// Declares 1 MB, yields 200 kB and then stalls. It counts its first read.
+struct PartialBody(Option<Arc<AtomicUsize>>);
+
+impl HttpBody for PartialBody {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let Some(read_count) = self.0.take() else { return Poll::Pending };
+        read_count.fetch_add(1, Ordering::Relaxed);
+        Poll::Ready(Some(Ok(Frame::data(Bytes::from_static(&[b' '; 200_000])))))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(1_000_000)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_not_read_while_they_wait_for_memory_or_for_their_disposal() {
+    for (key, read_count_max) in [("Bearer root", 200), ("Bearer unknown", 512)] {
+        let ((node, _file), read_count) = (start_node().await, Arc::<AtomicUsize>::default());
+        let start_upload = async |index| {
+            let (path, body) =
+                (format!("/v2/namespaces/n{index}"), PartialBody(Some(read_count.clone())));
+            let headers = [("authorization", key)];
+            node.send_unchecked_request("POST", &path, &headers, Body::new(body)).await;
+            sleep(STALL_DURATION).await;
+        };
+        timeout(Duration::from_millis(400), join_all((0..2000).map(start_upload)))
+            .await
+            .unwrap_err();
+        let read_count = read_count.load(Ordering::Relaxed);
+        assert!((100..=read_count_max).contains(&read_count), "{read_count} bodies were read");
+    }
 }

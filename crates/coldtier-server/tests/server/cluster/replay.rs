@@ -152,14 +152,14 @@ async fn write_buffered_during_a_pause_that_ends_neither_lease_nor_membership() 
 
 #[tokio::test(start_paused = true)]
 async fn write_that_reaches_the_owner_after_its_deadline() {
-    for (delay_seconds, expected) in [(11, "unavailable"), (18, "unknown_outcome")] {
+    for delay_seconds in [11, 18] {
         let cluster = TestCluster::start(3).await;
         let namespace = cluster.find_namespace(1);
         let [entry, owner] = [0, 1].map(|index| cluster.create_client(index, &namespace));
         entry.write_value(1).await.unwrap();
         *cluster.environment.forwarding_delay.lock() = Duration::from_secs(delay_seconds);
-        let result = timeout(Duration::from_secs(15), entry.write_value(2)).await;
-        assert_eq!(result, Ok(Err(expected.into())));
+        let result = timeout(Duration::from_millis(10_100), entry.write_value(2)).await;
+        assert_eq!(result, Ok(Err("unknown_outcome".into())));
         cluster.run_for(Duration::from_secs(10)).await;
         assert_eq!(owner.read_value().await, Ok(1));
     }

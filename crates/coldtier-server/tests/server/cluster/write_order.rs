@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
 use futures::future::join_all;
+use futures::stream;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
@@ -10,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::StorageFault;
-use crate::cluster::harness::{Client, TestCluster};
+use crate::cluster::harness::{Client, TestCluster, format_address};
 
 type PendingWrite = JoinHandle<Result<Value, String>>;
 
@@ -156,4 +159,144 @@ async fn concurrent_writes_to_one_id_all_succeed_during_a_handover() {
         }
     });
     tokio::join!(join_all(writers), cluster.get_node(0).drain());
+}
+
+/// Makes each large body arrive at node 0 `delay` after its headers.
+fn delay_large_bodies(cluster: &TestCluster, delay: Duration) {
+    let delay_body = move |request: Request| {
+        request.map(|body| match axum::body::HttpBody::size_hint(&body).lower() {
+            ..1_000_000 => body,
+            _ => Body::from_stream(stream::once(async move {
+                sleep(delay).await;
+                to_bytes(body, usize::MAX).await
+            })),
+        })
+    };
+    let mut listeners = cluster.environment.listeners.lock();
+    let (router, _) = listeners.get_mut(&format_address(0)).unwrap();
+    *router = router.clone().layer(tower::util::MapRequestLayer::new(delay_body));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_large_body_is_being_forwarded_does_not_follow_a_newer_one() {
+    let mut body = build_file_save(1, "a");
+    body["upsert_rows"][0]["text"] = "x".repeat(3_000_000).into();
+    for (delay_ms, expected) in [(150, Ok(())), (2000, Err("overloaded".to_owned()))] {
+        let (cluster, clients) = start_cluster().await;
+        delay_large_bodies(&cluster, Duration::from_millis(delay_ms));
+        let older = start_write(&clients[1], body.clone());
+        sleep(Duration::from_millis(50)).await;
+        clients[2].write_value(2).await.unwrap();
+        assert_eq!(older.await.unwrap().map(drop), expected);
+        assert_eq!(clients[0].read_value().await, Ok(2));
+
+        // An overlapping write waits for the retry of an overtaken one.
+        let retry = start_write(&clients[1], body.clone());
+        sleep(Duration::from_millis(50)).await;
+        clients[2].write_value(3).await.unwrap();
+        retry.await.unwrap().unwrap();
+        assert_eq!(clients[0].read_value().await, Ok(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_write_does_not_follow_a_newer_one_after_two_moves() {
+    let cluster = TestCluster::start(4).await;
+    cluster.get_node(3).drain().await;
+    let namespace = cluster.find_namespace(0);
+    let [entry, other] = [3, 0].map(|index| cluster.create_client(index, &namespace));
+    other.write_value(0).await.unwrap();
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(8);
+    let older = start_write(&entry, build_file_save(1, "a"));
+    sleep(Duration::from_millis(100)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    cluster.get_node(0).drain().await;
+    other.write_value(2).await.unwrap();
+    let slot = coldtier_storage::keys::compute_slot(&namespace);
+    let is_owner = |&index: &usize| cluster.get_cluster(index).get_activation_time(slot).is_some();
+    cluster.get_node((1..3).find(is_owner).unwrap()).drain().await;
+    assert_eq!(older.await.unwrap(), Err("overloaded".into()));
+    assert_eq!(other.read_value().await, Ok(2));
+}
+
+/// A node's wall clock counts from its start, so that of `late_index` trails the others by `lag`.
+async fn start_cluster_with_offset(late_index: usize, lag: Duration) -> (TestCluster, [Client; 3]) {
+    let mut cluster = TestCluster::new(0);
+    (0..3).filter(|&index| index != late_index).for_each(|i| cluster.start_nodes(i..i + 1));
+    sleep(lag).await;
+    cluster.start_nodes(late_index..late_index + 1);
+    cluster.wait_until_converged().await;
+    let namespace = cluster.find_namespace(0);
+    let clients = [0, 1, 2].map(|index| cluster.create_client(index, &namespace));
+    clients[0].send_write(build_file_save(1, "a")).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    (cluster, clients)
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_offset_does_not_hide_a_delay_on_the_way_to_the_owner() {
+    let (cluster, clients) = start_cluster_with_offset(0, Duration::from_secs(2)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(2);
+    let older = start_write(&clients[1], build_file_save(1, "a"));
+    sleep(Duration::from_secs(1)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    clients[0].write_value(2).await.unwrap();
+    assert_eq!(older.await.unwrap(), Err("overloaded".into()));
+    assert_eq!(clients[0].read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_offset_does_not_hide_a_newer_write_of_a_failed_owner() {
+    let (mut cluster, clients) = start_cluster_with_offset(0, Duration::from_secs(20)).await;
+    cluster.break_links(1..3, 0..1);
+    let older = start_write(&clients[1], build_file_save(1, "a"));
+    sleep(Duration::from_millis(700)).await;
+    clients[0].write_value(2).await.unwrap();
+    cluster.kill_node(0);
+    assert_eq!(older.await.unwrap(), Err("overloaded".into()));
+    assert_eq!(clients[2].read_value().await, Ok(2));
+}
+
+/// The nodes see the same as if the older write's client were waiting, and then it must commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the older write was applied last")]
+async fn briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one() {
+    let (cluster, clients) = start_cluster().await;
+    *cluster.environment.forwarding_delay.lock() = Duration::from_millis(600);
+    let older = start_write(&clients[1], build_file_save(1, "a"));
+    sleep(Duration::from_millis(300)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    clients[0].write_value(2).await.unwrap();
+    let _ = older.await.unwrap();
+    assert_eq!(clients[0].read_value().await, Ok(2), "the older write was applied last");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deploy_does_not_fail_a_write_that_needs_most_of_its_time() {
+    for entry_index in [0, 1] {
+        let (cluster, clients) = start_cluster().await;
+        let started_at = Instant::now();
+        let fault = StorageFault::DelayUploadsUntil(started_at + Duration::from_secs(12));
+        cluster.set_storage_fault(1..3, Some(fault));
+        let write = start_slow_write(&cluster, &clients[entry_index], 6).await;
+        sleep(Duration::from_secs(4)).await;
+        cluster.get_node(0).drain().await;
+        write.await.unwrap().unwrap();
+        assert_eq!(clients[2].read_value().await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarder_waits_for_a_large_patch() {
+    let (cluster, clients) = start_cluster().await;
+    let generator = &mut StdRng::seed_from_u64(0);
+    let create_row = |id| json!({"id": id, "text": Alphanumeric.sample_string(generator, 100_000)});
+    let rows = Vec::from_iter((1..=200).map(create_row));
+    clients[0].send_write(json!({"upsert_rows": rows})).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let fault = StorageFault::DelayUploadsUntil(Instant::now() + Duration::from_secs(20));
+    cluster.set_storage_fault(0..1, Some(fault));
+    let patch = json!({"patch_by_filter": {"filters": ["id", "Gte", 0], "patch": {"value": 7}}});
+    assert_eq!(clients[1].send_write(patch).await.unwrap()["rows_patched"], 200);
+    assert_eq!(clients[2].read_value().await, Ok(7));
 }

@@ -1,0 +1,66 @@
+//! Measures the offsets of the peers' wall clocks, from their replies to membership messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use parking_lot::Mutex;
+
+use crate::Cluster;
+use crate::map::{Incarnation, Member};
+
+/// The offset of a failed peer is needed until the writes that waited for its successor have ended.
+const OFFSET_RETENTION: Duration = Duration::from_secs(120);
+
+/// Bounds on the time by which a peer's clock is ahead of this node's.
+#[derive(Clone, Copy)]
+struct ClockOffset {
+    min_ms: i64,
+    max_ms: i64,
+    measured_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerClocks(Mutex<BTreeMap<Incarnation, ClockOffset>>);
+
+impl PeerClocks {
+    /// Records that `peer` read `peer_time_ms` between `sent_at_ms` and `received_at_ms`. The new
+    /// bounds narrow the earlier ones, or replace them if a clock has drifted or was set.
+    pub(crate) fn record_reading(
+        &self,
+        peer: Incarnation,
+        peer_time_ms: i64,
+        (sent_at_ms, received_at_ms): (i64, i64),
+        measured_at: Instant,
+    ) {
+        let mut min_ms = peer_time_ms.saturating_sub(received_at_ms);
+        let mut max_ms = peer_time_ms.saturating_sub(sent_at_ms);
+        let mut offsets = self.0.lock();
+        if let Some(old) =
+            offsets.get(&peer).filter(|old| old.min_ms <= max_ms && min_ms <= old.max_ms)
+        {
+            (min_ms, max_ms) = (min_ms.max(old.min_ms), max_ms.min(old.max_ms));
+        }
+        if offsets.insert(peer, ClockOffset { min_ms, max_ms, measured_at }).is_none() {
+            offsets.retain(|_, offset| measured_at - offset.measured_at < OFFSET_RETENTION);
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns the time on the wall clock of `member`, or on this node's if its offset is unknown.
+    /// [`Self::is_available`] measures it.
+    pub fn estimate_unix_time_ms(&self, member: &Member) -> i64 {
+        let offset = self.context.peers.clocks.0.lock().get(&member.incarnation).copied();
+        let offset_ms = offset.map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms));
+        self.context.runtime.get_unix_time_ms().saturating_add(offset_ms)
+    }
+
+    /// Returns the largest time by which the wall clock of a recent peer is known to trail this node's.
+    pub fn get_clock_lag(&self) -> Duration {
+        let (offsets, now) = (self.context.peers.clocks.0.lock(), self.context.runtime.now());
+        let recent = offsets.values().filter(|offset| now - offset.measured_at < OFFSET_RETENTION);
+        let offset_ms = recent.map(|offset| offset.max_ms).min().unwrap_or(0);
+        Duration::from_millis(offset_ms.min(0).unsigned_abs())
+    }
+}

@@ -1,0 +1,111 @@
+//! What a write waits for before it enters the commit queue.
+
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+use super::{OrderKey, OrderState, WaitPolicy, WritePosition, WriteStage};
+use crate::write::SMALL_BODY_BYTES;
+use crate::{Engine, EngineError, Result, WriteOptions};
+
+/// The longest wait for an earlier write if it is unknown whether the two overlap.
+const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The share of its remaining time for which a write waits before it overtakes earlier ones.
+const WAIT_SHARE: f64 = 0.75;
+
+impl OrderState {
+    /// Reports whether the write `key` may follow an overlapping one that arrived later, and its
+    /// client may have left before that. Another owner may have written until `activated_at`.
+    fn needs_confirmation(&self, key: OrderKey, activated_at: Instant) -> bool {
+        let Some(write) = self.pending.get(&key) else { return false };
+        let later = (std::ops::Bound::Excluded(key), std::ops::Bound::Unbounded);
+        !write.is_client_confirmed
+            && (key.0 < activated_at.max(self.forgotten_write_at)
+                || self.applied.range(later).any(|(_, other)| other.may_overlap_write(write))
+                || self.pending.range(later).any(|(_, other)| {
+                    other.passed_keys.is_some() && other.overlaps_write(write) != Some(false)
+                }))
+    }
+}
+
+impl WritePosition {
+    /// Completes when every earlier write that may overlap this one is in the commit queue.
+    async fn wait_until_unblocked(&self) {
+        let find_notification = || {
+            let state = self.order.state.lock();
+            let predecessor = state.find_predecessor(self.key, WriteStage::Queued)?;
+            if predecessor.footprint.is_none() {
+                predecessor.footprint_requested.notify_one();
+            }
+            Some(predecessor.changed.clone().notified_owned())
+        };
+        while let Some(changed) = find_notification() {
+            changed.await;
+        }
+    }
+
+    /// Adopts `policy` and returns true, unless the write overlaps one whose retry is expected.
+    fn relax_wait_policy(&self, policy: WaitPolicy, now: Instant) -> bool {
+        let is_allowed = !self.order.state.lock().overlaps_protected_write(self.key, now);
+        self.update_write(|write| {
+            if is_allowed && policy > write.wait_policy {
+                write.wait_policy = policy;
+            }
+        });
+        is_allowed
+    }
+}
+
+impl Engine {
+    /// Completes when the write with `options` may enter the commit queue.
+    pub(in crate::commit) async fn wait_for_turn(&self, options: &WriteOptions) -> Result<()> {
+        let Some(position) = &options.position else { return Ok(()) };
+        let confirmation = self.confirm_reordered_write(position);
+        self.runtime.run_until(options.deadline, confirmation).await??;
+        self.wait_for_predecessors(position, options).await
+    }
+
+    /// Later writes wait for this one now. So if its client is still connected, it is concurrent with
+    /// every write that precedes it.
+    async fn confirm_reordered_write(&self, position: &WritePosition) -> Result<()> {
+        let WritePosition { order, key } = position;
+        let activated_at = self.ownership.get_activation_time(order.name.compute_slot());
+        let activated_at = activated_at.unwrap_or_default();
+        let needs_confirmation = order.state.lock().needs_confirmation(*key, activated_at);
+        if needs_confirmation && let Some(origin) = position.get_origin() {
+            if !origin.confirm_client().await? {
+                return Err(EngineError::WriteOvertaken(order.name.clone()));
+            }
+            position.update_write(|write| write.is_client_confirmed = true);
+        }
+        Ok(())
+    }
+
+    /// Waits a bounded time for the earlier writes that may overlap the one at `position`.
+    async fn wait_for_predecessors(
+        &self,
+        position: &WritePosition,
+        options: &WriteOptions,
+    ) -> Result<()> {
+        let now = self.runtime.now();
+        if options.attempt.is_none_or(|attempt| attempt.body_size <= SMALL_BODY_BYTES) {
+            position.relax_wait_policy(WaitPolicy::PossibleOverlap, now);
+        }
+        let timeout = (options.deadline - now).mul_f64(WAIT_SHARE);
+        let steps = [
+            (timeout.min(UNBOUND_WAIT_TIMEOUT), WaitPolicy::KnownOverlap),
+            (timeout, WaitPolicy::Never),
+        ];
+        for (timeout, next_policy) in steps {
+            if self.runtime.run_until(now + timeout, position.wait_until_unblocked()).await.is_ok()
+            {
+                return Ok(());
+            }
+            if !position.relax_wait_policy(next_policy, now) && next_policy == WaitPolicy::Never {
+                return Err(EngineError::CommitQueueFull(position.order.name.clone()));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! Builds the rows of a large patch outside the commit, so that other writes go on meanwhile.
+//!
+//! A stored row never changes, so the next commit reuses the result for each row that is still live,
+//! and resolves only the others.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::{BlockingClass, Ticket};
+use coldtier_storage::{RequestClass, StorageError};
+use roaring::RoaringBitmap;
+
+use super::PreparedWrite;
+use super::build::reserve_memory;
+use super::resolve::{RowEffect, RowOperations, Targets, stage_batches};
+use super::rewrite::run_with_scratch_fallback;
+use super::rows::{RowAddress, list_addresses};
+use super::staging::PatchStaging;
+use crate::commit::{CommitError, CommitResult, CommitScope};
+use crate::engine::create_context;
+use crate::head::HeadSegment;
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, Result, WriteOptions};
+
+/// The most stored bytes that a commit patches itself. Compression may hide eight times as many. The
+/// batch count covers a selection of rows that are far larger than the mean.
+const COMMITTED_BYTES_MAX: u64 = 8 << 20;
+const COMMITTED_BATCH_COUNT_MAX: usize = 8;
+
+/// The deadline grows by [`BASE_EXTENSION`], plus a second for this many bytes or else
+/// [`BATCH_TIMEOUT`] for each batch.
+const BYTES_PER_SECOND: f64 = 1e6;
+const BASE_EXTENSION: Duration = Duration::from_secs(60);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A prebuilt segment takes no further batch from this size on: with a scratch disk, and without.
+const STREAMED_SEGMENT_BYTES: u64 = 256 << 20;
+const MEMORY_SEGMENT_BYTES: u64 = 64 << 20;
+
+#[derive(Default)]
+pub(super) struct PrebuildState {
+    pub(super) rows: Arc<PrebuiltRows>,
+    /// What the last commit has left to build.
+    backlog: Option<Backlog>,
+    is_deadline_extended: bool,
+}
+
+struct Backlog {
+    segments: Vec<HeadSegment>,
+    targets: Arc<Targets>,
+    is_ambiguous_retry: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct PrebuiltRows {
+    pub(super) segments: Vec<HeadSegment>,
+    /// By the segment id and the ordinal of the stored row. The address is that of its new version.
+    effects: BTreeMap<(u128, u32), (RowEffect, Option<RowAddress>)>,
+}
+
+/// Finds prebuilt rows by their addresses in one snapshot.
+pub(super) struct PrebuiltView {
+    rows: Arc<PrebuiltRows>,
+    segment_ids: Vec<u128>,
+}
+
+impl PrebuiltView {
+    fn get_row(&self, (index, ordinal): RowAddress) -> Option<&(RowEffect, Option<RowAddress>)> {
+        self.rows.effects.get(&(self.segment_ids[index], ordinal))
+    }
+
+    pub(super) fn get_effect(&self, address: RowAddress) -> Option<&RowEffect> {
+        self.get_row(address).map(|(effect, _)| effect)
+    }
+
+    /// Returns the prebuilt segments, in which only the new versions of `reused_rows` are live.
+    pub(super) fn select_segments(&self, reused_rows: &[RoaringBitmap]) -> Vec<HeadSegment> {
+        let mut segments = self.rows.segments.clone();
+        let mut unused_rows = Vec::from_iter(segments.iter().map(HeadSegment::list_live_ordinals));
+        for (index, ordinal) in list_addresses(reused_rows).filter_map(|row| self.get_row(row)?.1) {
+            unused_rows[index].remove(ordinal);
+        }
+        segments.iter_mut().zip(&unused_rows).for_each(|(segment, rows)| segment.delete_rows(rows));
+        segments
+    }
+}
+
+impl PreparedWrite {
+    pub(super) fn view_prebuilt_rows(&self, segments: &[HeadSegment]) -> PrebuiltView {
+        let segment_ids = segments.iter().map(|segment| segment.id).collect();
+        PrebuiltView { rows: self.prebuild.lock().rows.clone(), segment_ids }
+    }
+
+    /// Fails, and leaves `targets` to [`Self::prebuild_rows`], if they are too large for a commit.
+    pub(super) fn check_patch_size(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+        targets: &Arc<Targets>,
+    ) -> CommitResult<()> {
+        let is_large = targets.document_bytes > COMMITTED_BYTES_MAX
+            || targets.count_batches() > COMMITTED_BATCH_COUNT_MAX;
+        if !is_large || !self.operations.has_patches() || self.operations.has_partial_patch() {
+            return Ok(());
+        }
+        self.prebuild.lock().backlog = Some(Backlog {
+            segments: segments.to_vec(),
+            targets: targets.clone(),
+            is_ambiguous_retry: scope.is_ambiguous_retry,
+        });
+        Err(CommitError::Unprepared)
+    }
+
+    pub(super) async fn prebuild_rows(
+        &self,
+        engine: &Arc<Engine>,
+        namespace: &Arc<Namespace>,
+        options: &mut WriteOptions,
+    ) -> Result<()> {
+        let Some(backlog) = self.prebuild.lock().backlog.take() else { return Ok(()) };
+        self.extend_deadline(&backlog.targets, options).await;
+        let scope = &CommitScope {
+            engine,
+            namespace,
+            context: &create_context(&namespace.name, RequestClass::Foreground, options.deadline),
+            now_ms: engine.runtime.get_unix_time_ms(),
+            is_ambiguous_retry: backlog.is_ambiguous_retry,
+            position: None,
+        };
+        scopeguard::defer!(Ticket::get_current().iter().for_each(|ticket| ticket.release_memory()));
+        let mut batch_index = 0;
+        while batch_index < backlog.targets.count_batches() {
+            let build = run_with_scratch_fallback(scope, |directory| {
+                self.prebuild_segment(scope, &backlog, batch_index, directory)
+            });
+            batch_index = match engine.runtime.run_until(options.deadline, build).await? {
+                // A merge has replaced the segment, and the next commit finds its rows again.
+                Err(EngineError::Storage(StorageError::NotFound { .. }))
+                    if backlog.has_replaced_segment(namespace) =>
+                {
+                    break;
+                }
+                result => result?,
+            };
+        }
+        Ok(())
+    }
+
+    async fn extend_deadline(&self, targets: &Targets, options: &mut WriteOptions) {
+        let extension = Duration::from_secs_f64(targets.document_bytes as f64 / BYTES_PER_SECOND)
+            .max(BATCH_TIMEOUT * targets.count_batches() as u32)
+            + BASE_EXTENSION;
+        if !std::mem::replace(&mut self.prebuild.lock().is_deadline_extended, true)
+            && let Some(origin) = options.position.as_ref().and_then(|p| p.get_origin())
+            && origin.extend_deadline(extension).await
+        {
+            options.deadline = options.deadline + extension;
+        }
+    }
+
+    /// Builds one segment from the batch `first_index` on, and returns the index of the next batch.
+    async fn prebuild_segment(
+        &self,
+        scope: &CommitScope<'_>,
+        Backlog { segments, targets, .. }: &Backlog,
+        first_index: usize,
+        scratch_directory: Option<&PathBuf>,
+    ) -> Result<usize> {
+        let CommitScope { engine, namespace, context, .. } = *scope;
+        let bytes_max = scratch_directory.map_or(MEMORY_SEGMENT_BYTES, |_| STREAMED_SEGMENT_BYTES);
+        reserve_memory(engine.estimate_build_memory(targets.document_bytes.min(bytes_max))).await?;
+        let (version, targets) = (engine.ownership.get_write_version(), targets.clone());
+        let mut staging =
+            PatchStaging::new(self.schema.clone(), version, scratch_directory.cloned(), 0);
+        let stage = |snapshot, reader, operations: Arc<RowOperations>| async move {
+            let write = (&*operations, &*targets);
+            stage_batches(&snapshot, &reader, write, &mut staging, first_index, bytes_max)
+                .await
+                .map(|result| (result, staging.builder))
+        };
+        let pool = Some(BlockingClass::Throttled);
+        let ((effects, next_index), builder) =
+            self.run_plan(scope, segments, pool, false, stage).await?;
+        if effects.iter().any(|(_, effect)| effect.has_changed_value) {
+            scope.check_change()?;
+        }
+        let built = match builder {
+            Some(builder) => Some(engine.finish_write_segment(namespace, builder, context).await?),
+            None => None,
+        };
+
+        let new_segments = Vec::from_iter(built.iter().map(|built| built.segment.clone()));
+        {
+            let state = &mut *self.prebuild.lock();
+            let rows = Arc::make_mut(&mut state.rows);
+            let mut ordinals = built.iter().flat_map(|built| built.ordinals.iter());
+            for ((index, ordinal), effect) in effects {
+                let new_ordinal = effect.is_rewritten.then(|| ordinals.next()).flatten();
+                let address = new_ordinal.map(|&ordinal| (rows.segments.len(), ordinal));
+                rows.effects.insert((segments[index].id, ordinal), (effect, address));
+            }
+            rows.segments.extend(new_segments.clone());
+        }
+        engine.stage_segments(&namespace.name, &new_segments).await;
+        Ok(next_index)
+    }
+}
+
+impl Backlog {
+    fn has_replaced_segment(&self, namespace: &Namespace) -> bool {
+        let stored = namespace.get_cached_head().stored;
+        let is_current = |id| stored.head.get_segments().iter().any(|segment| segment.id == id);
+        self.segments.iter().any(|segment| !is_current(segment.id))
+    }
+}
