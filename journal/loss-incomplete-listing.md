@@ -17,3 +17,28 @@ purge's search for orphans, still rely on the store's listing.
 there are branches.
 
 **Tests.** `incomplete_listing_deletes_no_shared_segment`, `concurrent_branches_are_all_found_without_a_listing`.
+
+## A late DELETE removed an entry of the index
+
+**Found by.** A review of the fix. A test confirmed it.
+
+**Cause.** An empty index was deleted, and a DELETE has no condition. If the store applied it after the next branch, only the listing showed that branch.
+
+**Fix.** The index is emptied by a swap, and never deleted. It moved out of the source's prefix, which a deletion leaves with only a tombstone.
+Releases 0.1.0 and 0.2.0 parse no key of that form, so they neither read nor delete it. Entries that they outdate are removed after a GET of the reference.
+
+**Cost.** A name that has been a source keeps an object of 8 bytes.
+
+**Test.** `late_deletions_do_not_hide_a_later_branch`.
+
+## What no node can detect
+
+A listing is the only request that reveals an unknown key, and a valid one that omits a key equals that of a store without the key.
+
+| Omitted key | Why nothing else names it | Expected failure |
+|---|---|---|
+| The reference of a branch of 0.2.0, before a sweep or collection has indexed it | 0.2.0 stores it nowhere else. The branch's head names the source, but only a listing finds that head | `unlisted_branch_of_an_earlier_release_keeps_its_rows` |
+| The segment of a write whose node died before its commit | Only that node knew the name. A record before each upload would need a listing too, or a swap for every large write | `incomplete_listing_hides_objects.py --purge` |
+| A listing marker | An index of all names would serialize the creations of a shard on one object, and would lack the names of 0.2.0 | `incomplete_listing_hides_objects.py` |
+
+The last two last only as long as the fault: the next listing has the name, and the next sweep deletes the segment.

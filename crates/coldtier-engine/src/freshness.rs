@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
-use futures::future::{BoxFuture, FutureExt, WeakShared, pending};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, WeakShared, join, pending};
 
 use crate::compaction::policy;
 use crate::head::{Head, StoredHead};
+use crate::lost_head::HeadEvidence;
 use crate::namespace::{CachedHead, Namespace, SwapState};
 use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
 
@@ -46,10 +47,18 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
         let get_activation = || self.get_leased_activation(namespace);
-        Ok(self
-            .load_leased_head(namespace, get_activation, Consistency::default(), context)
-            .await?
-            .stored)
+        let load =
+            self.load_leased_head(namespace, get_activation, Consistency::default(), context);
+        let is_absence_likely = self.registry.was_last_head_absent.load(Ordering::Relaxed)
+            && namespace.get_cached_head().stored.etag.is_none();
+        let prefetch_record =
+            is_absence_likely.then(|| Box::pin(self.is_name_used(namespace, context)));
+        let mut stored = join(load, OptionFuture::from(prefetch_record)).await.0?.stored;
+        while stored.etag.is_none() && Box::pin(self.is_name_used(namespace, context)).await? {
+            Box::pin(self.replace_absent_head(&namespace.name, context)).await?;
+            stored = self.read_head(namespace, context).await?;
+        }
+        Ok(stored)
     }
 
     /// Under a lease, only this node acknowledges writes, and it installs their head first. So a head
@@ -240,7 +249,7 @@ impl Engine {
         self.read_head_and_markers(namespace, is_absence_likely, context).await
     }
 
-    /// Like [`Self::read_head`]. An absent head needs a listing of its markers, which
+    /// Like [`Self::read_head`]. An absent head needs its [`HeadEvidence`], which
     /// `is_absence_likely` moves into the same round trip.
     pub(crate) async fn read_head_and_markers(
         &self,
@@ -250,12 +259,15 @@ impl Engine {
     ) -> Result<Arc<StoredHead>> {
         let (name, known) = (&namespace.name, namespace.get_cached_head());
         let (sent_at, is_first_read) = (self.runtime.now(), known.stored.etag.is_none());
-        let is_expected = self.is_head_expected(name, context).shared();
+        let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
         let stored = tokio::select! {
             biased;
-            result = self.fetch_verified_head(name, &known, is_expected.clone(), context) => result?,
-            never = is_expected.then(|_| pending()), if is_absence_likely && is_first_read => never,
+            result = self.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
+            never = evidence.clone().then(|_| pending()), if is_absence_likely && is_first_read => never,
         };
+        if stored.etag.is_none() && evidence.await? == HeadEvidence::Ambiguous {
+            *namespace.is_name_used.lock() = Some(true);
+        }
         if is_first_read {
             self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
         }
@@ -263,46 +275,58 @@ impl Engine {
         Ok(namespace.install_head(stored, sent_at))
     }
 
-    /// Reads the head without the registry, so that idle namespaces do not evict active ones.
+    /// Reads the head without the registry, so that idle namespaces do not evict active ones. The
+    /// result serves as the base of a swap.
     pub(crate) async fn read_uncached_head(
         &self,
         name: &NamespaceName,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
-        let is_expected = self.is_head_expected(name, context);
-        self.fetch_verified_head(name, &CachedHead::default(), is_expected, context).await
+        loop {
+            let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
+            let known = CachedHead::default();
+            let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
+            if stored.etag.is_some()
+                || (evidence.await? == HeadEvidence::Absent
+                    && self.read_head_record(name, context).await?.is_none())
+            {
+                return Ok(stored);
+            }
+            Box::pin(self.replace_absent_head(name, context)).await?;
+        }
     }
 
     /// Reads the head again if it may have been damaged in transit, or created after the first read.
-    /// An absent head is an error if `is_expected` yields true.
+    /// An absent head is an error if `evidence` says that it is lost.
     async fn fetch_verified_head(
         &self,
         name: &NamespaceName,
         known: &CachedHead,
-        is_expected: impl Future<Output = Result<bool>>,
+        evidence: impl Future<Output = Result<HeadEvidence>>,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
-        let key = keys::get_head_key(name.as_str());
-        match self.fetch_head(&key, known, context).await {
+        match self.fetch_head(name, known, context).await {
             Ok(stored) => {
-                if stored.etag.is_some() || !is_expected.await? {
+                if stored.etag.is_some() || evidence.await? != HeadEvidence::Lost {
                     return Ok(stored);
                 }
             }
             Err(EngineError::CorruptHead { .. }) => {}
             Err(error) => return Err(error),
         }
-        let stored = self.fetch_head(&key, known, context).await?;
+        let stored = self.fetch_head(name, known, context).await?;
+        let key = keys::get_head_key(name.as_str());
         if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
     }
 
     /// Sends one GET of the head, without using or changing the cache.
     async fn fetch_head(
         &self,
-        key: &str,
+        name: &NamespaceName,
         known: &CachedHead,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
+        let key = &keys::get_head_key(name.as_str());
         let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
         let known_head = &known.stored.head;
         let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
@@ -312,7 +336,7 @@ impl Engine {
             GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
         };
         let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
-        let head = Head::decode(&bytes, known_head.get_segments())
+        let head = Head::decode(name, &bytes, known_head.get_segments())
             .map_err(|error| create_error(error.to_string()))?;
         let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
         if sequence < known_sequence {

@@ -14,6 +14,7 @@ mod freshness;
 mod head;
 mod lifecycle;
 mod listing;
+mod lost_head;
 mod maintenance;
 mod markers;
 mod metadata;

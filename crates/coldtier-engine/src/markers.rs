@@ -1,70 +1,272 @@
-//! Tells a lost head from one that never existed, by the listing markers of its name.
+//! Stores, confirms and deletes the listing markers of a name.
 //!
-//! The marker of incarnation 0 is stored empty before the first swap, which may never happen. It is
-//! *confirmed*, by a body, once a head exists. The marker of any later incarnation implies a head.
+//! A marker is stored *pending* before the swap that creates its incarnation, which may never
+//! happen, and is *confirmed* afterwards. The confirmation is a swap of the marker, so a request
+//! that the store applies after a deletion can restore only a pending one.
+//!
+//! Before format version 3, a marker is in the bucket of its shard, which may be *foreign* to its
+//! head. Since then it is in the head's bucket, and no request depends on a foreign one for long.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_storage::{GetOutcome, RequestContext, SwapOutcome, keys};
+use coldtier_index::segment::FormatVersion;
+use coldtier_storage::{
+    BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
+};
+use futures::future::{OptionFuture, join};
 
-use crate::head::ObjectName;
+use crate::head::Head;
 use crate::maintenance::sweep::LIST_PAGE_SIZE;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
-pub(crate) const FIRST_MARKER: ObjectName = ObjectName::Marker(0);
 const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
+const CONFIRMATION_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+
+/// The time after which a request continues without an answer from a foreign bucket.
+const FOREIGN_BUCKET_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the length of a marker says about its incarnation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MarkerState {
+    /// Releases 0.1 and 0.2 store the marker empty, and leave it so after the commit.
+    Empty,
+    Confirmed,
+    Pending,
+}
+
+impl MarkerState {
+    pub(crate) fn from_length(length: u64) -> Self {
+        match length {
+            0 => Self::Empty,
+            1 => Self::Confirmed,
+            _ => Self::Pending,
+        }
+    }
+}
+
+/// A listed marker.
+#[derive(Clone, Copy)]
+pub(crate) struct Marker {
+    pub(crate) incarnation: u64,
+    pub(crate) state: MarkerState,
+}
+
+/// The prefixes of the markers of one name.
+pub(crate) struct MarkerPrefixes {
+    /// In the bucket of the head.
+    pub(crate) home: String,
+    /// That of format versions 1 and 2, if it is in another bucket.
+    pub(crate) foreign: Option<String>,
+}
+
+/// What this node knows of the marker of a namespace.
+#[derive(Default)]
+pub(crate) struct MarkerProgress {
+    /// The key and ETag of the latest marker that this node has stored.
+    pending: Option<(String, ETag)>,
+    /// The incarnation whose marker this node has confirmed, or is confirming.
+    checked_incarnation: Option<u64>,
+}
 
 impl Engine {
-    /// Reports whether the markers prove that namespace `name` has had a head.
-    pub(crate) async fn is_head_expected(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<bool> {
-        let (prefix, first_key) =
-            (keys::get_marker_key(name.as_str(), ""), FIRST_MARKER.get_key(name));
-        let markers = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
-        Ok(markers.iter().any(|marker| marker.length > 0 || marker.key != first_key))
+    pub(crate) fn get_marker_prefixes(&self, name: &NamespaceName) -> MarkerPrefixes {
+        let shard_prefix = keys::get_marker_key(name.as_str(), "");
+        let bucket_index = self.storage.select_bucket(&keys::get_head_key(name.as_str()));
+        if self.storage.select_bucket(&shard_prefix) == bucket_index {
+            return MarkerPrefixes { home: shard_prefix, foreign: None };
+        }
+        let bucket_count = self.storage.count_buckets();
+        let home = keys::get_home_marker_key(name.as_str(), bucket_index, bucket_count, "");
+        MarkerPrefixes { home, foreign: Some(shard_prefix) }
     }
 
-    /// Confirms the first marker for the commit that creates namespace `name`, whose head exists.
-    pub(crate) async fn confirm_new_marker(
+    /// Returns `context` with the deadline of an optional request to a foreign bucket.
+    pub(crate) fn limit_foreign_wait(&self, context: &RequestContext) -> RequestContext {
+        let deadline = context.deadline.min(self.runtime.now() + FOREIGN_BUCKET_TIMEOUT);
+        RequestContext { deadline, ..context.clone() }
+    }
+
+    /// Stores the listing marker that a mutation needs before it may create the namespace.
+    pub(crate) async fn store_marker(
         &self,
         name: &NamespaceName,
+        head: &Head,
         context: &RequestContext,
     ) -> Result<()> {
-        let result = self.storage.put(&FIRST_MARKER.get_key(name), CONFIRMED_BODY, context).await;
-        result.map_err(|error| EngineError::UnknownOutcome(error.to_string()))
-    }
-
-    /// Confirms the first marker of `name`, whose head exists, unless the marker is deleted.
-    pub(crate) async fn confirm_existing_marker(&self, name: &NamespaceName) -> Result<()> {
-        let (key, context) = (FIRST_MARKER.get_key(name), self.create_sweep_context());
-        if let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, &context).await?
-            && bytes.is_empty()
-            && let SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) =
-                self.storage.swap(&key, CONFIRMED_BODY, Some(&etag), &context).await
-        {
-            return Err(error.into());
+        if head.contents.is_some() {
+            return Ok(());
+        }
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let foreign = foreign.filter(|_| self.ownership.get_write_version() < FormatVersion::V3);
+        let key = format!("{}{}", foreign.unwrap_or(home), head.log.incarnation);
+        // A concurrent first write may have confirmed the marker.
+        let put = self.storage.put_if_absent(&key, || self.create_pending_body(), context);
+        if let Some(etag) = put.await? {
+            self.registry.open_namespace(name).marker_progress.lock().pending = Some((key, etag));
         }
         Ok(())
     }
 
-    /// Confirms, once and in the background, a marker that a failed node or release 0.2 left empty.
-    /// No commit waits for that, since the marker may be in another bucket.
-    pub(crate) fn start_marker_check(self: &Arc<Self>, namespace: &Arc<Namespace>) {
-        if namespace.is_marker_checked.swap(true, Ordering::Relaxed) {
+    /// Returns random bytes, so that no two pending markers have the same ETag.
+    pub(crate) fn create_pending_body(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.runtime.generate_u64().to_le_bytes())
+    }
+
+    /// Confirms the first marker for the commit that creates `namespace`, whose head exists.
+    pub(crate) async fn confirm_new_marker(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let etag = namespace.marker_progress.lock().pending.take();
+        let result =
+            self.confirm_marker(&namespace.name, 0, etag, async || Ok(true), context).await;
+        result.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?;
+        namespace.marker_progress.lock().checked_incarnation = Some(0);
+        Ok(())
+    }
+
+    /// Confirms the marker of the live `incarnation`, once and in the background.
+    pub(crate) fn start_marker_check(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        incarnation: u64,
+    ) {
+        let mut progress = namespace.marker_progress.lock();
+        if progress.checked_incarnation.replace(incarnation) == Some(incarnation) {
             return;
         }
-        let (engine, namespace) = (self.clone(), namespace.clone());
+        let (engine, namespace, etag) = (self.clone(), namespace.clone(), progress.pending.take());
         self.runtime.spawn(async move {
-            if let Err(error) = engine.confirm_existing_marker(&namespace.name).await {
-                tracing::debug!(namespace = %namespace.name, %error, "cannot confirm the marker");
-                namespace.is_marker_checked.store(false, Ordering::Relaxed);
+            let is_live = || {
+                std::future::ready(Ok(namespace.get_cached_head().stored.head.is_live(incarnation)))
+            };
+            let (name, context) = (&namespace.name, engine.create_sweep_context());
+            if let Err(error) =
+                engine.confirm_marker(name, incarnation, etag, is_live, &context).await
+            {
+                tracing::debug!(namespace = %name, %error, "cannot confirm the marker");
+                namespace.marker_progress.lock().checked_incarnation = None;
             }
         });
+    }
+
+    /// Confirms the marker of `incarnation`, if it exists and `is_live` yields true after it was
+    /// read. `pending` is the key and ETag of a marker that was stored before the commit.
+    pub(crate) async fn confirm_marker<F: Future<Output = Result<bool>>>(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        mut pending: Option<(String, ETag)>,
+        is_live: impl Fn() -> F,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let home_key = format!("{home}{incarnation}");
+        let foreign_key = foreign.map(|prefix| format!("{prefix}{incarnation}"));
+        let marker_keys = Vec::from_iter([home_key].into_iter().chain(foreign_key.clone()));
+        pending.take_if(|(key, _)| !marker_keys.contains(key));
+        let mut backoff = CONFIRMATION_INITIAL_BACKOFF;
+        loop {
+            if pending.is_none() {
+                pending = self.find_unconfirmed_marker(&marker_keys, context).await?;
+                if pending.is_none() || !is_live().await? {
+                    return Ok(());
+                }
+            }
+            let (key, etag) = pending.take().expect("a marker was found");
+            if Some(&key) == foreign_key.as_ref() {
+                // A missing head must be evident from its own bucket.
+                self.ensure_head_record(name, 0, context).await?;
+            }
+            match self.storage.swap(&key, CONFIRMED_BODY, Some(&etag), context).await {
+                SwapOutcome::Committed(_) => return Ok(()),
+                SwapOutcome::Rejected
+                | SwapOutcome::Unknown(_)
+                | SwapOutcome::NotApplied(StorageError::Unavailable {
+                    source: BackendError::Conflict,
+                    ..
+                }) => {}
+                SwapOutcome::NotApplied(error) => return Err(error.into()),
+            }
+            let retry_at = self.runtime.now() + self.runtime.add_jitter(backoff);
+            self.runtime.sleep_until(retry_at.min(context.deadline)).await;
+            backoff *= 2;
+        }
+    }
+
+    /// Returns the key and ETag of the first of `marker_keys` that exists, unless it is confirmed.
+    async fn find_unconfirmed_marker(
+        &self,
+        marker_keys: &[String],
+        context: &RequestContext,
+    ) -> Result<Option<(String, ETag)>> {
+        for key in marker_keys {
+            if let GetOutcome::Found { bytes, etag } = self.storage.get(key, None, context).await? {
+                return Ok((bytes != CONFIRMED_BODY).then(|| (key.clone(), etag)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the incarnation of each marker that [`Self::find_markers`] finds. A failed write
+    /// leaves its marker behind, and a delayed PUT can restore a collected one.
+    pub(crate) async fn list_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<BTreeSet<u64>> {
+        let (markers, _) = self.find_markers(name, context).await?;
+        Ok(markers.iter().map(|marker| marker.incarnation).collect())
+    }
+
+    /// Returns the markers of `name`, and the prefix in a foreign bucket that has not answered.
+    pub(crate) async fn find_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<(Vec<Marker>, Option<String>)> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let foreign_context = self.limit_foreign_wait(context);
+        let list_foreign = foreign.as_ref().map(|p| self.list_marker_prefix(p, &foreign_context));
+        match join(self.list_marker_prefix(&home, context), OptionFuture::from(list_foreign)).await
+        {
+            (markers, Some(Ok(foreign_markers))) => {
+                Ok(([markers?, foreign_markers].concat(), None))
+            }
+            (markers, _) => Ok((markers?, foreign)),
+        }
+    }
+
+    pub(crate) async fn list_marker_prefix(
+        &self,
+        prefix: &str,
+        context: &RequestContext,
+    ) -> Result<Vec<Marker>> {
+        let entries = self.storage.list(prefix, None, LIST_PAGE_SIZE, context).await?;
+        Ok(Vec::from_iter(entries.iter().filter_map(|entry| {
+            let incarnation = keys::parse_marker_key(&entry.key)?.1.parse().ok()?;
+            Some(Marker { incarnation, state: MarkerState::from_length(entry.length) })
+        })))
+    }
+
+    /// Deletes the markers of past `incarnations`. Those in the head's bucket are last, since a
+    /// pending one there keeps the name unlisted.
+    pub(crate) async fn delete_markers(
+        &self,
+        name: &NamespaceName,
+        incarnations: &[u64],
+        context: &RequestContext,
+    ) -> Result<()> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        for prefix in foreign.into_iter().chain([home]) {
+            let keys = incarnations.iter().map(|incarnation| format!("{prefix}{incarnation}"));
+            self.delete_objects(keys.collect(), context).await?;
+        }
+        Ok(())
     }
 }

@@ -15,6 +15,7 @@ use crate::compaction::activity::WriteActivity;
 use crate::freshness::SharedRead;
 use crate::head::StoredHead;
 use crate::maintenance::branch_index::BranchIndexQueue;
+use crate::markers::MarkerProgress;
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;
@@ -57,8 +58,9 @@ pub(crate) struct Namespace {
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
     pub(crate) branch_index_queue: BranchIndexQueue,
-    /// Whether this node has confirmed the listing marker, or is doing so.
-    pub(crate) is_marker_checked: AtomicBool,
+    pub(crate) marker_progress: Mutex<MarkerProgress>,
+    /// Whether a name without a head may have had one. `None` until that is read.
+    pub(crate) is_name_used: Mutex<Option<bool>>,
     /// The failures of maintenance since its last success, except for transient ones.
     pub(crate) maintenance_failure_count: AtomicU32,
     /// The reference bit of the registry's CLOCK eviction.
@@ -106,7 +108,8 @@ impl Namespace {
             compacting_ids: Mutex::default(),
             write_activity: Mutex::default(),
             branch_index_queue: BranchIndexQueue::default(),
-            is_marker_checked: AtomicBool::new(false),
+            marker_progress: Mutex::default(),
+            is_name_used: Mutex::default(),
             maintenance_failure_count: AtomicU32::new(0),
             was_accessed: AtomicBool::new(false),
             total_bytes,

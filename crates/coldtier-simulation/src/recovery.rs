@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::{Platform, TaskClass};
-use coldtier_storage::keys::{MAP_KEY, get_head_key, get_striped_flag_key};
+use coldtier_storage::keys::{
+    MAP_KEY, get_branch_index_key, get_head_key, get_head_record_key, get_striped_flag_key,
+};
 use futures::future::{join_all, try_join_all};
 
 use crate::clients::{Target, send_read, send_write};
@@ -111,11 +113,13 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
     for (index, name) in world.scenario.namespaces.iter().enumerate() {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
         keys.remove(&get_striped_flag_key(&head_key));
+        keys.remove(&get_head_record_key(name.as_str()));
+        keys.remove(&get_branch_index_key(name.as_str()));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }
     if (0..world.scenario.namespaces.len()).any(|index| checker.get_head(index).shares_segments) {
-        keys.retain(|key| !key.contains("/branch!") && !key.ends_with("/branches"));
+        keys.retain(|key| !key.contains("/branch!"));
     }
     keys
 }

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::RoutingMap;
-use coldtier_engine::HeadSummary;
+use coldtier_engine::{HeadSummary, NamespaceName};
 use coldtier_runtime::TaskClass;
 use coldtier_storage::backend::{Operation, Request, Response};
-use coldtier_storage::keys::{MAP_KEY, get_head_key, parse_member_key};
+use coldtier_storage::keys::{
+    MAP_KEY, get_head_key, get_head_record_key, is_permanent_key, parse_marker_key,
+    parse_member_key,
+};
 use coldtier_storage::{BackendError, MemoryBackend};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -146,6 +149,13 @@ impl World {
         Ok(response)
     }
 
+    fn check_head_exists(&self, key: &str, name: &str) -> Check {
+        match self.store.get_object(&get_head_key(name)) {
+            Some(_) => Ok(()),
+            None => ViolationKind::InvalidHead.fail(format!("{key} confirms no head")),
+        }
+    }
+
     fn check_object_change(&self, key: &str, old_object: Option<Bytes>) -> Check {
         let (object, now) = (self.store.get_object(key), self.executor.get_time());
         if key == MAP_KEY {
@@ -160,14 +170,17 @@ impl World {
         match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
             (Some(namespace_index), Some(head)) => self.check_head(namespace_index, &head),
             (Some(_), None) => ViolationKind::InvalidHead.fail(format!("{key} was deleted")),
-            (None, Some(_)) if key.ends_with("/branches") => Ok(()),
-            // The confirmation of a first marker, which no write may undo.
-            (None, Some(object)) if key.ends_with("!0") && !object.is_empty() => {
-                let name = coldtier_storage::keys::parse_marker_key(key).unwrap_or_default().0;
-                match self.store.get_object(&get_head_key(name)) {
-                    Some(_) => Ok(()),
-                    None => ViolationKind::InvalidHead.fail(format!("{key} confirms no head")),
-                }
+            (None, Some(_)) if key.contains("/!branches-") => Ok(()),
+            (None, Some(_)) if is_permanent_key(key) => {
+                let is_recorded = |name: &&NamespaceName| get_head_record_key(name.as_str()) == key;
+                self.check_head_exists(
+                    key,
+                    namespaces.iter().find(is_recorded).map_or("", |n| n.as_str()),
+                )
+            }
+            // The confirmation of a marker, which no write may undo.
+            (None, Some(object)) if key.starts_with('x') && object == "1" => {
+                self.check_head_exists(key, parse_marker_key(key).unwrap_or_default().0)
             }
             (None, Some(object)) if old_object.is_some_and(|old_object| old_object != object) => {
                 ViolationKind::InvalidHead.fail(format!("immutable object {key} was overwritten"))

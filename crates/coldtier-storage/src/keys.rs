@@ -6,14 +6,17 @@
 //! <slot>/<namespace>/head          the only mutable object of a namespace
 //! <slot>/<namespace>/<name>        immutable objects
 //! <slot>/!striped                  empty; precedes the first striped object of its slot
+//! <slot>/!head-<hash>              the record that a namespace has had a head
+//! <slot>/!branches-<hash>          the index of a namespace's branch references
 //! <partition>m<index>/<key>        the members of the striped object <key>
-//! x<shard>/<namespace>!<suffix>    empty markers for listing namespaces
+//! x<shard>/<namespace>!<suffix>    markers for listing namespaces
+//! x<shard>b<bucket>/...            markers whose shard is not in the bucket of their head
 //! ```
 //!
 //! The store throttles by the first two characters of a key, and the first path component selects
-//! the bucket, except for a member. Namespace names contain neither `/` nor `!`.
+//! the bucket, except for a member or a marker that names one. Namespace names contain neither `/` nor `!`.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// The number of routing slots.
 pub const SLOT_COUNT: usize = 16_384;
@@ -82,6 +85,27 @@ pub fn get_striped_flag_key(key: &str) -> String {
     format!("{}/{SEPARATOR}striped", key.split_once('/').unwrap_or_default().0)
 }
 
+/// Returns the key of the record that `namespace` has had a head. It is never deleted.
+pub fn get_head_record_key(namespace: &str) -> String {
+    get_permanent_key(namespace, "head")
+}
+
+/// Returns the key of the index of the branch references of `namespace`. It is never deleted.
+pub fn get_branch_index_key(namespace: &str) -> String {
+    get_permanent_key(namespace, "branches")
+}
+
+/// Returns a key in the slot of `namespace`, but outside its prefix.
+fn get_permanent_key(namespace: &str, kind: &str) -> String {
+    let (prefix, hash) = (get_slot_prefix(compute_slot(namespace)), xxh3_128(namespace.as_bytes()));
+    format!("{prefix}{SEPARATOR}{kind}-{hash:032x}")
+}
+
+/// Reports whether `key` is from [`get_head_record_key`] or [`get_branch_index_key`].
+pub fn is_permanent_key(key: &str) -> bool {
+    key.contains("/!head-") || key.contains("/!branches-")
+}
+
 /// Returns the key of member `index` of the striped object `key`, or the prefix of such keys if `key`
 /// is a prefix. The members of an object differ in their first character.
 pub fn get_member_key(key: &str, index: usize) -> String {
@@ -110,15 +134,46 @@ pub fn get_marker_key(namespace: &str, suffix: &str) -> String {
     format!("{prefix}{namespace}{SEPARATOR}{suffix}")
 }
 
-/// Returns the prefix of each marker shard, with its trailing slash.
-pub fn get_marker_prefixes() -> Vec<String> {
-    (0..MARKER_SHARD_COUNT).map(get_marker_prefix).collect()
+/// Like [`get_marker_key`], but in the bucket `bucket_index` of `bucket_count`.
+pub fn get_home_marker_key(
+    namespace: &str,
+    bucket_index: usize,
+    bucket_count: usize,
+    suffix: &str,
+) -> String {
+    let shard = usize::from(compute_slot(namespace)) % count_home_shards(bucket_count);
+    format!("{}{namespace}{SEPARATOR}{suffix}", get_home_marker_prefix(shard, bucket_index))
 }
 
-/// Returns the namespace and suffix of a key from [`get_marker_key`].
+/// Returns the shards of one bucket. All buckets together have at least [`MARKER_SHARD_COUNT`].
+fn count_home_shards(bucket_count: usize) -> usize {
+    usize::from(MARKER_SHARD_COUNT).div_ceil(bucket_count)
+}
+
+fn get_home_marker_prefix(shard: usize, bucket_index: usize) -> String {
+    format!("x{shard:x}b{bucket_index}/")
+}
+
+/// Returns the bucket index of a key or prefix from [`get_home_marker_key`].
+pub fn parse_marker_bucket(key: &str) -> Option<usize> {
+    key.strip_prefix('x')?.split_once('/')?.0.get(1..)?.strip_prefix('b')?.parse().ok()
+}
+
+/// Returns each prefix of the markers in a store of `bucket_count` buckets, with its trailing slash.
+pub fn get_marker_prefixes(bucket_count: usize) -> Vec<String> {
+    let mut prefixes = Vec::from_iter((0..MARKER_SHARD_COUNT).map(get_marker_prefix));
+    for bucket_index in (0..bucket_count).filter(|_| bucket_count > 1) {
+        let shards = 0..count_home_shards(bucket_count);
+        prefixes.extend(shards.map(|shard| get_home_marker_prefix(shard, bucket_index)));
+    }
+    prefixes
+}
+
+/// Returns the namespace and suffix of a key from [`get_marker_key`] or [`get_home_marker_key`].
 pub fn parse_marker_key(key: &str) -> Option<(&str, &str)> {
     let (namespace, suffix) = key.split_once('/')?.1.split_once(SEPARATOR)?;
-    (get_marker_key(namespace, suffix) == key).then_some((namespace, suffix))
+    (get_marker_key(namespace, suffix) == key || parse_marker_bucket(key).is_some())
+        .then_some((namespace, suffix))
 }
 
 /// Returns the prefix of all markers in `shard`, with its trailing slash.

@@ -138,19 +138,22 @@ impl Storage {
         self.execute(key, operation, context).await.map(drop)
     }
 
-    /// Writes an object unless it exists. An attempt that timed out may apply after the call.
+    /// Writes an object and returns its version, unless it exists. Each attempt has its own result
+    /// of `create_body`, and one that timed out may apply after the call.
     pub async fn put_if_absent(
         &self,
         key: &str,
-        body: Bytes,
+        create_body: impl Fn() -> Bytes,
         context: &RequestContext,
-    ) -> Result<(), StorageError> {
-        let operation = Operation::Put { body, condition: PutCondition::IfAbsent };
+    ) -> Result<Option<ETag>, StorageError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match self.scheduler.execute(key, operation.clone(), context, None).await {
-                Ok(_) | Err(BackendError::PreconditionFailed) => return Ok(()),
+            let operation =
+                Operation::Put { body: create_body(), condition: PutCondition::IfAbsent };
+            match self.scheduler.execute(key, operation, context, None).await {
+                Ok(Response::Stored(etag)) => return Ok(Some(etag)),
+                Ok(_) | Err(BackendError::PreconditionFailed) => return Ok(None),
                 Err(BackendError::Unknown(_) | BackendError::Conflict)
                     if attempt_count < CREATE_ATTEMPTS_MAX =>
                 {

@@ -57,7 +57,7 @@ pub(super) fn remove_expired_writes(log: &mut Log, now_ms: i64) {
 
 impl Engine {
     /// Adds the receipt and the request hash of an applied write to `log`.
-    pub(super) fn record_write(
+    pub(crate) fn record_write(
         &self,
         log: &mut Log,
         options: &WriteOptions,

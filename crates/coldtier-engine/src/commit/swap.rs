@@ -1,7 +1,6 @@
 //! The compare-and-swap of a head, and its three outcomes: committed, rejected and unknown.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_storage::{RequestContext, SwapOutcome, keys};
@@ -33,9 +32,8 @@ impl Engine {
         head: &mut Head,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        let has_first_marker = head.contents.is_some() && head.log.incarnation == 0;
-        let is_creation = has_first_marker && base.head.contents.is_none();
-        let confirm_marker = || self.confirm_new_marker(&namespace.name, context);
+        let is_creation = head.is_live(0) && base.head.contents.is_none();
+        let confirm_marker = || self.confirm_new_marker(namespace, context);
         let confirmation =
             OptionFuture::from((is_creation && base.etag.is_some()).then(confirm_marker));
         // The pages of a vector query fit together only on one index.
@@ -54,15 +52,14 @@ impl Engine {
         if matches!(result, Ok(SwapResult::Committed)) {
             self.record_committed_version(&namespace.name, &base.head, head);
         }
-        if has_first_marker && matches!(result, Ok(SwapResult::Committed)) {
+        if head.contents.is_some() && matches!(result, Ok(SwapResult::Committed)) {
             if is_creation {
                 match confirmation {
                     Some(confirmation) => confirmation?,
                     None => confirm_marker().await?,
                 }
-                namespace.is_marker_checked.store(true, Ordering::Relaxed);
             }
-            self.start_marker_check(namespace);
+            self.start_marker_check(namespace, head.log.incarnation);
         }
         result
     }
@@ -79,7 +76,7 @@ impl Engine {
         let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
         fence(&mut head);
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        let body = head.encode(self.ownership.get_write_version());
+        let body = head.encode(name, self.ownership.get_write_version());
         let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
     }
@@ -105,8 +102,10 @@ impl Engine {
     ) -> Result<SwapResult> {
         let swap_id = self.generate_swap_id(namespace);
         head.log.record_swap(swap_id, self.config.swap_id_count_max);
-        let (key, body) =
-            (namespace.get_head_key(), head.encode(self.ownership.get_write_version()));
+        let (key, body) = (
+            namespace.get_head_key(),
+            head.encode(&namespace.name, self.ownership.get_write_version()),
+        );
         // Whether an attempt may have applied, or may still apply.
         let mut is_in_doubt = false;
         loop {

@@ -59,11 +59,22 @@ struct ExtensionRecord {
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
+    /// Identifies the namespace, so that a head at the key of another one is detected.
+    name_hash: [u8; 8],
+}
+
+/// The cause of the error for an intact head of another namespace.
+#[derive(Debug, thiserror::Error)]
+#[error("it is the head of another namespace")]
+pub(crate) struct MisplacedHead;
+
+fn hash_name(name: &NamespaceName) -> [u8; 8] {
+    xxh3_64(name.as_str().as_bytes()).to_le_bytes()
 }
 
 impl Head {
     /// Encodes the head in `write_version`, or in a later version if its contents require that.
-    pub(crate) fn encode(&self, write_version: FormatVersion) -> Bytes {
+    pub(crate) fn encode(&self, name: &NamespaceName, write_version: FormatVersion) -> Bytes {
         let version = write_version.max(self.get_required_version());
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
@@ -78,7 +89,9 @@ impl Head {
         let extension = match version {
             FormatVersion::V1 => Vec::new(),
             FormatVersion::V2 => self.encode_extension(),
-            FormatVersion::V3 => [self.encode_extension(), self.encode_log_extension()].concat(),
+            FormatVersion::V3 => {
+                [self.encode_extension(), self.encode_log_extension(name)].concat()
+            }
         };
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
@@ -118,15 +131,19 @@ impl Head {
         postcard::to_stdvec(&record.unwrap_or_default()).expect("a Vec accepts any record")
     }
 
-    fn encode_log_extension(&self) -> Vec<u8> {
+    fn encode_log_extension(&self, name: &NamespaceName) -> Vec<u8> {
         let history = self.log.request_history.as_ref();
         let request_history = history.map(RequestHistory::select_stored_requests);
-        postcard::to_stdvec(&LogExtensionRecord { request_history })
+        postcard::to_stdvec(&LogExtensionRecord { request_history, name_hash: hash_name(name) })
             .expect("a Vec accepts any record")
     }
 
-    /// Decodes `bytes`, sharing the opened segments of an earlier head.
-    pub(crate) fn decode(bytes: &[u8], known_segments: &[HeadSegment]) -> DecodeResult<Self> {
+    /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head.
+    pub(crate) fn decode(
+        name: &NamespaceName,
+        bytes: &[u8],
+        known_segments: &[HeadSegment],
+    ) -> DecodeResult<Self> {
         let (checked, checksum) = bytes.split_last_chunk().ok_or("the object is truncated")?;
         if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
             return Err("the checksum does not match".into());
@@ -150,6 +167,10 @@ impl Head {
                     );
                 }
             };
+        let LogExtensionRecord { request_history, name_hash } = log_extension;
+        if number >= 3 && name_hash != hash_name(name) {
+            return Err(MisplacedHead.into());
+        }
         let contents =
             record.contents.map(|record| decode_contents(record, extension, known_segments));
         let mut contents = contents.transpose()?;
@@ -157,7 +178,6 @@ impl Head {
             // Version 1 has no times, so its deletions count from the last write.
             contents.record_deletion_times(contents.updated_at_ms);
         }
-        let LogExtensionRecord { request_history } = log_extension;
         Ok(Self { log: Log { request_history, ..record.log.into_owned() }, contents })
     }
 }

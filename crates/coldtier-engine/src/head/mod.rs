@@ -14,6 +14,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use codec::MisplacedHead;
 pub(crate) use contents::{Contents, HeadSegment};
 pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
@@ -115,6 +116,11 @@ impl StoredHead {
 impl Head {
     pub(crate) fn get_contents(&self, name: &NamespaceName) -> Result<&Contents> {
         self.contents.as_ref().ok_or_else(|| EngineError::NamespaceNotFound(name.clone()))
+    }
+
+    /// Reports whether the namespace exists, and has this `incarnation`.
+    pub(crate) fn is_live(&self, incarnation: u64) -> bool {
+        self.contents.is_some() && self.log.incarnation == incarnation
     }
 
     /// Returns the segments; none in a tombstone.

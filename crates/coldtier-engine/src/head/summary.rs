@@ -33,7 +33,7 @@ pub struct HeadSummary {
 impl HeadSummary {
     /// Decodes `bytes`, the head object of namespace `name`.
     pub fn decode(name: &NamespaceName, bytes: &[u8]) -> Result<Self> {
-        let head = Head::decode(bytes, &[]).map_err(|error| EngineError::CorruptHead {
+        let head = Head::decode(name, bytes, &[]).map_err(|error| EngineError::CorruptHead {
             key: keys::get_head_key(name.as_str()),
             reason: error.to_string(),
         })?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::{join, join3};
+use futures::future::{join, join3, try_join};
 
 use super::clone::{PreparedClone, replace_segments};
 use crate::commit::CommitResult;
@@ -70,7 +70,10 @@ impl Engine {
             &create_context(&destination.name, RequestClass::Foreground, options.deadline);
         let key = reference.get_key();
         let put = self.storage.put(&key, Bytes::new(), context);
-        let read_head = self.read_head_and_markers(destination, true, context);
+        let read_head = try_join(
+            self.read_head_and_markers(destination, true, context),
+            self.is_name_used(destination, context),
+        );
         let (put_result, head_result, index) =
             join3(put, read_head, self.prefetch_branch_index(source, context)).await;
         put_result?;

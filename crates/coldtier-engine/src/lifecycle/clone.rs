@@ -72,7 +72,9 @@ impl Engine {
         if !may_apply && destination.get_cached_head().stored.head.contents.is_none() {
             let context = self.create_cleanup_context(&destination.name);
             let listed = self.list_markers(&destination.name, &context).await;
-            let cleanup = self.unlist_namespace(&destination, listed.unwrap_or_default(), &context);
+            let (name, stored) = (&destination.name, destination.get_cached_head().stored);
+            let listed = listed.unwrap_or_default();
+            let cleanup = self.delete_orphaned_markers(name, &stored.head, listed, &context);
             let _ = self.runtime.run_until(context.deadline, cleanup).await;
         }
         Err(error)

@@ -1,22 +1,23 @@
 //! Lets a deletion replace a head that is corrupt or missing, so that a backup can be restored.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome};
+use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::commit::HeadRewrite;
-use crate::head::{Head, ObjectName, StoredHead};
+use crate::head::{Head, MisplacedHead, ObjectName, StoredHead};
+use crate::maintenance::branch_references::is_damaged_head;
 use crate::maintenance::sweep::parse_segment_names;
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 
-/// Exceeds the swaps between two replacements of a head, so counters rise even if the clock is behind.
-const COUNTER_STEP_MIN: u64 = 1 << 36;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Engine {
     /// Deletes a namespace whose head could not be read because of `error`. Returns `error` unless
-    /// the store lacks the head, or has one with a wrong checksum.
+    /// the store lacks the head, or has one that is certainly damaged.
     pub(super) async fn delete_damaged_namespace(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -24,40 +25,88 @@ impl Engine {
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<WriteOutcome> {
-        let key = namespace.get_head_key();
+        // Whether a replacement has applied, or may still apply.
+        let mut is_in_doubt = false;
+        loop {
+            match self.replace_damaged_head(namespace, options, context).await {
+                Ok(false) if !is_in_doubt => return Err(error),
+                Ok(_) => is_in_doubt = true,
+                Err(cause) if is_in_doubt => {
+                    return Err(EngineError::UnknownOutcome(cause.to_string()));
+                }
+                Err(cause) => return Err(cause),
+            }
+            // This commit finds the receipt of a replacement, and checks the lease.
+            let result = self.commit_deletion(namespace, options, context).await;
+            let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
+            match result {
+                Err(cause) if is_damaged_head(&cause) && retry_at < context.deadline => {}
+                Ok(_) | Err(EngineError::NamespaceNotFound(_) | EngineError::UnknownOutcome(_)) => {
+                    return result;
+                }
+                Err(cause) => return Err(EngineError::UnknownOutcome(cause.to_string())),
+            }
+            self.runtime.sleep_until(retry_at).await;
+        }
+    }
+
+    /// Makes one attempt to swap in a tombstone with the receipt of `options`. Returns false if the
+    /// stored head is not certainly damaged. After an error, the attempt never applies.
+    async fn replace_damaged_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        options: &WriteOptions,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        let (name, key) = (&namespace.name, namespace.get_head_key());
+        let known_sequence = namespace.get_cached_head().stored.head.log.sequence;
+        // If only the response was wrong, so is its ETag, and the swap fails.
+        let is_wrong_head = |bytes: &[u8]| match Head::decode(name, bytes, &[]) {
+            Ok(head) => head.log.sequence < known_sequence,
+            Err(error) => error.is::<MisplacedHead>(),
+        };
         let etag = match self.storage.get(&key, None, context).await? {
             GetOutcome::NotFound => None,
             GetOutcome::Found { bytes, etag }
-                if self.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
+                if is_wrong_head(&bytes)
+                    || self.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
             {
                 Some(etag)
             }
-            _ => return Err(error),
+            _ => return Ok(false),
         };
-        let tombstone = self.create_replacement_head(&namespace.name, context);
-        let tombstone = self.runtime.run_until(context.deadline, tombstone).await;
-        let head = tombstone.map_err(|_| EngineError::DeadlineExceeded)??;
-        let body = head.encode(self.ownership.get_write_version());
+        let tombstone = self.create_replacement_head(name, known_sequence, context);
+        let reads = try_join(tombstone, self.list_stored_keys(name));
+        let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;
+        let (log, now_ms) = (&mut head.log, self.runtime.get_unix_time_ms());
+        for segment in parse_segment_names(&stored_keys) {
+            log.add_garbage(ObjectName::Segment(segment), now_ms);
+        }
+        let snapshot_version = log.snapshot_version;
+        self.record_write(
+            log,
+            options,
+            &WriteOutcome { snapshot_version, ..Default::default() },
+            now_ms,
+        );
+        log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
+        let body = head.encode(name, self.ownership.get_write_version());
 
         self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
         options.guard.refresh_state().await;
         options.guard.check_write()?;
         // No read can confirm the cached head again, so a swap with an unknown outcome needs no fence.
         namespace.invalidate_head();
+        tracing::warn!(namespace = %name, "a deletion replaces a damaged head");
         let sent_at = self.runtime.now();
         match self.storage.swap(&key, body.clone(), etag.as_ref(), context).await {
             SwapOutcome::Committed(etag) => {
                 namespace.install_head(StoredHead::new(head, etag, body.len() as u64), sent_at);
             }
             SwapOutcome::NotApplied(error) => return Err(error.into()),
-            SwapOutcome::Rejected | SwapOutcome::Unknown(_) => {
-                return Err(EngineError::UnknownOutcome("storage did not confirm the swap".into()));
-            }
+            SwapOutcome::Rejected | SwapOutcome::Unknown(_) => {}
         }
-        tracing::warn!(namespace = %namespace.name, %error, "a deletion replaced a damaged head");
-        // This commit stores the receipt, and checks the lease.
-        let result = self.commit(namespace, Arc::new(HeadRewrite), Some(options.clone())).await;
-        Ok(result.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?.outcome)
+        Ok(true)
     }
 
     /// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
@@ -88,28 +137,5 @@ impl Engine {
             }
         }
         Ok(repeated == bytes)
-    }
-
-    /// Returns a tombstone whose counters exceed those of every earlier head of `name`, and whose
-    /// garbage is all that `name` stores.
-    async fn create_replacement_head(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<Head> {
-        let (stored_keys, incarnations) =
-            futures::try_join!(self.list_stored_keys(name), self.list_markers(name, context))?;
-        let (mut head, now_ms) = (Head::default(), self.runtime.get_unix_time_ms());
-        // Microseconds stay below 2^53, the limit of exact integers in JSON, until the year 2255.
-        let counter = (now_ms.max(0) as u64 * 1000)
-            .max(incarnations.last().unwrap_or(&0).saturating_add(COUNTER_STEP_MIN));
-        let log = &mut head.log;
-        [log.sequence, log.snapshot_version, log.upload_generation, log.incarnation] = [counter; 4];
-        let segments = parse_segment_names(&stored_keys).into_iter().map(ObjectName::Segment);
-        for object in segments.chain(incarnations.into_iter().map(ObjectName::Marker)) {
-            log.add_garbage(object, now_ms);
-        }
-        log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        Ok(head)
     }
 }

@@ -3,6 +3,7 @@
 //! A listing has no checksum, and MinIO omits the keys that it cannot open. So each source also has
 //! an index of its references, under compare-and-swap, and an entry leaves that only after a GET has
 //! shown that its reference is deleted. The listing adds the references of release 0.2.
+//! The index is never deleted, since a DELETE has no condition and may apply late.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,7 +19,6 @@ use super::branch_references::{BranchReference, REFERENCE_PREFIX, create_listing
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
-const INDEX_NAME: &str = "branches";
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// From its second lost swap on, a node also adds the listed references of other nodes.
 const LOST_SWAPS_PER_LISTING: u32 = 8;
@@ -39,13 +39,9 @@ pub(crate) struct BranchIndexQueue {
 /// The stored keys of a source's references.
 #[derive(Default)]
 pub(crate) struct BranchIndex {
-    references: BTreeSet<BranchReference>,
+    pub(super) references: BTreeSet<BranchReference>,
     /// `None` if there is no index object.
-    pub(super) etag: Option<ETag>,
-}
-
-pub(super) fn get_index_key(source: &NamespaceName) -> String {
-    keys::get_object_key(source.as_str(), INDEX_NAME)
+    etag: Option<ETag>,
 }
 
 fn decode_references(bytes: &[u8]) -> Option<BTreeSet<BranchReference>> {
@@ -61,7 +57,7 @@ impl Engine {
         source: &NamespaceName,
         context: &RequestContext,
     ) -> Result<BranchIndex> {
-        let (key, mut corrupt_bytes) = (get_index_key(source), None);
+        let (key, mut corrupt_bytes) = (keys::get_branch_index_key(source.as_str()), None);
         while let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, context).await? {
             let references = decode_references(&bytes);
             if references.is_some() || corrupt_bytes.replace(bytes.clone()) == Some(bytes) {
@@ -83,7 +79,8 @@ impl Engine {
         let mut bytes =
             String::from_iter(index.references.iter().map(|r| r.get_key() + "\n")).into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        self.storage.swap(&get_index_key(source), bytes.into(), index.etag.as_ref(), context).await
+        let key = keys::get_branch_index_key(source.as_str());
+        self.storage.swap(&key, bytes.into(), index.etag.as_ref(), context).await
     }
 
     /// Reads the index of `source`, unless a running operation of this node will replace it.
@@ -168,19 +165,14 @@ impl Engine {
         RequestContext { deadline, ..context.clone() }
     }
 
-    /// Makes the index of `source` name the references that exist, or deletes it if none does.
+    /// Makes the index of `source` name the references that exist.
     pub(crate) async fn update_branch_index(
         &self,
         source: &NamespaceName,
         context: &RequestContext,
     ) -> Result<()> {
-        let (mut references, mut index) = self.find_references(source, context).await?;
+        let (references, mut index) = self.find_references(source, context).await?;
         let context = &self.renew_deadline(context);
-        if references.is_empty() && index.etag.is_some() {
-            self.storage.delete(&get_index_key(source), context).await?;
-            // A deletion has no condition, so it may have removed a new entry.
-            (references, index) = self.find_references(source, context).await?;
-        }
         if references == index.references {
             return Ok(());
         }
@@ -209,9 +201,9 @@ impl Engine {
             self.list_keys_with_head(source, Some(&prefix), context),
             self.read_branch_index(source, context),
         )?;
-        let known_keys = [get_index_key(source), keys::get_head_key(source.as_str())];
+        let head_key = keys::get_head_key(source.as_str());
         let mut references = BTreeSet::new();
-        for key in listed_keys.into_iter().filter(|key| !known_keys.contains(key)) {
+        for key in listed_keys.into_iter().filter(|key| *key != head_key) {
             if let Some(reference) = BranchReference::parse_key(&key) {
                 references.insert(reference);
             } else if key.starts_with(&prefix)

@@ -64,7 +64,7 @@ struct BranchState {
 /// All references that are reachable from one namespace. A restore from a branch makes a cycle.
 pub(super) struct BranchGraph {
     direct_references: BTreeSet<BranchReference>,
-    /// Whether the namespace has references, or an index of them.
+    /// Whether the namespace has references, or entries in its index of them.
     pub(super) has_references: bool,
     states: BTreeMap<BranchReference, BranchState>,
 }
@@ -134,7 +134,7 @@ impl Engine {
     ) -> Result<Option<BranchGraph>> {
         let (direct_references, index) =
             self.find_references(name, &self.create_sweep_context()).await?;
-        let has_references = index.etag.is_some() || !direct_references.is_empty();
+        let has_references = !index.references.is_empty() || !direct_references.is_empty();
         let mut unread = direct_references.clone();
         let mut states = BTreeMap::new();
         while !unread.is_empty() {

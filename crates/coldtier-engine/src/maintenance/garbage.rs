@@ -82,11 +82,11 @@ impl Engine {
         let mut collected = log.garbage.clone();
         collected
             .retain(|g| self.is_expired(g, limits.grace_period) && !pinned.contains(&g.object));
-        let (mut marker_keys, mut own_segments) = (Vec::new(), Vec::new());
+        let (mut incarnations, mut own_segments) = (Vec::new(), Vec::new());
         let mut shared_segments = BTreeMap::<_, Vec<_>>::new();
         for Garbage { object, .. } in &collected {
             match object {
-                ObjectName::Marker(_) => marker_keys.push(object.get_key(name)),
+                ObjectName::Marker(incarnation) => incarnations.push(*incarnation),
                 ObjectName::Segment(segment) => own_segments.push(*segment),
                 ObjectName::Shared(origin, segment) => {
                     shared_segments.entry(origin.clone()).or_default().push(*segment);
@@ -94,7 +94,7 @@ impl Engine {
             }
         }
         let mut errors = Vec::new();
-        if let Err(error) = self.delete_objects(marker_keys, &context).await {
+        if let Err(error) = self.delete_markers(name, &incarnations, &context).await {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Marker(_)));
             errors.push(error);
         }

@@ -12,10 +12,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::catch_panic;
-use coldtier_storage::{ObjectEntry, RequestClass, RequestContext, keys};
+use coldtier_storage::{RequestClass, RequestContext, keys};
 use parking_lot::Mutex;
 
-use super::branch_index::get_index_key;
 use super::branch_references::BranchReference;
 use super::garbage::{CollectionLimits, RetainedSegments};
 use crate::commit::{CommitResult, CommitScope, Mutation};
@@ -112,6 +111,9 @@ impl Engine {
             if head.contents.is_some() && head.log.incarnation == 0 {
                 return Ok(());
             }
+            if head.contents.is_none() && head.log.snapshot_version > 0 {
+                self.ensure_head_record(name, head.log.sequence, &context).await?;
+            }
             let incarnations = self.list_markers(name, &context).await?;
             self.delete_orphaned_markers(name, head, incarnations, &context).await
         };
@@ -133,26 +135,12 @@ impl Engine {
     ) -> CommitResult<RetainedSegments> {
         let segments = parse_segment_names(listed_keys);
         let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
-        let is_reference =
-            |key: &String| BranchReference::parse_key(key).is_some() || *key == get_index_key(name);
+        let is_reference = |key: &String| BranchReference::parse_key(key).is_some();
         if orphans.is_empty() && !listed_keys.iter().any(is_reference) {
             return Ok(RetainedSegments::new());
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
         Ok(self.delete_unshared_segments(name, orphans, limits).await?)
-    }
-
-    /// Returns the incarnation of each marker. A failed write leaves its marker behind, and a
-    /// delayed PUT can restore a collected one.
-    pub(crate) async fn list_markers(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<BTreeSet<u64>> {
-        let prefix = keys::get_marker_key(name.as_str(), "");
-        let entries = self.storage.list(&prefix, None, LIST_PAGE_SIZE, context).await?;
-        let parse_entry = |entry: &ObjectEntry| keys::parse_marker_key(&entry.key)?.1.parse().ok();
-        Ok(entries.iter().filter_map(parse_entry).collect())
     }
 
     pub(crate) async fn delete_orphaned_markers(
@@ -164,8 +152,7 @@ impl Engine {
     ) -> CommitResult<()> {
         let incarnations = Vec::from_iter(incarnations);
         let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
-        let keys = orphans.into_iter().map(|orphan| ObjectName::Marker(orphan).get_key(name));
-        Ok(self.delete_objects(keys.collect(), context).await?)
+        Ok(self.delete_markers(name, &orphans, context).await?)
     }
 
     /// Returns those `candidates` whose object neither `head` nor any of its successors references.

@@ -70,8 +70,12 @@ impl HeadUpdate {
 }
 
 impl NewerHead {
-    fn assemble_head(&self, known_segments: &[HeadSegment]) -> Result<Head, Box<dyn Error>> {
-        let mut head = Head::decode(&self.encoded, &[])?;
+    fn assemble_head(
+        &self,
+        name: &NamespaceName,
+        known_segments: &[HeadSegment],
+    ) -> Result<Head, Box<dyn Error>> {
+        let mut head = Head::decode(name, &self.encoded, &[])?;
         let Some(contents) = &mut head.contents else { return Ok(head) };
         let new_segments = std::mem::take(&mut contents.segments);
         for (id, deleted) in &self.segments {
@@ -159,7 +163,7 @@ impl Engine {
             (segment.id, has_changed.then(|| segment.encode_deletions()))
         };
         HeadUpdate(Some(NewerHead {
-            encoded: partial_head.encode(self.ownership.get_write_version()),
+            encoded: partial_head.encode(name, self.ownership.get_write_version()),
             segments: stored.head.get_segments().iter().map(describe_segment).collect(),
             stored_length: stored.encoded_length,
             etag: etag.to_string(),
@@ -224,12 +228,12 @@ impl HeadRequest<'_> {
     }
 
     fn decode_head(&self, newer: NewerHead) -> Result<Arc<StoredHead>> {
-        let head = newer.assemble_head(self.known.head.get_segments()).map_err(|error| {
-            EngineError::CorruptHead {
+        let head = newer
+            .assemble_head(&self.namespace.name, self.known.head.get_segments())
+            .map_err(|error| EngineError::CorruptHead {
                 key: self.namespace.get_head_key(),
                 reason: error.to_string(),
-            }
-        })?;
+            })?;
         let (name, segments) = (&self.namespace.name, head.get_segments());
         for (segment_name, contents) in newer.objects {
             let segment = segments.iter().find(|segment| segment.get_name() == Some(segment_name));

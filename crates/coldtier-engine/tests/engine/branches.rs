@@ -135,11 +135,7 @@ async fn source_with_many_branches_is_collected_by_the_sweep() {
     sleep_seconds(200).await;
     assert!(source.store.take_requests().iter().all(|request| !request.key.contains("/fork-")));
     sweep_namespaces(&[&source]).await;
-    assert_eq!(
-        source.store.list_segment_keys().len(),
-        40 + 1 + 2,
-        "references, index and segments"
-    );
+    assert_eq!(source.store.list_segment_keys().len(), 40 + 2, "references and segments");
     assert_stored_ids(&source.select_namespace("fork-39"), 0..300).await;
 }
 
@@ -273,7 +269,7 @@ async fn concurrent_branches_on_one_node_share_swaps_of_the_index() {
     join_all(names.iter().map(|name| create_branch(&source, name))).await;
     let mut requests = source.store.take_requests();
     requests
-        .retain(|r| r.key.ends_with("/branches") && matches!(r.operation, Operation::Put { .. }));
+        .retain(|r| r.key.contains("/!branches-") && matches!(r.operation, Operation::Put { .. }));
     assert!(requests.len() <= 3, "{} swaps", requests.len());
 }
 
@@ -307,7 +303,7 @@ async fn index_with_many_deleted_references_is_collected() {
 async fn branch_of_an_earlier_release_is_found_without_a_listing_after_a_sweep() {
     let source = start_with_source().await;
     source.store.set_handler(|objects, mut request| {
-        request.key = request.key.replace("/branches", "/absent");
+        request.key = request.key.replace("/!branches-", "/!absent-");
         objects.apply_request(request)
     });
     let branch = create_branch(&source, "fork").await;

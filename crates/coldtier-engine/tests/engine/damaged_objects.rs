@@ -1,7 +1,7 @@
 //! Heads and segments that another tool or a faulty store has changed or deleted.
 
 use bytes::Bytes;
-use coldtier_engine::{CloneMode, Consistency, EngineError};
+use coldtier_engine::{CloneMode, Consistency, EngineError, Idempotency, WriteOptions};
 use coldtier_index::segment::FormatVersion;
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{RequestClass, StorageError, keys};
@@ -153,6 +153,66 @@ async fn namespace_with_a_damaged_or_missing_head_is_deleted_and_restored() {
             node.start_peer(create_config()).assert_ids(0..300).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyed_deletion_of_a_damaged_head_survives_an_unknown_outcome() {
+    let delay = std::time::Duration::from_secs(1);
+    for fault in [SwapFault::DroppedResponse(delay), SwapFault::LateArrival(delay)] {
+        let node = start_with_segment().await;
+        damage_head(&node);
+        let node = restart_node(&node).await;
+        node.store.swap_faults.lock().push_back(fault);
+        let idempotency = Some(Idempotency::new(b"deletion", b""));
+        let delete = || {
+            let options = WriteOptions { idempotency, ..node.create_options() };
+            node.engine.delete_namespace(&node.name, options)
+        };
+        let version = delete().await.unwrap().snapshot_version;
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(delete().await.unwrap().snapshot_version, version);
+        node.assert_ids(0..1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_replacement_of_a_head_has_higher_counters() {
+    let mut node = start_with_segment().await;
+    let mut last_version = 0;
+    // A replaced tombstone has no marker, and its counters are ahead of the clock.
+    for has_rows in [true, true, false, false, true] {
+        if has_rows {
+            node.write_rows(create_upsert(0..1)).await.unwrap();
+        }
+        damage_head(&node);
+        node = restart_node(&node).await;
+        let version = node.delete_namespace().await.unwrap().snapshot_version;
+        assert!(version > last_version, "{version} follows {last_version}");
+        last_version = version;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_replaces_a_head_that_precedes_the_cached_one() {
+    let node = start_with_segment().await;
+    let old_head = node.store.objects.get_object(&get_head_key(&node)).unwrap();
+    let version = node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
+    node.store.objects.put_object(&get_head_key(&node), old_head);
+    assert!(node.delete_namespace().await.unwrap().snapshot_version > version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_of_another_namespace_is_an_error_until_a_deletion() {
+    let node = start_with_segment().await;
+    node.select_namespace("other").write_rows(create_upsert(0..1)).await.unwrap();
+    let other_head = node.store.objects.get_object(&keys::get_head_key("other")).unwrap();
+    node.store.objects.put_object(&get_head_key(&node), other_head);
+    let node = restart_node(&node).await;
+    assert_errors_name_head(&node).await;
+    node.delete_namespace().await.unwrap();
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    node.assert_ids(1..2).await;
 }
 
 #[tokio::test(start_paused = true)]

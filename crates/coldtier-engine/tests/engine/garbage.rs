@@ -32,7 +32,8 @@ async fn sweep_finishes_the_deletion_of_a_dead_owner() {
     node.delete_namespace().await.unwrap();
     let node = node.fail_over().await;
     sleep_seconds(25 * 60 * 60).await;
-    assert_eq!(node.store.objects.list_keys(), [keys::get_head_key(node.name.as_str())]);
+    let expected = [keys::get_head_record_key, keys::get_head_key].map(|f| f(node.name.as_str()));
+    assert_eq!(node.store.objects.list_keys(), expected);
 }
 
 #[tokio::test(start_paused = true)]
@@ -118,7 +119,8 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
         node.store.objects.put_object(&key, Default::default());
     }
     sweep_namespace(&node).await;
-    assert_eq!(node.store.objects.list_keys(), [keys::get_head_key(node.name.as_str())]);
+    let expected = [keys::get_head_record_key, keys::get_head_key].map(|f| f(node.name.as_str()));
+    assert_eq!(node.store.objects.list_keys(), expected);
 
     node.write_rows(create_upsert(0..1)).await.unwrap();
     sweep_namespace(&node).await;

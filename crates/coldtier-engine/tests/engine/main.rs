@@ -11,6 +11,7 @@ mod freshness;
 mod garbage;
 mod harness;
 mod lifecycle;
+mod markers;
 mod oracle;
 mod receipts;
 mod refusals;

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Backend, BackendError, Operation, Request, Response};
-use crate::keys::parse_member_key;
+use crate::keys::{parse_marker_bucket, parse_member_key};
 
 /// Selects a bucket by a key's first path component, so that a listing never spans buckets. The
 /// members of a striped object follow its bucket, so that they are copied within buckets if it is.
@@ -43,6 +43,9 @@ impl Backend for BucketRouter {
     }
 
     fn select_bucket(&self, key: &str) -> usize {
+        if let Some(bucket_index) = parse_marker_bucket(key) {
+            return bucket_index % self.buckets.len();
+        }
         let (key, member_index) = parse_member_key(key).unwrap_or((key, 0));
         let component = key.split_once('/').map_or(key, |(component, _)| component);
         let home_index = (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize;

@@ -11,7 +11,7 @@ fn keys_round_trip_and_stay_inside_their_prefix() {
         assert!(key.split('/').all(|component| !matches!(component, "" | "." | "..")));
         let marker = get_marker_key(namespace, "1");
         assert_eq!(parse_marker_key(&marker), Some((namespace, "1")));
-        assert!(get_marker_prefixes().iter().any(|prefix| marker.starts_with(prefix)));
+        assert!(get_marker_prefixes(1).iter().any(|prefix| marker.starts_with(prefix)));
         assert_eq!((parse_object_key(&marker), parse_marker_key(&key)), (None, None));
     }
     assert_eq!(parse_object_key(MAP_KEY), None);

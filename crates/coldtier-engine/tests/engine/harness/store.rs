@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_storage::backend::{Operation, Request, Response};
-use coldtier_storage::{Backend, BackendError, MemoryBackend};
+use coldtier_storage::{Backend, BackendError, BucketRouter, MemoryBackend, keys};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -37,6 +37,10 @@ pub(crate) struct TestStore {
     pub(crate) is_unreachable: Mutex<bool>,
     /// The keys with this first character are in a second bucket, which answers no request.
     pub(crate) hanging_partition: Mutex<Option<char>>,
+    /// Selects the bucket of a key, in the place of `hanging_partition`.
+    pub(crate) router: Option<BucketRouter>,
+    /// Whether the second bucket of `router` answers no request.
+    pub(crate) is_second_bucket_hanging: Mutex<bool>,
     requests: Mutex<Vec<Request>>,
     handler: Mutex<Option<RequestHandler>>,
 }
@@ -62,7 +66,9 @@ impl TestStore {
     }
 
     pub(crate) fn list_segment_keys(&self) -> Vec<String> {
-        let is_segment = |key: &String| !key.starts_with('x') && !key.ends_with("/head");
+        let is_segment = |key: &String| {
+            !key.starts_with('x') && !key.ends_with("/head") && !keys::is_permanent_key(key)
+        };
         self.objects.list_keys().into_iter().filter(is_segment).collect()
     }
 }
@@ -74,12 +80,17 @@ impl Backend for TestStore {
     }
 
     fn select_bucket(&self, key: &str) -> usize {
+        if let Some(router) = &self.router {
+            return router.select_bucket(key);
+        }
         self.hanging_partition.lock().is_some_and(|first| key.starts_with(first)).into()
     }
 
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
         self.requests.lock().push(request.clone());
-        if self.select_bucket(&request.key) == 1 {
+        if self.select_bucket(&request.key) == 1
+            && (self.router.is_none() || *self.is_second_bucket_hanging.lock())
+        {
             return std::future::pending().await;
         }
         if *self.is_unreachable.lock() {

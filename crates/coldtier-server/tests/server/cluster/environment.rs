@@ -276,7 +276,7 @@ impl Backend for Endpoint {
             }
             Some(StorageFault::DelayUploadsUntil(time))
                 if matches!(request.operation, backend::Operation::Put { .. })
-                    && request.key != MAP_KEY
+                    && !request.key.starts_with("map/")
                     && !request.key.ends_with("/head") =>
             {
                 tokio::time::sleep_until(time).await

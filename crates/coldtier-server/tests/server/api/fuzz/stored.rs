@@ -55,11 +55,15 @@ async fn fuzz_head(added_row_count: u64, default_case_count: u64) {
     let head = create_head(added_row_count).await;
     let roots = find_roots(&head);
     assert!(!roots.is_empty());
+    let name_hash = xxh3_64(b"documents").to_le_bytes();
+    let name_offset = head.windows(8).rposition(|bytes| bytes == name_hash).unwrap();
     let node = TestNode::start().await;
     let (queries, writes) = (list_queries(), list_writes());
     let mut success_count = 0;
     for case_index in select_cases(default_case_count) {
         let (rng, mut mutated) = (&mut StdRng::seed_from_u64(case_index), head.clone());
+        let name = format!("case-{case_index}");
+        mutated[name_offset..][..8].copy_from_slice(&xxh3_64(name.as_bytes()).to_le_bytes());
         let target =
             if rng.random_bool(0.4) { roots.choose(rng).unwrap().clone() } else { 0..head.len() };
         mutate_bytes(rng, &mut mutated[target]);
@@ -68,7 +72,6 @@ async fn fuzz_head(added_row_count: u64, default_case_count: u64) {
             mutated[root.start - CHECKSUM_BYTES..root.start].copy_from_slice(&checksum);
         }
         repair_trailing_checksum(&mut mutated);
-        let name = format!("case-{case_index}");
         node.get_objects().put_object(&get_head_key(&name), mutated.into());
 
         let queries = queries.iter().map(|body| ("/query", body));

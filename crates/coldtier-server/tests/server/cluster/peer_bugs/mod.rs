@@ -52,7 +52,11 @@ impl Layout {
         if self == Self::Cold {
             cluster.restart_all_nodes().await;
         }
-        let is_segment = |key: &String| !key.ends_with("/head") && !key.starts_with('x');
+        let is_segment = |key: &String| {
+            !key.ends_with("/head")
+                && !key.starts_with('x')
+                && !coldtier_storage::keys::is_permanent_key(key)
+        };
         assert_eq!(cluster.list_data_keys().iter().any(is_segment), self != Self::Log);
     }
 }

@@ -114,9 +114,9 @@ async fn throttling_loses_no_write_and_sequential_names_spread_evenly() {
     let write = async |client: &Client| client.write_value(1).await.unwrap();
     stream::iter(&clients).for_each_concurrent(200, write).await;
 
-    // A creation is five requests, and 1.25 attempts of each are expected.
+    // A creation is six requests, and 1.25 attempts of each are expected.
     let keys = cluster.take_requested_keys();
-    assert!(keys.len() < 5 * NAMESPACE_COUNT * 4 / 3, "{} requests", keys.len());
+    assert!(keys.len() < 6 * NAMESPACE_COUNT * 4 / 3, "{} requests", keys.len());
     for (is_marker, expected_partition_count) in [(false, 256), (true, 16)] {
         let mut counts = BTreeMap::<&str, usize>::new();
         for key in keys.iter().filter(|key| key.starts_with('x') == is_marker) {

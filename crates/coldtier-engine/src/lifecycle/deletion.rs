@@ -1,0 +1,157 @@
+//! Deletes a namespace, and removes its name from the listing before the acknowledgement.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_storage::{RequestClass, RequestContext};
+use futures::future::{join, pending, ready};
+use tokio::sync::oneshot;
+
+use super::check_writable;
+use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
+use crate::engine::create_context;
+use crate::head::{Head, ObjectName};
+use crate::maintenance::branch_references::is_damaged_head;
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+
+/// The retries of a marker's deletion last about until the garbage collection, which continues them.
+const UNLIST_RETRY_COUNT: u32 = 150;
+const UNLIST_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Engine {
+    /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.
+    pub async fn delete_namespace(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
+        let deletion = self.commit_deletion(&namespace, &options, &context);
+        let (result, listed) = join(deletion, self.list_markers(name, &context)).await;
+        let result = match result {
+            Err(error) if is_damaged_head(&error) => {
+                Box::pin(self.delete_damaged_namespace(&namespace, error, &options, &context)).await
+            }
+            result => result,
+        };
+        if matches!(result, Ok(_) | Err(EngineError::NamespaceNotFound(_))) {
+            Box::pin(self.unlist_namespace(&namespace, listed.unwrap_or_default(), &context))
+                .await?;
+        }
+        result
+    }
+
+    pub(super) async fn commit_deletion(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        options: &WriteOptions,
+        context: &RequestContext,
+    ) -> Result<WriteOutcome> {
+        self.commit_write(namespace, options, context, |_| ready(Ok(Deletion))).await
+    }
+
+    /// Deletes the markers of an absent namespace: those in its garbage, and the listed
+    /// `incarnations`. Any others are left to the sweep. It also stores the head record.
+    async fn unlist_namespace(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        mut incarnations: BTreeSet<u64>,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let (name, head) = (&namespace.name, &namespace.get_cached_head().stored.head);
+        incarnations.extend(head.log.garbage.iter().filter_map(|garbage| match garbage.object {
+            ObjectName::Marker(incarnation) => Some(incarnation),
+            _ => None,
+        }));
+        let store_record = async {
+            if head.log.snapshot_version == 0 {
+                return Ok(());
+            }
+            self.store_head_record(name, head.log.sequence, context).await
+        };
+        let delete_markers = self.delete_listed_markers(name, head, incarnations.clone(), context);
+        let (record_result, marker_result) = join(store_record, delete_markers).await;
+        marker_result?;
+        record_result.map_err(|error| EngineError::UnknownOutcome(error.to_string()))
+    }
+
+    /// Returns once no marker of a past one of `incarnations` lists `name`.
+    async fn delete_listed_markers(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        incarnations: BTreeSet<u64>,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let prefixes = self.get_marker_prefixes(name);
+        let first_context = match prefixes.foreign {
+            Some(_) => &self.limit_foreign_wait(context),
+            None => context,
+        };
+        let past_incarnations = Vec::from_iter(incarnations.range(..head.log.incarnation).copied());
+        let result = self.delete_orphaned_markers(name, head, incarnations, first_context).await;
+        let Err(error) = result else { return Ok(()) };
+        tracing::warn!(namespace = %name, %error, "cannot delete the listing markers");
+        let Some(&last_incarnation) = past_incarnations.last() else { return Ok(()) };
+        let deleted = self.start_marker_deletion(name, past_incarnations);
+        // A pending marker makes the listing read the tombstone, whatever a foreign bucket holds.
+        let store_pending_marker = async {
+            let key = format!("{}{last_incarnation}", prefixes.home);
+            if prefixes.foreign.is_none()
+                || self.storage.put(&key, self.create_pending_body(), context).await.is_err()
+            {
+                pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            Ok(()) = deleted => Ok(()),
+            () = store_pending_marker => Ok(()),
+            () = self.runtime.sleep_until(context.deadline) => Err(EngineError::UnknownOutcome(
+                "the namespace is deleted, but storage may still list it".into(),
+            )),
+        }
+    }
+
+    /// Deletes the markers of past `incarnations` in a task, which reports its success.
+    fn start_marker_deletion(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        incarnations: Vec<u64>,
+    ) -> oneshot::Receiver<()> {
+        let (engine, name, (reply, receiver)) = (self.clone(), name.clone(), oneshot::channel());
+        self.runtime.spawn(async move {
+            for _ in 0..UNLIST_RETRY_COUNT {
+                let context = engine.create_cleanup_context(&name);
+                if engine.delete_markers(&name, &incarnations, &context).await.is_ok() {
+                    let _ = reply.send(());
+                    return;
+                }
+                engine.runtime.sleep(engine.runtime.add_jitter(UNLIST_RETRY_DELAY)).await;
+            }
+        });
+        receiver
+    }
+}
+
+struct Deletion;
+
+impl PreparedMutation for Deletion {}
+
+#[async_trait]
+impl Mutation for Deletion {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.get_contents(&scope.namespace.name)?;
+        check_writable(&scope.namespace.name, head)?;
+        scope.check_change()?;
+        head.remove_segments(scope.now_ms, |_| true);
+        head.contents = None;
+        head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
+        head.log.incarnation += 1;
+        Ok(WriteOutcome::default())
+    }
+}

@@ -1,0 +1,270 @@
+//! Listing markers under late requests, an outage of their bucket, and lost heads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_engine::{CloneMode, Consistency, EngineError};
+use coldtier_index::segment::FormatVersion;
+use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_storage::backend::{Operation, Request, Response};
+use coldtier_storage::{Backend, BackendError, BucketRouter, RequestClass, keys};
+
+use crate::harness::*;
+
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+
+async fn list_names(node: &TestNode) -> Vec<String> {
+    node.engine.list_namespaces("", None, 100).await.unwrap().names
+}
+
+fn delete_object(node: &TestNode, key: String) {
+    let request =
+        Request { key, operation: Operation::Delete, class: RequestClass::Bulk, sink: None };
+    node.store.objects.apply_request(request).unwrap();
+}
+
+fn list_marker_keys(node: &TestNode) -> Vec<String> {
+    node.store.objects.list_keys().into_iter().filter(|key| key.starts_with('x')).collect()
+}
+
+async fn restart_node(node: &TestNode) -> TestNode {
+    node.fail_over().await.select_namespace(node.name.as_str())
+}
+
+async fn assert_not_found(node: &TestNode) {
+    let result = node.query_ids(Consistency::default()).await;
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+}
+
+/// Returns a node on two buckets, and a namespace in the first whose marker shard is in the second.
+async fn start_with_foreign_shard() -> TestNode {
+    let mut store = TestStore::default();
+    store.router = Some(BucketRouter::new(vec![store.objects.clone(), store.objects.clone()]));
+    let is_foreign = |name: &String| {
+        [keys::get_head_key(name), keys::get_marker_key(name, "")].map(|k| store.select_bucket(&k))
+            == [0, 1]
+    };
+    let name = (0..).map(|index| format!("a{index}")).find(is_foreign).unwrap();
+    let runtime = Runtime::new(VirtualPlatform::new(0));
+    let node = TestNode::start(Arc::new(store), runtime, create_config(), None);
+    node.activate().await.select_namespace(&name)
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_marker_requests_do_not_list_a_deleted_namespace() {
+    let node = TestNode::start_owner().await;
+    // The first attempt of each of the two PUTs of a marker is delayed.
+    let late_requests = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let (requests, mut put_count) = (late_requests.clone(), 0);
+    node.store.set_handler(move |objects, request| {
+        if request.key.starts_with('x') && matches!(request.operation, Operation::Put { .. }) {
+            put_count += 1;
+            if put_count % 2 == 1 {
+                requests.lock().push(request);
+                return Err(BackendError::Unknown("connection reset".into()));
+            }
+        }
+        objects.apply_request(request)
+    });
+    for _ in 0..2 {
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        assert_eq!(list_names(&node).await, ["repository"]);
+        sleep_seconds(5).await;
+        node.delete_namespace().await.unwrap();
+        let requests = std::mem::take(&mut *late_requests.lock());
+        for request in requests {
+            let _ = node.store.objects.apply_request(request);
+            assert_eq!(list_names(&node).await, [""; 0]);
+        }
+    }
+    sleep_seconds(DAY_SECONDS).await;
+    assert_eq!(list_marker_keys(&node), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_skips_failed_first_writes_and_reads_no_other_head() {
+    let node = TestNode::start_owner().await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("-failed/head") => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    let mut expected = Vec::new();
+    for index in 100..200 {
+        let failed = node.select_namespace(&format!("{index}-failed"));
+        failed.write_rows(create_upsert(0..1)).await.unwrap_err();
+        if index % 40 == 0 {
+            expected.push(index.to_string());
+            let live = node.select_namespace(&index.to_string());
+            live.write_rows(create_upsert(0..1)).await.unwrap();
+            live.delete_namespace().await.unwrap();
+            live.write_rows(create_upsert(0..1)).await.unwrap();
+        }
+    }
+    node.store.take_requests();
+    let page = node.engine.list_namespaces("", None, 1).await.unwrap();
+    assert_eq!((&page.names[..], page.next_cursor.as_ref()), (&expected[..1], expected.first()));
+    let page = node.engine.list_namespaces("", Some(&expected[0]), 1).await.unwrap();
+    assert_eq!((&page.names[..], page.next_cursor), (&expected[1..], None));
+    let is_live_head = |request: &Request| request.key.ends_with("0/head");
+    assert!(!node.store.take_requests().iter().any(is_live_head));
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_another_bucket_blocks_no_creation_deletion_or_query() {
+    let node = start_with_foreign_shard().await;
+    *node.store.is_second_bucket_hanging.lock() = true;
+    assert_not_found(&node).await;
+    assert_eq!(node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version, 1);
+    node.delete_namespace().await.unwrap();
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    *node.store.is_second_bucket_hanging.lock() = false;
+    sleep_seconds(DAY_SECONDS).await;
+    assert_eq!(list_names(&node).await, [node.name.as_str()]);
+    assert_eq!(list_marker_keys(&node).len(), 1);
+    node.delete_namespace().await.unwrap();
+    assert_eq!(list_marker_keys(&node), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespace_with_a_marker_in_a_failing_bucket_is_deleted_and_unlisted() {
+    let node = start_with_foreign_shard().await;
+    node.set_write_version(FormatVersion::V2);
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    // Release 0.2 looks only there.
+    assert_eq!(list_marker_keys(&node), [keys::get_marker_key(node.name.as_str(), "0")]);
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Delete if keys::parse_marker_bucket(&request.key).is_none() => {
+            Err(BackendError::NotSent("connection refused".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    node.delete_namespace().await.unwrap();
+    assert_eq!(list_names(&node).await, [""; 0]);
+    sleep_seconds(1000).await;
+    assert_eq!(list_names(&node).await, [""; 0]);
+    node.store.set_handler(|objects, request| objects.apply_request(request));
+    sleep_seconds(DAY_SECONDS).await;
+    assert_eq!(list_marker_keys(&node), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_head_is_detected_while_another_bucket_is_down() {
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        let node = start_with_foreign_shard().await;
+        node.set_write_version(version);
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        delete_object(&node, keys::get_head_key(node.name.as_str()));
+        let node = restart_node(&node).await;
+        for is_hanging in [true, false] {
+            *node.store.is_second_bucket_hanging.lock() = is_hanging;
+            let result = node.query_ids(Consistency::default()).await;
+            assert!(matches!(result, Err(EngineError::Storage(_))), "{result:?}");
+            node.write_rows(create_upsert(0..1)).await.unwrap_err();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_rise_after_the_loss_of_a_tombstone() {
+    for (mode, is_from_earlier_release) in [(None, false), (Some(CloneMode::Branch), true)] {
+        let source = TestNode::start_owner().await;
+        source.write_rows(create_upsert(0..1)).await.unwrap();
+        let (mut node, mut last_version) = (source.select_namespace("deleted"), 0);
+        for _ in 0..4 {
+            assert_not_found(&node).await;
+            let outcome = match mode {
+                Some(mode) => node.clone_namespace(&source, mode).await,
+                None => node.write_rows(create_upsert(0..1)).await,
+            };
+            assert!((last_version + 1..1 << 53).contains(&outcome.unwrap().snapshot_version));
+            assert_eq!(list_names(&node).await, ["deleted", "repository"]);
+            last_version = node.delete_namespace().await.unwrap().snapshot_version;
+            if is_from_earlier_release {
+                node.store.objects.list_keys().into_iter().for_each(|key| {
+                    if key.contains("/!head-") {
+                        delete_object(&node, key);
+                    }
+                });
+                sleep_seconds(DAY_SECONDS).await;
+            }
+            delete_object(&node, keys::get_head_key("deleted"));
+            node = restart_node(&node).await;
+        }
+    }
+}
+
+/// Returns a node whose store has lost a head with an empty marker, and the version of that head.
+async fn lose_head_of_earlier_release() -> (TestNode, u64) {
+    let node = TestNode::start_owner().await;
+    let version = node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
+    node.store.objects.put_object(&keys::get_marker_key(node.name.as_str(), "0"), Bytes::new());
+    delete_object(&node, keys::get_head_key(node.name.as_str()));
+    (restart_node(&node).await, version)
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_rise_after_the_loss_of_an_unconfirmed_head() {
+    for idle_seconds in [0, DAY_SECONDS] {
+        let (node, version) = lose_head_of_earlier_release().await;
+        sleep_seconds(idle_seconds).await;
+        assert!(node.write_rows(create_upsert(1..2)).await.unwrap().snapshot_version > version);
+        sleep_seconds(200).await;
+        assert_eq!(list_names(&node).await, ["repository"]);
+    }
+}
+
+/// The stored objects are those of a failed first write of the earlier release.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the namespace looks absent")]
+async fn loss_of_an_unconfirmed_head_is_an_error() {
+    let (node, _) = lose_head_of_earlier_release().await;
+    let result = node.query_ids(Consistency::default()).await;
+    assert!(matches!(result, Err(EngineError::Storage(_))), "the namespace looks absent");
+}
+
+/// Returns a branch after `prepare`, and a purge of its source under listings without references.
+async fn purge_source_of_unlisted_branch(prepare: impl AsyncFn(&TestNode, &TestNode)) -> TestNode {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let branch = source.select_namespace("fork");
+    prepare(&source, &branch).await;
+    source.store.set_handler(|objects, request| {
+        let mut response = objects.apply_request(request)?;
+        if let Response::Listing { entries, .. } = &mut response {
+            entries.retain(|entry| !entry.key.contains("/branch!"));
+        }
+        Ok(response)
+    });
+    source.delete_namespace().await.unwrap();
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    restart_node(&branch).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_deletions_do_not_hide_a_later_branch() {
+    let branch = purge_source_of_unlisted_branch(async |source, branch| {
+        let earlier = source.select_namespace("earlier");
+        earlier.clone_namespace(source, CloneMode::Branch).await.unwrap();
+        earlier.delete_namespace().await.unwrap();
+        sleep_seconds(DAY_SECONDS).await;
+        let mut requests = source.store.take_requests();
+        requests.retain(|request| matches!(request.operation, Operation::Delete));
+        branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+        requests.into_iter().for_each(|request| drop(source.store.objects.apply_request(request)));
+    });
+    branch.await.assert_ids(0..300).await;
+}
+
+/// Only a listing shows a branch of release 0.2 before the first sweep or collection.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has lost its segment")]
+async fn unlisted_branch_of_an_earlier_release_keeps_its_rows() {
+    let branch = purge_source_of_unlisted_branch(async |source, branch| {
+        branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+        delete_object(source, keys::get_branch_index_key(source.name.as_str()));
+    });
+    let result = branch.await.query_ids(Consistency::default()).await;
+    result.expect("the branch has lost its segment");
+}
