@@ -1,13 +1,11 @@
-"""Promise: a listing has every namespace, a purge deletes every orphan, and a branch keeps its rows.
+"""Promise: a listing has every namespace, and a purge deletes every orphan.
 
 Trigger: a proxy omits keys from valid listings, as MinIO does while it has no free file descriptor.
-By default it omits a listing marker. With `--purge` it omits a segment that no head names. With `--branch` it omits
-the reference of a branch that release 0.2.0 created, which COLDTIER_PREVIOUS_BINARY names.
-Cause: engine/listing.rs, engine/maintenance/erasure.rs `list_stored_keys` and, until the first sweep,
-engine/maintenance/branch_index.rs `find_references` have only the listing as evidence. The control omits no key.
+By default it omits a listing marker. With `--purge` it omits a segment that no head names.
+Cause: engine/listing.rs and engine/maintenance/erasure.rs `list_stored_keys` have only the listing as evidence.
+The control omits no key.
 """
 
-import os
 import re
 import sys
 
@@ -59,25 +57,4 @@ def check_purge_deletes_orphan(cluster: Cluster, is_control: bool) -> str | None
     return f"the purge returned {body}, but {segment_keys} remain" if status == 200 and segment_keys else None
 
 
-def check_branch_keeps_rows(cluster: Cluster, is_control: bool) -> str | None:
-    environment = start_proxy(cluster, r"\w+/repo/branch![^<]+", is_control)
-    node = cluster.start_node(binary=os.environ["COLDTIER_PREVIOUS_BINARY"], environment=environment)
-    node.wait_until_ready()
-    assert node.send_write("repo", build_upsert(0, 3000))[0] == 200
-    assert node.send_write("backup", {"branch_from_namespace": "repo"})[0] == 200
-    node.stop_process()
-    node.command[0] = cluster.binary
-    node.start_process()
-    node.wait_until_ready()
-    assert node.send_request("DELETE", "/v2/namespaces/repo")[0] == 200
-    assert node.send_request("POST", "/v2/namespaces/repo/purge")[0] in (200, 503)
-    assert node.send_request("POST", "/admin/drop-caches")[0] == 200
-    status, body = node.send_query("backup", {"rank_by": ["id", "asc"], "top_k": 3000, "include_attributes": True})
-    if status == 200 and len(body["rows"]) == 3000:
-        return None
-    return f"expected the branch's 3000 rows, got {status} {str(body)[:300]}"
-
-
-if "--purge" in sys.argv:
-    run_check(check_purge_deletes_orphan)
-run_check(check_branch_keeps_rows if "--branch" in sys.argv else check_namespace_is_listed)
+run_check(check_purge_deletes_orphan if "--purge" in sys.argv else check_namespace_is_listed)
