@@ -21,7 +21,7 @@ pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
 /// burst would otherwise transfer the whole head. See `journal/failover.md`.
 const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
 
-/// With `validate_reads`, no lease keeps a head recent for eventual queries in an outage.
+/// With `validate_reads`, eventual queries rely on the lease only until a read has confirmed the head.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A read of the head that later requests may share. It is cancelled when its last waiter is.
@@ -155,7 +155,8 @@ impl Engine {
 
         // Without a lease, an idle head is as recent as the last confirmation of its tenure. Every
         // write that was acknowledged until then is installed, so read the period first.
-        let confirmed_period = (activated_at.is_none() && !self.config.validate_reads)
+        let confirmed_period = activated_at
+            .is_none()
             .then(|| self.ownership.get_confirmed_period(namespace.slot))
             .flatten();
         let extend_confirmation = |time: Instant| match &confirmed_period {

@@ -116,6 +116,7 @@ impl Node {
             resumed_reads: routing::create_resumed_read_queue(),
             pending_reads: Default::default(),
             routed_writes: Default::default(),
+            pipelines: Default::default(),
             handover_timeout: config.handover_timeout,
             cluster,
             engine,

@@ -431,6 +431,17 @@ impl Engine {
         OrderRegistration(WritePosition { order, key })
     }
 
+    /// Makes every later write to namespace `name` wait for unread ones that have also arrived.
+    pub fn register_unread_writes(
+        &self,
+        name: &NamespaceName,
+        arrival: WriteArrival,
+    ) -> OrderRegistration {
+        let registration = self.register_write(name, arrival);
+        registration.0.set_footprint(Footprint::create_global());
+        registration
+    }
+
     /// Remembers that this node has replaced `base` with `head`, so that the version of a merge does
     /// not count as an untracked write.
     pub(super) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {

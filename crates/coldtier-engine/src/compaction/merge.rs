@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::plan::try_join_all;
 use coldtier_index::segment::{Segment, SegmentBuilder};
-use coldtier_runtime::{BlockingClass, TaskClass};
+use coldtier_runtime::{BlockingClass, TaskClass, Ticket};
 use coldtier_storage::RequestContext;
 use futures::future;
 use roaring::RoaringBitmap;
@@ -112,7 +112,11 @@ impl Engine {
                 create_builder(),
                 batches.collect(),
             );
-            self.runtime.spawn_scoped(TaskClass::Normal, stage)
+            let ticket = Ticket::get_current();
+            self.runtime.spawn_scoped(TaskClass::Normal, async move {
+                let Some(ticket) = ticket else { return stage.await };
+                ticket.run_delegated_work(stage).await
+            })
         };
         let tasks = Vec::from_iter((0..task_count.min(batches.len())).map(start_task));
         let staging_order = Vec::from_iter((0..task_count).flat_map(list_batch_indexes));

@@ -50,6 +50,14 @@ pub(super) struct ForwardedWrite {
     pub(super) timeout: Duration,
     /// `None` from releases before 0.3.
     pub(super) age: Option<WriteAge>,
+    pub(super) pipeline: Option<PipelineState>,
+}
+
+/// A client's connection, and whether a write arrived on it before the previous response.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PipelineState {
+    pub(super) connection_number: u64,
+    pub(super) is_pipelined: bool,
 }
 
 /// A [`coldtier_engine::WriteArrival`], relative to the time at which the write was forwarded.

@@ -44,7 +44,7 @@ pub(crate) use ownership::ClusterOwnership;
 pub(crate) use peer::PeerMessage;
 use peer::{PEER_PATH, handle_peer_message};
 pub(crate) use read::create_resumed_read_queue;
-use write::RoutedWrites;
+use write::{Pipelines, RoutedWrites};
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -66,6 +66,7 @@ pub(crate) struct Routing {
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) routed_writes: RoutedWrites,
+    pub(crate) pipelines: Arc<Pipelines>,
     pub(crate) handover_timeout: Duration,
     pub(crate) metrics: Arc<RoutingMetrics>,
     pub(crate) api_state: ApiState,

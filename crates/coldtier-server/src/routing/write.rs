@@ -3,6 +3,7 @@
 
 mod arrival;
 mod owner_requests;
+mod pipeline;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use self::arrival::ForwardedArrival;
 use self::owner_requests::EntryNode;
 pub(crate) use self::owner_requests::{OwnerRequest, RoutedWrites};
+pub(crate) use self::pipeline::Pipelines;
 use super::forward::{
     CHECKED_TIME_HEADER, ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal,
 };
@@ -43,7 +45,7 @@ impl Routing {
     /// Attempts a client's write until an owner accepts it or its deadline passes.
     pub(super) async fn route_write(
         self: &Arc<Self>,
-        request: NamespaceRequest,
+        mut request: NamespaceRequest,
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
         let timeout = WRITE_TIMEOUT + compute_staging_time(&request.body) - RESPONSE_GRACE_PERIOD;
@@ -55,7 +57,7 @@ impl Routing {
             deadline: self.runtime.now() + timeout,
             guard: Arc::new(guard),
         };
-        let arrival = self.confirm_arrival(&request, options.deadline).await?;
+        let arrival = self.confirm_arrival(&mut request, options.deadline).await?;
         let deadline = Arc::new(Mutex::new(options.deadline));
         let serve_owner = self.serve_owner_requests(&request, options.commit_id, &deadline);
         tokio::select! {
@@ -128,8 +130,10 @@ impl Routing {
         let started_at = self.runtime.now();
         let owner = slot.owner.and_then(|owner| map.find_member(owner));
         let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
+        let pipeline = request.parts.extensions.get().copied();
         if owner.incarnation == incarnation {
             let registration = self.register_write(request, *arrival);
+            let _pipeline = self.register_pipeline(&request.name, incarnation, pipeline, *arrival);
             let response =
                 self.write_locally(request, options.clone(), registration.as_ref(), None).await;
             if response.is_none() {
@@ -151,6 +155,7 @@ impl Routing {
             map_epoch: map.get_epoch(),
             timeout: options.deadline - self.runtime.now(),
             age: Some(self.measure_write_age(*arrival, owner)),
+            pipeline,
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
@@ -265,7 +270,7 @@ impl Routing {
             Err(error) => error,
         };
         let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
-        if let Some(ForwardedArrival { registration, arrived_at }) = arrival {
+        if let Some(ForwardedArrival { registration, arrived_at, .. }) = arrival {
             let checked_time = match registration.check_handover() {
                 Ok(routed_at) => routed_at - *arrived_at,
                 Err(error) => return ApiError::from(error).into_response(),

@@ -6,6 +6,7 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -25,6 +26,12 @@ const PROBE_LENGTH: usize = 2;
 /// The least retransmission timeout. A request that follows the previous response sooner was not lost.
 const UNPROBED_DELAY_MAX: Duration = Duration::from_millis(200);
 
+/// A request is pipelined if it arrived this long before the previous response. The kernel's clock
+/// ticks at least that often.
+const PIPELINING_LEAD_MIN: Duration = Duration::from_millis(10);
+
+static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+
 /// No event reports an acknowledgement, so its wait polls at intervals that grow between these.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(20);
@@ -40,12 +47,14 @@ struct StreamState<S: ?Sized> {
     prefix_length: usize,
     /// Whether a response is being written.
     is_unflushed: bool,
+    has_responded: bool,
     stream: S,
 }
 
 /// Sends a probe on the connection of a request.
 #[derive(Clone)]
 pub(crate) struct ClientProbe {
+    connection_number: u64,
     socket: Weak<Mutex<TcpStream>>,
     state: Weak<Mutex<StreamState<dyn AsyncWrite + Unpin + Send>>>,
 }
@@ -53,17 +62,39 @@ pub(crate) struct ClientProbe {
 impl<S: AsyncWrite + Unpin + Send + 'static> ProbedStream<S> {
     /// Wraps `stream`, which is `socket` or its TLS session.
     pub(crate) fn new(stream: S, socket: Weak<Mutex<TcpStream>>) -> Self {
-        let state =
-            Arc::new(Mutex::new(StreamState { prefix_length: 0, is_unflushed: false, stream }));
+        let state = Arc::new(Mutex::new(StreamState {
+            prefix_length: 0,
+            is_unflushed: false,
+            has_responded: false,
+            stream,
+        }));
         Self { socket, state }
     }
 
+    /// Call it once for each connection.
     pub(crate) fn create_probe(&self) -> ClientProbe {
-        ClientProbe { socket: self.socket.clone(), state: Arc::downgrade(&self.state) as _ }
+        ClientProbe {
+            connection_number: CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed),
+            socket: self.socket.clone(),
+            state: Arc::downgrade(&self.state) as _,
+        }
     }
 }
 
 impl ClientProbe {
+    /// Returns a number that no other connection of this process has.
+    pub(crate) fn get_connection_number(&self) -> u64 {
+        self.connection_number
+    }
+
+    /// Reports whether the request that was just read arrived before the previous response. Call it
+    /// before a probe.
+    pub(crate) fn is_pipelined(&self) -> bool {
+        let tcp = self.read_state().unwrap_or_default();
+        tcp.time_since_receive > tcp.time_since_send + PIPELINING_LEAD_MIN
+            && self.state.upgrade().is_some_and(|state| state.lock().has_responded)
+    }
+
     /// Completes once the client has shown that it still waits for the request that was just read.
     /// Returns the time for which that request had been in the kernel before this call.
     pub(crate) async fn confirm_client(&self) -> io::Result<Duration> {
@@ -133,7 +164,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut state = self.state.lock();
-        state.is_unflushed = true;
+        (state.is_unflushed, state.has_responded) = (true, true);
         if state.prefix_length == 0 {
             return Pin::new(&mut state.stream).poll_write_vectored(context, buffers);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use socket2::{SockFilter, SockRef};
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
@@ -118,6 +118,48 @@ async fn write_that_waits_for_a_failover_applies_only_if_its_client_is_connected
         let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["text"]});
         let response = http.post(format!("{node_url}{WRITE_PATH}/query")).json(&query).send().await;
         assert_eq!(response.unwrap().json::<Value>().await.unwrap()["rows"][0]["text"], expected);
+    }
+}
+
+/// Reads up to the next status line, which directly follows the previous body.
+async fn read_status(responses: &mut BufReader<TcpStream>) -> u16 {
+    loop {
+        let mut line = String::new();
+        assert!(responses.read_line(&mut line).await.unwrap() > 0, "the connection is closed");
+        if let Some((_, status)) = line.split_once("HTTP/1.1 ") {
+            return status[..3].parse().unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newer_write_waits_for_pipelined_ones() {
+    const WRITE_COUNT: u64 = 12;
+    let _reservation = reserve_cluster_cores().await;
+    let (cluster, http) = (start_cluster(2, "brief").await, create_http_client());
+    wait_until_balanced(&cluster).await;
+    for node_url in cluster.get_node_urls() {
+        let encode_write = |id| {
+            let body = json!({"upsert_rows": [{"id": id, "text": "pipelined"}]}).to_string();
+            let length = body.len();
+            format!(
+                "POST {WRITE_PATH} HTTP/1.1\r\nhost: a\r\ncontent-length: {length}\r\n\r\n{body}"
+            )
+        };
+        let stream = TcpStream::connect(node_url.trim_start_matches("http://")).await.unwrap();
+        let mut stream = BufReader::new(stream);
+        let requests = String::from_iter((1..=WRITE_COUNT).rev().map(encode_write));
+        stream.write_all(requests.as_bytes()).await.unwrap();
+        for _ in 0..6 {
+            assert_eq!(read_status(&mut stream).await, 200);
+        }
+        write_value(http.post(format!("{node_url}{WRITE_PATH}")), "newer").await.unwrap();
+        for _ in 6..WRITE_COUNT {
+            assert_eq!(read_status(&mut stream).await, 200);
+        }
+        let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["text"]});
+        let response = http.post(format!("{node_url}{WRITE_PATH}/query")).json(&query).send().await;
+        assert_eq!(response.unwrap().json::<Value>().await.unwrap()["rows"][0]["text"], "newer");
     }
 }
 

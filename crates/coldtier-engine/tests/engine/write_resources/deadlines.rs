@@ -216,3 +216,23 @@ async fn slow_conditions_on_few_large_rows_leave_threads_for_other_writes() {
     };
     join(join_all((0..).zip(&nodes).map(write_condition)), write_row).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_the_tail_runs_under_the_ticket_of_a_write() {
+    let fixture = Fixture::start().await;
+    let has_ticket = Arc::new(Mutex::new(Vec::new()));
+    let log = has_ticket.clone();
+    fixture.select_slow_functions(move |class| {
+        if class == BlockingClass::Foreground {
+            log.lock().push(coldtier_runtime::Ticket::get_current().is_some());
+        }
+        false
+    });
+    for id in 0..20 {
+        let upserts = vec![create_row(id, "tag", Value::Int(0))];
+        let request = WriteRequest { upserts, ..Default::default() };
+        fixture.write_rows(&fixture.node, request).await.unwrap();
+    }
+    assert!(fixture.node.get_metadata().await.segments.len() < 20);
+    assert!(!has_ticket.lock().contains(&false));
+}

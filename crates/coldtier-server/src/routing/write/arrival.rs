@@ -9,8 +9,9 @@ use coldtier_cluster::Member;
 use coldtier_engine::{OrderRegistration, WriteArrival};
 use coldtier_runtime::Instant;
 
+use super::pipeline::PipelineGuard;
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
-use crate::routing::forward::{ForwardHeader, WriteAge};
+use crate::routing::forward::{ForwardHeader, PipelineState, WriteAge};
 use crate::routing::{NamespaceRequest, Routing};
 use crate::socket::ClientProbe;
 
@@ -23,17 +24,22 @@ const TRANSFER_BYTES_PER_SECOND: f64 = 50e6;
 pub(super) struct ForwardedArrival {
     pub(super) registration: Arc<OrderRegistration>,
     pub(super) arrived_at: Instant,
+    pub(super) _pipeline: Option<Arc<PipelineGuard>>,
 }
 
 impl Routing {
     /// Returns the arrival of a client's write, or fails if that client may have left before it.
     pub(super) async fn confirm_arrival(
         &self,
-        request: &NamespaceRequest,
+        request: &mut NamespaceRequest,
         deadline: Instant,
     ) -> Result<WriteArrival, ApiError> {
         let mut buffered_time = Duration::ZERO;
-        if let Some(probe) = request.parts.extensions.get::<ClientProbe>() {
+        if let Some(probe) = request.parts.extensions.get::<ClientProbe>().cloned() {
+            request.parts.extensions.insert(PipelineState {
+                connection_number: probe.get_connection_number(),
+                is_pipelined: probe.is_pipelined(),
+            });
             let Ok(Ok(time)) = self.runtime.run_until(deadline, probe.confirm_client()).await
             else {
                 let message = "the write was refused: the client's connection is closed or cut";
@@ -75,6 +81,8 @@ impl Routing {
             }
         });
         let registration = Arc::new(self.engine.register_write(&name, arrival));
+        let _pipeline =
+            self.register_pipeline(&name, write.forwarder, write.pipeline, arrival).map(Arc::new);
 
         let transfer_seconds =
             request.body().size_hint().lower() as f64 / TRANSFER_BYTES_PER_SECOND;
@@ -85,6 +93,6 @@ impl Routing {
             weak_registration.upgrade().inspect(|registration| registration.mark_stalled());
         });
         let arrived_at = arrival.arrived_at;
-        request.extensions_mut().insert(ForwardedArrival { registration, arrived_at });
+        request.extensions_mut().insert(ForwardedArrival { registration, arrived_at, _pipeline });
     }
 }

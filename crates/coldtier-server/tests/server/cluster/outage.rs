@@ -236,3 +236,22 @@ async fn entry_node_does_not_repeat_a_query_that_waits_for_a_congested_bucket() 
         assert_eq!(client.read_value().await, Ok(1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn eventual_queries_of_an_idle_namespace_outlast_an_outage_with_validated_reads() {
+    for fault in OUTAGES {
+        let cluster =
+            TestCluster::start_configured(1, |config| config.engine.validate_reads = true);
+        let cluster = cluster.await;
+        let client = cluster.create_client(0, "idle");
+        client.write_value(1).await.unwrap();
+        sleep(Duration::from_secs(300)).await;
+        cluster.set_storage_fault(0..1, Some(fault));
+        for second in 0..=60 {
+            let result = client.read_value_at_level("eventual").await;
+            assert!(second > 50 || result == Ok(1), "{fault:?}, after {second} s: {result:?}");
+            assert!(second < 60 || result.is_err(), "{fault:?}: the answer is too old");
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
