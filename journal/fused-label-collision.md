@@ -6,3 +6,4 @@
 - **Fix.** As in a single query, one name with two definitions is a 400. Equal definitions remain valid.
 - **Not chosen.** Taking the value of the subquery that found the row is ambiguous if both did.
 - **Test.** `a_fusion_refuses_one_name_for_two_values`.
+- **Regression.** Two equal highlights were refused if only one stated its `rank_fragments_by`, as the independent test of clients found. The check now compares the effective operands.

@@ -9,3 +9,8 @@
 - **Cost.** `turkish_v2` needs format version 3. An existing index keeps its tokens until its `language` is set to that name.
 - **Test.** `prefix_matches_both_forms_of_sigma` in `crates/coldtier-index/tests/index/query/text_matching.rs`. The API test
   `turkish_capital_letters_follow_the_revision_of_the_index`.
+
+## Existing indexes
+
+An automatic rebuild would change the results of a correct program. In `turkish_v1`, `id` finds `ID` and `api` finds `API`. In `turkish_v2` they must not, since those are `ıd` and `apı`.
+A `delete_by_filter` with a negated token filter would then delete more rows, from a time that no client chose. No index can give both results, so the owner of the data names the revision.

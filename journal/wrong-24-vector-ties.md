@@ -9,6 +9,12 @@ Keeping equal vectors in one cluster would help neither stored segments nor seve
 
 **Cost.** About 1% of the queries on Django read that much.
 
-**Still open.** With fewer ties, a missed copy leaves no sign, and is as likely as any other miss. Excluding it would take every query a scan of all codes.
+**Isolated pairs.** With fewer ties, a missed copy leaves no sign. So a segment of version 3 has tables from a vector's digest to its positions, and a search ends by looking up its neighbors.
+Digests that repeat within the segment have their own table, which is all that a namespace of one segment reads.
 
-**Tests.** `equal_vectors_in_any_cluster_or_segment_are_ordered_by_id`. `isolated_pairs_of_equal_vectors_are_ordered_by_id` is the expected failure.
+**Cost of the tables.** 8 bytes for each row. With several segments, a cold query reads them in the round of the rows: one GET for each, and 400 KB at 50,000 rows.
+Above 500,000 rows, a neighbor in another segment takes a further round instead.
+
+**Still open** in a segment of version 1 or 2, until its upgrade. There it would take every query a scan of all codes.
+
+**Tests.** `equal_vectors_in_any_cluster_or_segment_are_ordered_by_id`, `isolated_pairs_of_equal_vectors_are_ordered_by_id`. The latter's variant for version 2 is the expected failure.

@@ -8,3 +8,8 @@
 - **Cost.** `code_v3` needs format version 3.
 - **Test.** `symbol_must_be_beside_its_identifier` in `crates/coldtier-index/tests/index/query/text_matching.rs`. The API test
   `a_new_index_has_a_token_for_each_symbol`.
+
+## Existing indexes
+
+The manual of 0.2.0 promises that `code` keeps the revision of an existing index. A rebuild adds tokens, which changes the mean length and so every BM25 score.
+A client that repeats `code_v2` in each write would also revert it. So the owner of the data names the revision.

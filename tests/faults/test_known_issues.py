@@ -43,7 +43,6 @@ TIMED_SCRIPTS = [
     "deploy_restarts_slow_write_too_late.py",
     "complete_patch_by_filter_never_commits.py",
     "pipelined_writes_overtake_each_other.py",
-    "stop_word_identifier_scans_all_text.py",
     "column_names_exceed_memory_bound.py",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",

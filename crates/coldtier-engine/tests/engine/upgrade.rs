@@ -45,6 +45,17 @@ async fn only_a_queried_or_written_namespace_is_upgraded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_upgrades_a_segment_to_each_later_version() {
+    let [node] = create_namespaces(10).await;
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        node.set_write_version(version);
+        node.assert_ids(0..300).await;
+        sleep_seconds(2).await;
+        assert_eq!(list_object_versions(&node).await, [version.get_number()]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn upgrades_keep_to_their_byte_rate() {
     // 12 MB use the budget of 3 s.
     let [first, second] = create_namespaces(40_000).await;

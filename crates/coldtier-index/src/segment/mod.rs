@@ -33,6 +33,7 @@ mod tests;
 mod token_pairs;
 mod unpack;
 mod version;
+mod word_keys;
 
 pub(crate) use build::invert_permutation;
 pub use build::{BuiltSegment, SegmentBuilder};
@@ -55,3 +56,4 @@ pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;
 pub use version::FormatVersion;
+pub(crate) use word_keys::{encode_stop_part_key, encode_unstemmed_word_key};

@@ -183,6 +183,11 @@ impl Segment {
         Some(&self.root.attributes.get(&attribute_id)?.extensions.common_tokens)
     }
 
+    /// Reports whether the text fields have the [keys](super::word_keys) of stop words and unstemmed words.
+    pub(crate) fn has_word_keys(&self) -> bool {
+        self.root.version >= FormatVersion::V3
+    }
+
     /// Returns the index of a vector column, or `None` if no row has the attribute.
     pub(crate) fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
         self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)

@@ -23,14 +23,6 @@ impl FormatVersion {
     /// Every version that this build reads and writes, in ascending order.
     pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 
-    /// The versions that have a segment format of their own, in ascending order.
-    pub const SEGMENT_VERSIONS: [Self; 2] = [Self::V1, Self::V2];
-
-    /// Returns the version of the segments that are written under this version.
-    pub fn get_segment_version(self) -> Self {
-        self.min(Self::V2)
-    }
-
     /// Returns the version with `number`, or `None` if this build does not know it.
     pub fn from_number(number: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|version| version.get_number() == number)

@@ -29,16 +29,39 @@ impl Tokenizer {
             if !leading.is_empty() && leading == symbols[0] {
                 emit(leading);
             }
-            self.split_text(identifier, |raw, role| {
-                if role == TokenRole::Word
-                    && let part = self.stem_and_fold(&self.convert_case(raw))
-                    && self.has_valid_length(&part)
-                {
+            self.for_each_part_word(identifier, |word| {
+                let part = self.stem_and_fold(word);
+                if self.has_valid_length(&part) {
                     emit(&part);
                 }
             });
             if !trailing.is_empty() && trailing == symbols[1] {
                 emit(trailing);
+            }
+        });
+    }
+
+    /// Calls `emit` with each part in `text` that is a stop word: once without a symbol, and once
+    /// with each symbol of its identifier.
+    pub(crate) fn for_each_stop_part(&self, text: &str, mut emit: impl FnMut(&str, Symbols)) {
+        let Some(stopwords) = self.stopwords else { return };
+        self.for_each_identifier(text, |identifier, [leading, trailing]| {
+            self.for_each_part_word(identifier, |word| {
+                if stopwords.contains(word) {
+                    let part = self.stem_and_fold(word);
+                    emit(&part, [""; 2]);
+                    let sides = [[leading, ""], ["", trailing]].into_iter();
+                    sides.filter(|side| *side != [""; 2]).for_each(|side| emit(&part, side));
+                }
+            });
+        });
+    }
+
+    /// Calls `emit` with each part of `identifier`, after only the conversion of its case.
+    fn for_each_part_word(&self, identifier: &str, mut emit: impl FnMut(&str)) {
+        self.split_text(identifier, |raw, role| {
+            if role == TokenRole::Word {
+                emit(&self.convert_case(raw));
             }
         });
     }

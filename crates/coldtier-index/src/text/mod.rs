@@ -197,6 +197,16 @@ impl Tokenizer {
         self.fold_token(self.convert_case(raw))
     }
 
+    /// Returns the normalized `source` of `token`, if stemming has changed it.
+    pub(crate) fn find_unstemmed_word<'a>(
+        &self,
+        token: &str,
+        source: &'a str,
+    ) -> Option<Cow<'a, str>> {
+        self.stemmer.as_ref()?;
+        Some(self.normalize_word(source)).filter(|word| word != token)
+    }
+
     /// Returns the token of `raw`, which is not split, unless it is dropped.
     pub(crate) fn convert_token(&self, raw: &str) -> Option<String> {
         let token = self.apply_filters(&self.convert_case(raw)).into_owned();

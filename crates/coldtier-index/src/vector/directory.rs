@@ -201,6 +201,12 @@ impl<'a> Directory<'a> {
         })
     }
 
+    /// Returns the cluster of a clustered `position`.
+    pub(super) fn find_cluster(&self, position: u32) -> usize {
+        let ends = &self.boundaries[1..self.boundaries.len() - 1];
+        ends.partition_point(|[end, _]| u32::from_le_bytes(*end) <= position)
+    }
+
     fn get_first_replica_block(&self, cluster_index: u32) -> u32 {
         self.replica_boundaries.get(cluster_index as usize).map_or(0, |&x| u32::from_le_bytes(x))
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! root = header, its extensions (from version 2 on), directory if it is small
 //! data = clusters, ordinal of each position (u32) if it differs, directory if it is large,
-//!        ordered copies
+//!        ordered copies, digest tables
 //! ```
 
 use std::ops::Range;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::codes::ErrorSample;
 use super::depth::ProbeDepths;
+use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::neighbor_model::NeighborModel;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
@@ -47,6 +48,9 @@ pub(super) struct Header {
     pub(super) error_sample: ErrorSample,
     #[serde(skip)]
     pub(super) extensions: HeaderExtensions,
+    /// They follow the extensions from version 3 on, and are empty before.
+    #[serde(skip)]
+    pub(super) digest_tables: DigestTables,
 }
 
 /// What version 2 adds to a header. Version 1 implies the defaults.
@@ -61,12 +65,14 @@ pub(super) struct HeaderExtensions {
 
 impl Header {
     pub(super) fn encode(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
-        let bytes = postcard::to_stdvec(self)?;
-        if version < FormatVersion::V2 {
-            Ok(bytes)
-        } else {
-            postcard::to_extend(&self.extensions, bytes)
+        let mut bytes = postcard::to_stdvec(self)?;
+        if version >= FormatVersion::V2 {
+            bytes = postcard::to_extend(&self.extensions, bytes)?;
         }
+        if version >= FormatVersion::V3 {
+            bytes = postcard::to_extend(&self.digest_tables, bytes)?;
+        }
+        Ok(bytes)
     }
 
     /// Returns the header at the start of `bytes`, and the remainder.
@@ -74,6 +80,9 @@ impl Header {
         let (mut header, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if version >= FormatVersion::V2 {
             (header.extensions, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if version >= FormatVersion::V3 {
+            (header.digest_tables, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok((header, rest))
     }

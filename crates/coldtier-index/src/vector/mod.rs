@@ -7,6 +7,7 @@
 mod build;
 mod codes;
 mod depth;
+mod digests;
 mod directory;
 mod distance;
 mod index;
@@ -25,6 +26,7 @@ mod tests;
 pub(crate) use build::{
     BucketedAttribute, IndexOutput, OrderingAttributes, VectorLayout, VectorSource,
 };
+pub(crate) use digests::compute_digest;
 pub(crate) use distance::{ExactScorer, get_stored_length};
 pub(crate) use index::VectorIndex;
 pub(crate) use key_filter::{FilterSummary, KeyCondition, KeyFilter, find_bucket};

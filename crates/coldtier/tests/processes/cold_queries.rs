@@ -40,9 +40,9 @@ const BUDGETS: [Budget; 3] = [
     Budget {
         row_count: 20_000,
         round_trip_count: 3,
-        request_count: 24,
-        hybrid_request_count: 32,
-        megabytes: 3.0,
+        request_count: 22,
+        hybrid_request_count: 24,
+        megabytes: 4.0,
     },
 ];
 

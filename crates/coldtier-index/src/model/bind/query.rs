@@ -12,9 +12,9 @@ use crate::model::limits::{
     RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
 };
 use crate::model::{
-    Aggregate, AggregateQuery, ComputedAttribute, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema, Score, SortKey,
-    ValueType, VectorQuery,
+    Aggregate, AggregateQuery, ComputedAttribute, GroupKey, Highlight, ID_ATTRIBUTE, LimitPerKey,
+    Projection, Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema,
+    Score, SortKey, ValueType, VectorQuery,
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
@@ -85,11 +85,15 @@ fn check_fused_labels(schema: &Schema, queries: &[Query]) -> Result<()> {
     let mut definitions = FxHashMap::default();
     for query in queries.clone() {
         for (label, computed) in &query.computed_attributes {
-            let texts = match computed {
-                ComputedAttribute::Highlight(highlight) => highlight.list_queries(&query.ranking),
-                _ => Vec::new(),
+            let definition = match computed {
+                ComputedAttribute::Highlight(highlight) => {
+                    let Highlight { attribute, queries: _, boundary, fragment_limit, offset_unit } =
+                        highlight;
+                    let texts = highlight.list_queries(&query.ranking);
+                    (None, Some((attribute, texts, boundary, fragment_limit, offset_unit)))
+                }
+                _ => (Some(computed), None),
             };
-            let definition = (computed, texts);
             if *definitions.entry(label).or_insert_with(|| definition.clone()) != definition
                 || queries
                     .clone()

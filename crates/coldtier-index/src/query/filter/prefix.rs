@@ -10,7 +10,7 @@ use crate::model::{Result, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange, Segment};
+use crate::segment::{Field, KeyRange, Segment, encode_unstemmed_word_key};
 use crate::text::{Prefix, Tokenizer};
 
 pub(in crate::query) struct PrefixCondition {
@@ -27,7 +27,7 @@ pub(super) fn compile_prefix(
 }
 
 /// Returns, for each segment, the live rows that match `prefix`. It takes one round, and with
-/// stemming perhaps further ones.
+/// stemming in a segment without word keys perhaps further ones.
 pub(in crate::query) async fn read_prefix_rows(
     context: Context<'_>,
     attribute: AttributeRef<'_>,
@@ -53,7 +53,8 @@ impl PrefixCondition {
         iter_texts(value).any(|text| self.prefix.matches_unstemmed_text(&self.tokenizer, text))
     }
 
-    /// Takes at most one round. A stem that lacks the end of the prefix only makes its rows candidates.
+    /// Takes at most one round. Without word keys, a stem that lacks the end of the prefix only makes
+    /// its rows candidates.
     pub(super) async fn read_index(
         self: &Arc<Self>,
         attribute: AttributeRef<'_>,
@@ -63,13 +64,20 @@ impl PrefixCondition {
         let (field, row_count) =
             (attribute.open_text_field(segment, reader)?, segment.get_row_count());
         let tokens = std::slice::from_ref(&self.prefix.token);
-        let matches = read_rows(field, tokens, &self.prefix.spellings, row_count);
+        let mut prefixes = list_keys(&self.prefix.spellings);
+        if segment.has_word_keys() && attribute.get_text_options()?.stemming {
+            prefixes.extend(self.prefix.spellings.iter().map(|s| encode_unstemmed_word_key(s)));
+            return read_rows(field, tokens, prefixes, row_count).await.map(IndexResult::Exact);
+        }
+        let matches = read_rows(field, tokens, prefixes, row_count);
         let Some(stems) = self.prefix.list_stem_candidates(&self.tokenizer) else {
             return matches.await.map(IndexResult::Exact);
         };
         let tokens = Vec::from_iter(stems.tokens);
-        let (subset, candidates) =
-            futures::try_join!(matches, read_rows(field, &tokens, &stems.prefixes, row_count))?;
+        let (subset, candidates) = futures::try_join!(
+            matches,
+            read_rows(field, &tokens, list_keys(&stems.prefixes), row_count)
+        )?;
         let check = Check::Prefix(attribute.get_definition()?.id, self.clone());
         Ok(IndexResult::Bounded(Bounds { superset: candidates.into_union(&subset), subset, check }))
     }
@@ -82,18 +90,22 @@ fn iter_texts(value: &Value) -> impl Iterator<Item = &str> {
     })
 }
 
-/// Returns the rows that have one of `tokens`, or a token that starts with one of `prefixes`.
+fn list_keys(tokens: &BTreeSet<String>) -> Vec<Vec<u8>> {
+    tokens.iter().map(|token| token.as_bytes().to_vec()).collect()
+}
+
+/// Returns the rows that have one of `tokens`, or a key that starts with one of `prefixes`.
 /// The empty prefix gives every row.
 async fn read_rows(
     field: Field<'_>,
     tokens: &[String],
-    prefixes: &BTreeSet<String>,
+    prefixes: Vec<Vec<u8>>,
     row_count: u32,
 ) -> Result<RowSet> {
-    if prefixes.contains("") {
+    if prefixes.iter().any(Vec::is_empty) {
         return Ok(RowSet::create_full(row_count));
     }
-    let ranges = Vec::from_iter(prefixes.iter().map(|p| KeyRange::from_prefix(p.as_bytes())));
+    let ranges = Vec::from_iter(prefixes.iter().map(|p| KeyRange::from_prefix(p)));
     let scans = Vec::from_iter(ranges.iter().map(|r| scan_key_rows(field, r, None, row_count)));
     let (rows, scanned_rows) =
         futures::try_join!(read_key_rows(field, tokens, row_count), try_join_all(scans))?;

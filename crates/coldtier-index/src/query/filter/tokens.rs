@@ -14,7 +14,7 @@ use crate::plan::{Reader, try_join_all};
 use crate::query::context::AttributeRef;
 use crate::query::query_tokens::find_prefix;
 use crate::query::row_set::RowSet;
-use crate::segment::{CommonTokens, Field, Segment, Term};
+use crate::segment::{CommonTokens, Field, Segment, Term, encode_stop_part_key};
 use crate::text::{Symbols, Tokenizer};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -131,6 +131,27 @@ impl Sequence {
         keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
         (keys, is_exact)
     }
+
+    /// If all parts are stop words, returns two keys for each. A matching row has one of the two,
+    /// since the part may also be the token of another word.
+    fn list_stop_part_keys(&self) -> Vec<[Vec<u8>; 2]> {
+        let (Some((parts, [leading, trailing])), []) = (&self.parts, &self.words[..]) else {
+            return Vec::new();
+        };
+        let mut keys = Vec::new();
+        for (index, part) in parts.iter().enumerate() {
+            if part == leading || part == trailing {
+                continue;
+            }
+            let symbols = match index {
+                _ if !trailing.is_empty() && index + 2 == parts.len() => ["", trailing],
+                1 => [leading, ""],
+                _ => [""; 2],
+            };
+            keys.push([encode_stop_part_key(part, symbols), part.as_bytes().to_vec()]);
+        }
+        keys
+    }
 }
 
 impl TokenCondition {
@@ -174,8 +195,10 @@ impl TokenCondition {
         let has_tokens = |expected: &[String]| expected.iter().all(|token| tokens.contains(token));
         let lacks_sequence = |sequence: &Sequence| {
             reader.check_cancellation()?;
-            Ok(!self.matches_sequence(value, sequence)
-                && !sequence.sufficient_tokens.as_deref().is_some_and(has_tokens))
+            // A stop word is a part with the stem of a word, but the index has no token for it.
+            let is_match = self.matches_sequence(value, sequence)
+                && (sequence.parts.is_none() || has_tokens(&sequence.words));
+            Ok(!is_match && !sequence.sufficient_tokens.as_deref().is_some_and(has_tokens))
         };
         Ok(match self.mode {
             TokenMode::Any => self.tokens.iter().any(|token| tokens.contains(token)),
@@ -254,21 +277,31 @@ impl TokenCondition {
                 segment.request_row_index(reader);
             }
             let sufficient_tokens = sequence.sufficient_tokens.as_deref().unwrap_or_default();
-            let (terms, sufficient_terms) =
-                futures::try_join!(field.find_terms(&keys), field.find_terms(sufficient_tokens))?;
-            Result::<_>::Ok((terms, sufficient_terms, is_exact))
+            let stop_keys =
+                if segment.has_word_keys() { sequence.list_stop_part_keys() } else { Vec::new() };
+            let (terms, sufficient_terms, stop_terms) = futures::try_join!(
+                field.find_terms(&keys),
+                field.find_terms(sufficient_tokens),
+                field.find_terms(stop_keys.as_flattened()),
+            )?;
+            Result::<_>::Ok((terms, sufficient_terms, stop_terms, is_exact))
         });
         let lookups = try_join_all(Vec::from_iter(lookups));
         let (mut superset, lookups) =
             futures::try_join!(self.read_rows(field, row_count), lookups)?;
         let mut subset = None;
-        for (terms, sufficient_terms, is_exact) in lookups {
+        for (terms, sufficient_terms, stop_terms, is_exact) in lookups {
             let matches = match sufficient_terms.is_empty() {
                 true => RowSet::create_empty(row_count),
                 false => intersect_terms(sufficient_terms, row_count)?,
             };
-            superset = superset
-                .into_intersection(&intersect_terms(terms, row_count)?.into_union(&matches));
+            let mut candidates = intersect_terms(terms, row_count)?;
+            for terms in stop_terms.chunks(2) {
+                let mut rows = RowSet::create_empty(row_count);
+                terms.iter().flatten().try_for_each(|term| rows.insert_postings(&term.postings))?;
+                candidates = candidates.into_intersection(&rows);
+            }
+            superset = superset.into_intersection(&candidates.into_union(&matches));
             if !is_exact {
                 subset = Some(subset.iter().fold(matches, RowSet::into_intersection));
             }

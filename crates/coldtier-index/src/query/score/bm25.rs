@@ -27,7 +27,7 @@ struct SegmentTerms {
     live_totals: FieldTotals,
 }
 
-/// Returns a clause for each distinct token of `query`. Only a stemmed prefix takes a second round.
+/// Returns a clause for each distinct token of `query`. Only a stemmed prefix may take a second round.
 pub(super) async fn read_terms(
     context: Context<'_>,
     attribute: AttributeRef<'_>,

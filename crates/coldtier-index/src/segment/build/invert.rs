@@ -9,6 +9,7 @@ use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::Posting;
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
+use crate::segment::{FormatVersion, encode_stop_part_key, encode_unstemmed_word_key};
 use crate::text::{TokenRole, Tokenizer};
 
 /// The table of a text field starts with room for the typical number of distinct terms.
@@ -51,6 +52,7 @@ struct TermState {
 /// Accumulates the postings of one field, without an allocation per term.
 pub(super) struct Inverter<'a> {
     source: FieldSource<'a>,
+    has_word_keys: bool,
     lengths: Vec<Posting>,
     table: TermTable,
     /// By term number.
@@ -64,12 +66,14 @@ pub(super) struct Inverter<'a> {
 }
 
 impl<'a> Inverter<'a> {
-    pub(super) fn new(source: FieldSource<'a>, row_count: usize) -> Self {
+    pub(super) fn new(source: FieldSource<'a>, version: FormatVersion, row_count: usize) -> Self {
         let term_count =
             if let FieldSource::Text(..) = source { TERMS_PER_ROW * row_count } else { 0 };
         let table = TermTable::with_capacity(term_count.min(RESERVED_TERM_COUNT_MAX));
         let (lengths, terms, postings, pairs) = Default::default();
-        let mut inverter = Self { source, lengths, table, terms, postings, row_start: 0, pairs };
+        let has_word_keys = version >= FormatVersion::V3;
+        let mut inverter =
+            Self { source, has_word_keys, lengths, table, terms, postings, row_start: 0, pairs };
         if let FieldSource::Text(.., CommonTokens(tokens)) = source {
             // The term number of a common token is then its index.
             for token in tokens {
@@ -109,7 +113,7 @@ impl<'a> Inverter<'a> {
         self.lengths.push(Posting { ordinal, frequency: token_count });
     }
 
-    /// Adds the tokens of `value` and the pairs of common ones. Returns the number of tokens.
+    /// Adds the tokens of `value`, the pairs of common ones and the word keys. Returns the number of tokens.
     fn add_tokens(
         &mut self,
         ordinal: u32,
@@ -124,7 +128,7 @@ impl<'a> Inverter<'a> {
                 previous = u32::MAX;
             }
             let Value::String(text) = element else { continue };
-            tokenizer.for_each_token_with_role(text, |token, _, role| {
+            tokenizer.for_each_token_with_role(text, |token, source, role| {
                 if token.len() > usize::from(options.max_token_length) {
                     // The token is not indexed, but an overlong word separates its neighbors.
                     if role == TokenRole::Word {
@@ -135,6 +139,11 @@ impl<'a> Inverter<'a> {
                 let term_number = self.table.insert_key(token.as_bytes());
                 self.add_posting(ordinal, term_number, 1);
                 token_count += 1;
+                if self.has_word_keys
+                    && let Some(word) = tokenizer.find_unstemmed_word(token, source)
+                {
+                    self.add_key(ordinal, &encode_unstemmed_word_key(&word), 0);
+                }
                 if role != TokenRole::Word {
                     return;
                 }
@@ -144,6 +153,11 @@ impl<'a> Inverter<'a> {
                 self.pairs.truncate(self.pairs.len() - usize::from(!is_pair));
                 previous = term_number;
             });
+            if self.has_word_keys {
+                tokenizer.for_each_stop_part(text, |part, symbols| {
+                    self.add_key(ordinal, &encode_stop_part_key(part, symbols), 0);
+                });
+            }
         }
         while let Some([first, second]) = self.pairs.pop() {
             self.add_key(ordinal, &encode_pair_key(first, second), 0);

@@ -113,7 +113,7 @@ impl SegmentBuilder {
             rows: StagedRows::new(scratch_directory.clone()),
             vector_columns,
             schema,
-            version: version.get_segment_version(),
+            version,
             scratch_directory,
         }
     }

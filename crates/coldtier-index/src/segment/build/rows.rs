@@ -149,7 +149,7 @@ impl<'a> RowWriter<'a> {
             FormatVersion::V1 if is_within(V1_ROWS_WITH_ROOT_OFFSETS_MAX) => {
                 BlockOffsets::Root(PackedArray::pack(block_offsets))
             }
-            FormatVersion::V2 if is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
+            FormatVersion::V2 | FormatVersion::V3 if is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
                 BlockOffsets::Interpolated(InterpolatedArray::pack(block_offsets))
             }
             _ => BlockOffsets::Data(output.write_array(block_offsets)?),
@@ -174,7 +174,7 @@ impl<'a> RowWriter<'a> {
     }
 
     fn encode_batch(&self, ordinals: &Range<u32>) -> Result<EncodedBatch> {
-        let create_inverter = |&source| Inverter::new(source, ordinals.len());
+        let create_inverter = |&source| Inverter::new(source, self.version, ordinals.len());
         let mut inverters: Vec<_> = self.fields.iter().map(create_inverter).collect();
         let inverted_ids =
             FxHashSet::from_iter(self.fields.iter().filter_map(|field| field.get_attribute_id()));

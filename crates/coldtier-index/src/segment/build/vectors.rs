@@ -11,7 +11,7 @@ use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
 use crate::vector::{
     IndexOutput, OrderingAttributes, VectorClass, VectorLayout, VectorSource, classify_vector,
-    get_stored_length,
+    compute_digest, get_stored_length,
 };
 
 /// The locations of a column's vectors in the staged rows.
@@ -23,12 +23,13 @@ pub(super) struct VectorColumn {
     /// The offset of each vector in the staged rows.
     offsets: Vec<u64>,
     classes: Vec<VectorClass>,
+    digests: Vec<u32>,
 }
 
 impl VectorColumn {
     pub(super) fn new(attribute_id: AttributeId, vector_type: VectorType) -> Self {
-        let (row_indexes, offsets, classes) = Default::default();
-        Self { attribute_id, vector_type, row_indexes, offsets, classes }
+        let (row_indexes, offsets, classes, digests) = Default::default();
+        Self { attribute_id, vector_type, row_indexes, offsets, classes, digests }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -59,6 +60,7 @@ impl VectorColumn {
         if let Some(vector) = row.find_vector_bytes(self.attribute_id)? {
             self.row_indexes.push(row_index);
             self.classes.push(classify_vector(self.vector_type, vector));
+            self.digests.push(compute_digest(vector));
             self.offsets
                 .push(row_offset + (vector.as_ptr().addr() - row.bytes.as_ptr().addr()) as u64);
         }
@@ -70,6 +72,7 @@ impl VectorColumn {
         self.row_indexes.extend(other.row_indexes.iter().map(|index| row_index + index));
         self.offsets.extend(other.offsets.iter().map(|offset| row_offset + offset));
         self.classes.extend(&other.classes);
+        self.digests.extend(&other.digests);
     }
 
     pub(super) fn cluster<'a>(
@@ -93,6 +96,10 @@ struct StagedVectors<'a> {
 impl VectorSource for StagedVectors<'_> {
     fn get_classes(&self) -> &[VectorClass] {
         &self.column.classes
+    }
+
+    fn get_digests(&self) -> &[u32] {
+        &self.column.digests
     }
 
     fn visit_vectors(&self, indexes: &[u32], visit: &mut dyn FnMut(&[u8])) -> Result<()> {

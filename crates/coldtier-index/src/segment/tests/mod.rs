@@ -60,12 +60,9 @@ impl Fixture {
         Self::build(create_schema(), generate_documents(seed, row_count))
     }
 
-    fn generate_versions(
-        seed: u64,
-        row_count: u32,
-    ) -> [Self; FormatVersion::SEGMENT_VERSIONS.len()] {
+    fn generate_versions(seed: u64, row_count: u32) -> [Self; FormatVersion::ALL.len()] {
         let documents = generate_documents(seed, row_count);
-        FormatVersion::SEGMENT_VERSIONS
+        FormatVersion::ALL
             .map(|version| Self::build_version(version, create_schema(), documents.clone()))
     }
 

@@ -40,7 +40,7 @@ proptest! {
     #[test]
     fn blocks_hold_every_posting(
         expected in generate_postings(),
-        version in select(&FormatVersion::SEGMENT_VERSIONS),
+        version in select(&FormatVersion::ALL),
     ) {
         let postings = encode_postings(&expected, version, 0);
         let mut ordinals = Vec::new();
@@ -51,7 +51,7 @@ proptest! {
     #[test]
     fn cursor_follows_the_list(
         expected in generate_postings(),
-        version in select(&FormatVersion::SEGMENT_VERSIONS),
+        version in select(&FormatVersion::ALL),
         extra_row_count in 0..5u32,
         operations in vec((0..3, -20..200isize, 0..3u32), 1..40),
     ) {

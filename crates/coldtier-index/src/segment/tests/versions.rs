@@ -22,7 +22,7 @@ fn build_fixture(version: FormatVersion) -> Fixture {
 
 #[test]
 fn every_version_reads_back() {
-    for version in FormatVersion::SEGMENT_VERSIONS {
+    for version in FormatVersion::ALL {
         let fixture = build_fixture(version);
         assert_eq!(fixture.segment.get_format_version(), version);
         round_trip::assert_round_trip(&fixture);

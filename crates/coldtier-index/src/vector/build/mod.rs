@@ -24,6 +24,7 @@ use self::loader::VectorLoader;
 use self::ordered_copy::CopyOrder;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use super::codes::ErrorSample;
+use super::digests::DigestTables;
 use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions};
@@ -73,6 +74,9 @@ struct WrittenCluster {
 pub(crate) trait VectorSource: Sync {
     /// Returns the class of each vector.
     fn get_classes(&self) -> &[VectorClass];
+
+    /// Returns the [digest](super::compute_digest) of each vector.
+    fn get_digests(&self) -> &[u32];
 
     /// Calls `visit` with the little-endian elements of each vector of `indexes`.
     fn visit_vectors(&self, indexes: &[u32], visit: &mut dyn FnMut(&[u8])) -> Result<()>;
@@ -148,7 +152,8 @@ impl VectorLayout {
         attributes: &OrderingAttributes,
         output: &mut dyn IndexOutput,
     ) -> Result<Vec<u8>> {
-        let loader = VectorLoader::new(self.vector_type, source);
+        let (loader, data_offset) =
+            (VectorLoader::new(self.vector_type, source), output.get_offset());
         let (mut header, mut directory, clusters) = self.write_clusters(&loader, output)?;
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
@@ -165,6 +170,10 @@ impl VectorLayout {
             }
             order.write_codes(&clusters, header.bit_count as usize, output)?;
             header.extensions.copy_layout = Some(order.layout);
+        }
+        if self.version >= FormatVersion::V3 {
+            let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
+            header.digest_tables = DigestTables::write(digests, data_offset, output)?;
         }
         let header =
             header.encode(self.version).map_err(|error| IndexError::Io(error.to_string()))?;
@@ -263,6 +272,7 @@ impl VectorLayout {
             center,
             error_sample: ErrorSample::new(&errors),
             extensions,
+            digest_tables: DigestTables::default(),
         };
         Ok((header, directory, clusters))
     }

@@ -12,6 +12,7 @@ use super::candidates::{Candidate, CandidateCollector, CollectorLimits};
 use super::column::{Column, MatchingRows};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
+use super::unusual_queries::{are_neighbors_scattered, is_query_outlier};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::{DistanceMetric, Result};
 use crate::plan::try_join_all;
@@ -50,6 +51,9 @@ const TIED_COUNT_MIN: f32 = 32.0;
 const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
 const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
 const TIED_CODES_LENGTH: u64 = 8_000_000;
+
+/// A search for scattered neighbors reads this much of a segment's nearest codes, which fits one round.
+const SCATTERED_CODES_LENGTH: u64 = 64_000_000;
 
 /// The rounding error of an estimated distance, relative to it.
 const ROUNDING_ERROR_RATIO: f32 = 2e-5;
@@ -96,6 +100,8 @@ struct Progress {
     /// The scored positions of each column.
     scored: Vec<RoaringBitmap>,
     has_many_ties: bool,
+    /// The result of [`is_query_outlier`] for the first candidates.
+    is_query_outlier: Option<bool>,
     /// The true error of an estimate, relative to its standard error.
     error_factor: f32,
 }
@@ -122,6 +128,7 @@ impl<'a> ApproximateSearch<'a> {
             estimates: Vec::new(),
             scored: vec![RoaringBitmap::new(); rows.len()],
             has_many_ties: false,
+            is_query_outlier: None,
             error_factor: 1.0,
         };
         loop {
@@ -131,16 +138,24 @@ impl<'a> ApproximateSearch<'a> {
             if progress.detect_ties(distances) {
                 continue;
             }
+            if progress.is_query_outlier.is_none() {
+                let is_outlier = is_query_outlier(rows, &probes, &candidates, neighbor_count);
+                progress.is_query_outlier = Some(is_outlier);
+                if is_outlier {
+                    continue;
+                }
+            }
             // The unscanned rows may complete the neighbors.
             let is_threshold_pending =
                 threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
-                false => self.select_unread_clusters(&probes, &progress, threshold)?,
+                false => self.select_unread_clusters(&probes, &progress, &candidates, threshold)?,
             };
             let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
             let is_extension_free = (rows.iter().zip(&clusters))
                 .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
+            self.request_digests(&probes, &candidates);
             let extensions = (probes.iter_mut().zip(rows).zip(clusters)).filter_map(
                 |((probe, rows), clusters)| {
                     Some(probe.as_mut()?.read_clusters(rows.column, clusters))
@@ -165,9 +180,35 @@ impl<'a> ApproximateSearch<'a> {
                 && !progress.detect_ties(distances)
                 && !self.detect_large_errors(&mut progress)
             {
+                self.add_equal_vectors(&probes, &mut progress).await?;
                 return Ok(progress.neighbors);
             }
         }
+    }
+
+    /// Lets the digests that `candidates` may need share the round of their rows.
+    fn request_digests(&self, probes: &Probes<'a>, candidates: &[Candidate]) {
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            if probe.is_some() && !candidates.is_empty() {
+                rows.request_digests(candidates.iter().any(|c| c.column_index != column_index));
+            }
+        }
+    }
+
+    /// Scores the unscored copies of the neighbors. A column without a probe has none.
+    async fn add_equal_vectors(&self, probes: &Probes<'a>, progress: &mut Progress) -> Result<()> {
+        let Progress { neighbors, scored, .. } = &*progress;
+        let columns = self.rows.iter().zip(probes).zip(scored);
+        let lookups = columns.map(|((rows, probe), scored)| async move {
+            let mut positions = match probe {
+                Some(_) => rows.find_equal_vectors(neighbors).await?,
+                None => Vec::new(),
+            };
+            positions.retain(|&position| !scored.contains(position));
+            Result::<_>::Ok(positions)
+        });
+        let positions = try_join_all(Vec::from_iter(lookups)).await?;
+        self.score_candidates(progress, Vec::new(), positions).await
     }
 
     /// Probes the columns that have more than a few matches, but no element of `probes`.
@@ -217,7 +258,7 @@ impl<'a> ApproximateSearch<'a> {
     /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
     fn select_candidates(&self, probes: &Probes<'a>, progress: &Progress) -> (Vec<Candidate>, f32) {
         let widen_bound = |error_count: f32| {
-            let extra_count = if progress.has_many_ties { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
+            let extra_count = if progress.is_strict() { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
             progress.error_factor * (error_count + extra_count)
         };
         let is_first = progress.scored.iter().all(RoaringBitmap::is_empty);
@@ -234,7 +275,7 @@ impl<'a> ApproximateSearch<'a> {
         };
         let (mut candidates, mut threshold) = scan_probes(limits);
         let density = candidates.len() / (DENSE_CANDIDATE_RATIO * progress.neighbor_count);
-        if is_first && density > 0 && !progress.has_many_ties {
+        if is_first && density > 0 && !progress.is_strict() {
             limits.upper_error_count += DENSE_EXTRA_ERROR_COUNT * (2 * density).ilog2() as f32;
             (candidates, threshold) = scan_probes(limits);
         }
@@ -249,13 +290,38 @@ impl<'a> ApproximateSearch<'a> {
         (candidates, threshold)
     }
 
+    /// Returns the row count of the largest segment whose neighbors within the squared `distance` are
+    /// scattered, or 0.
+    fn find_scattered_size(
+        &self,
+        probes: &Probes<'a>,
+        progress: &Progress,
+        candidates: &[Candidate],
+        distance: f32,
+    ) -> u32 {
+        let scored = progress.estimates.iter().map(|(neighbor, candidate)| {
+            (candidate, convert_to_squared_distance(self.search.metric, neighbor.distance))
+        });
+        let found = scored.chain(candidates.iter().map(|c| (c, c.estimate + c.error)));
+        let columns = self.rows.iter().zip(probes).zip(0..);
+        let sizes = columns.filter_map(|((rows, probe), column_index)| {
+            let own = found.clone().filter(|(c, _)| c.column_index == column_index);
+            let own = own.map(|(candidate, distance)| (candidate.position, distance));
+            are_neighbors_scattered(probe.as_ref()?, own, distance, progress.neighbor_count)
+                .then_some(rows.column.index.header.clustered_count)
+        });
+        sizes.max().unwrap_or(0)
+    }
+
     /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
     fn select_unread_clusters(
         &self,
         probes: &Probes<'a>,
         progress: &Progress,
+        candidates: &[Candidate],
         distance: f32,
     ) -> Result<Vec<Vec<u32>>> {
+        let scattered_size = self.find_scattered_size(probes, progress, candidates, distance);
         let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
         for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
             let Some(probe) = probe else { continue };
@@ -264,13 +330,16 @@ impl<'a> ApproximateSearch<'a> {
                     probe.list_next_clusters(rows, 2 * probe.get_clusters_length() + 1)?;
                 continue;
             }
-            if progress.has_many_ties {
+            // A much smaller segment has coarser clusters, so it is no evidence for this one.
+            if rows.column.index.header.clustered_count / 2 < scattered_size {
+                selected[column_index] = probe.list_next_clusters(rows, SCATTERED_CODES_LENGTH)?;
+            } else if progress.has_many_ties {
                 selected[column_index] = probe.list_next_clusters(rows, TIED_CODES_LENGTH)?;
             }
             let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
             unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));
         }
-        let factor = if progress.has_many_ties { TIED_MISSED_SHARE_FACTOR } else { 1.0 };
+        let factor = if progress.is_strict() { TIED_MISSED_SHARE_FACTOR } else { 1.0 };
         let count_unit = factor * progress.neighbor_count as f32;
         let miss_count: f32 = unread.iter().map(|(_, cluster)| cluster.miss_count).sum();
         if miss_count > MISSED_SHARE_MAX * count_unit {
@@ -342,6 +411,11 @@ impl<'a> ApproximateSearch<'a> {
 }
 
 impl Progress {
+    /// Reports whether the search must exclude almost any miss.
+    fn is_strict(&self) -> bool {
+        self.has_many_ties || self.is_query_outlier == Some(true)
+    }
+
     /// Reports whether the nearest of the exact or estimated `distances` are the first to show many ties.
     fn detect_ties(&mut self, mut distances: Vec<f32>) -> bool {
         if self.has_many_ties {

@@ -31,6 +31,8 @@ pub(super) struct Candidate {
     /// The estimated squared distance, and its standard error.
     pub(super) estimate: f32,
     pub(super) error: f32,
+    /// The scale of the code, which is proportional to the row's distance from its centroid.
+    pub(super) scale: f32,
     pub(super) column_index: u32,
     pub(super) position: u32,
 }

@@ -91,10 +91,17 @@ pub(super) fn scan_clusters(
                             continue;
                         }
                         let lower_bound = lower_bounds[row_index as usize];
-                        let error = unit_error * get_scale(block, row_index as usize);
+                        let scale = get_scale(block, row_index as usize);
+                        let error = unit_error * scale;
                         let estimate = lower_bound + error_count * error;
-                        let candidate =
-                            Candidate { lower_bound, estimate, error, column_index, position };
+                        let candidate = Candidate {
+                            lower_bound,
+                            estimate,
+                            error,
+                            scale,
+                            column_index,
+                            position,
+                        };
                         if has_replicas && !offered.insert(position) {
                             collector.add_further_estimate(candidate);
                         } else {

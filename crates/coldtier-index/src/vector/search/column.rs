@@ -12,6 +12,7 @@ use super::{Neighbor, VectorSearch, retain_nearest};
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
+use crate::vector::compute_digest;
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
 use crate::vector::key_filter::FilterSummary;
@@ -296,7 +297,8 @@ impl MatchingRows<'_> {
             for (row_index, (stored, &ordinal)) in vectors.iter().zip(batch).enumerate() {
                 prefetch_bytes(vectors.get(row_index + 2).copied().unwrap_or_default());
                 let distance = scorer.compute_distance(stored)?;
-                neighbors.push(Neighbor { segment_index, ordinal, distance });
+                let digest = (!search.is_exact).then(|| compute_digest(stored));
+                neighbors.push(Neighbor { segment_index, ordinal, distance, digest });
             }
         }
         Ok(neighbors)

@@ -83,6 +83,7 @@ pub(super) fn scan_copy(
                             lower_bound,
                             estimate,
                             error,
+                            scale: get_scale(block, lane),
                             column_index,
                             position,
                         });

@@ -6,6 +6,7 @@
 //! | next, or first if the root suffices to choose them | the codes |
 //! | next | the rows whose estimates, within their error, may be among the nearest |
 //! | further, if the [verification](approximate) fails | more codes and rows |
+//! | further, if the search has missed a [copy](equal_vectors) of a neighbor | its row |
 
 mod approximate;
 mod candidates;
@@ -13,6 +14,7 @@ mod cluster_scan;
 mod column;
 mod copy_plan;
 mod copy_scan;
+mod equal_vectors;
 mod extents;
 mod mask;
 mod match_counts;
@@ -20,6 +22,7 @@ mod miss_estimate;
 mod prepared;
 mod probe;
 mod selection;
+mod unusual_queries;
 
 use std::task::Poll;
 
@@ -59,6 +62,8 @@ pub struct Neighbor {
     pub ordinal: u32,
     /// The exact distance.
     pub distance: f64,
+    /// The digest of the vector in an approximate search, if its row was read.
+    pub(crate) digest: Option<u32>,
 }
 
 /// A filter's summary, and the future of its live matches in each segment.
@@ -147,7 +152,12 @@ async fn add_zero_vectors(
     let positions = rows.list_positions(first_position..index.get_vector_count());
     let ordinals = rows.read_ordinals(positions).await?.into_iter();
     let distance = ZERO_VECTOR_DISTANCE;
-    neighbors.extend(ordinals.map(|ordinal| Neighbor { segment_index, ordinal, distance }));
+    neighbors.extend(ordinals.map(|ordinal| Neighbor {
+        segment_index,
+        ordinal,
+        distance,
+        digest: None,
+    }));
     Ok(())
 }
 

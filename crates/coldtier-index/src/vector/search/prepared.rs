@@ -53,6 +53,19 @@ impl<'a> PreparedQuery<'a> {
         self.tables.compute_unit_error(self.error_factor.unwrap_or(1.0).powi(2) * self.squared_norm)
     }
 
+    /// Returns the least and the greatest squared norm plus penalty of a centroid.
+    pub(super) fn find_offset_range(&self) -> [f32; 2] {
+        let directory = self.get_directory();
+        let offsets = directory.iterate_centroid_factors().flat_map(|[offsets, _]| offsets);
+        let extend = |[min, max]: [f32; 2], offset| [min.min(offset), max.max(offset)];
+        offsets.take(self.cluster_scores.len()).fold([f32::INFINITY, 0.0], extend)
+    }
+
+    /// Returns about the squared distance from its centroid of a row whose code has `scale`.
+    pub(super) fn estimate_squared_residual(&self, scale: f32) -> f32 {
+        scale * scale * self.rotated.len() as f32 / std::f32::consts::TAU
+    }
+
     pub(super) fn get_directory(&self) -> Directory<'_> {
         self.index.open_directory(&self.directory)
     }

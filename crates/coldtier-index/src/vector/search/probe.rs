@@ -16,7 +16,7 @@ use crate::vector::directory::ClusterRanking;
 
 /// What a query has read from a segment.
 pub(super) struct Probe<'a> {
-    query: PreparedQuery<'a>,
+    pub(super) query: PreparedQuery<'a>,
     source: Source,
 }
 

@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use fixedbitset::FixedBitSet;
+
 use super::column::Column;
 use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
 use super::match_counts::MatchCounts;
@@ -66,9 +68,13 @@ const ENCLOSING_CLUSTER_COUNT: usize = 12;
 /// A centroid's squared norm seldom exceeds this multiple of what the scale of its code implies.
 const CENTROID_NORM_MARGIN: f32 = 1.1;
 
+/// A probe that costs this share of all clusters reads them all. No cluster is then close to the query,
+/// so a row of any other may be a neighbor.
+const WHOLE_SCAN_COST_SHARE: f32 = 0.5;
+
 /// The selected clusters of a segment.
 pub(super) struct Selection {
-    /// Nearest first.
+    /// The nearest is the first.
     pub(super) clusters: Vec<RankedCluster>,
 }
 
@@ -117,14 +123,10 @@ pub(super) fn select_clusters(
         Some(temperature) => selector.select_by_model(TEMPERATURE_MARGIN * temperature),
         None => selector.select_by_depth(),
     }?;
-    for cluster_index in find_enclosing_clusters(query) {
-        let positions =
-            selector.directory.get_positions(cluster_index, row_count, header.block_count)?;
-        if counts.count_cluster(cluster_index, positions.clone())[1] > 0.0
-            && selection.clusters.iter().all(|cluster| cluster.cluster_index != cluster_index)
-        {
-            selection.clusters.push(selector.create_cluster(cluster_index, positions));
-        }
+    selector.add_clusters(&mut selection, find_enclosing_clusters(query))?;
+    let length = column.index.get_clusters_length() as f32;
+    if selection.compute_cost(column) >= WHOLE_SCAN_COST_SHARE * length {
+        selector.add_clusters(&mut selection, 0..header.cluster_count)?;
     }
     Ok(selection)
 }
@@ -217,6 +219,25 @@ impl ClusterSelector<'_> {
             positions,
             range: WeightedRange { bytes, weight: f32::INFINITY },
         }
+    }
+
+    /// Adds the distinct `cluster_indexes` that `selection` lacks and that may have a match.
+    fn add_clusters(
+        &self,
+        selection: &mut Selection,
+        cluster_indexes: impl Iterator<Item = u32>,
+    ) -> Result<()> {
+        let header = &self.column.index.header;
+        let selected = selection.clusters.iter().map(|cluster| cluster.cluster_index as usize);
+        let selected = FixedBitSet::from_iter(selected);
+        for index in cluster_indexes.filter(|&index| !selected.contains(index as usize)) {
+            let positions =
+                self.directory.get_positions(index, header.clustered_count, header.block_count)?;
+            if self.counts.count_cluster(index, positions.clone())[1] > 0.0 {
+                selection.clusters.push(self.create_cluster(index, positions));
+            }
+        }
+        Ok(())
     }
 
     /// Takes clusters until their rows reach the calibrated depth.

@@ -48,7 +48,14 @@ fn many_segments_share_their_candidates() {
             segment_sizes,
         );
         let count_reads = |query: &Vec<f32>| {
-            count_ranges(&fixture.try_search(&fixture.create_search(query, 10), None).1[1])
+            let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+            // The digests share that round, and follow the rows.
+            let count_blocks = |live: &LiveSegment| {
+                let DataLocation::Object(name) = live.segment.get_location() else { return 0 };
+                let rows_end = live.segment.get_prefetch_ranges()[1].end;
+                rounds[1].get(name).into_iter().flatten().filter(|r| r.start < rows_end).count()
+            };
+            fixture.snapshot.segments.iter().map(count_blocks).sum::<usize>()
         };
         generate_topical(2, 20, 1.0).iter().map(count_reads).sum::<usize>() / 20
     };
@@ -89,11 +96,13 @@ fn large_directory_costs_one_round_beside_the_filter() {
     };
 
     let query: Vec<f32> = create_vector(5).into_iter().map(f32::from).collect();
-    let expected = [Neighbor { segment_index: 0, ordinal: built.ordinals[5], distance: 0.0 }];
+    let expected = vec![(0, built.ordinals[5], 0.0)];
     let select_first = |count| Some(vec![built.ordinals[..count].iter().collect()]);
     for (matches, round_count) in [(None, 3), (select_first(5000), 3), (select_first(100), 2)] {
         let (neighbors, rounds) = fixture.try_search(&fixture.create_search(&query, 1), matches);
-        assert_eq!((&neighbors.unwrap()[..], rounds.len()), (&expected[..], round_count));
+        let neighbors =
+            neighbors.unwrap().into_iter().map(|n| (n.segment_index, n.ordinal, n.distance));
+        assert_eq!((&Vec::from_iter(neighbors), rounds.len()), (&expected, round_count));
     }
 }
 

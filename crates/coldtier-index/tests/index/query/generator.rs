@@ -122,8 +122,7 @@ impl Generator {
             let numbers = 0..self.choose_item(&[0, 3, 150]);
             let mut deleted: Vec<_> = numbers.map(|n| self.generate_document(n)).collect();
             deleted.retain(|document| live.iter().all(|other| other.id != document.id));
-            namespace.version =
-                FormatVersion::SEGMENT_VERSIONS[live.len() % FormatVersion::SEGMENT_VERSIONS.len()];
+            namespace.version = FormatVersion::ALL[live.len() % FormatVersion::ALL.len()];
             namespace.add_segment(&live, &deleted, self.random.random());
         }
         namespace

@@ -10,7 +10,7 @@ use super::fixture::*;
 use super::generator::Generator;
 
 /// The same rows in each version. Version 1 has no optional index, and reads rows instead.
-static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
+static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
     let mut generator = Generator::new(0, create_schema(ScalarType::String), 400, 30);
     let mut schema = generator.schema.clone();
     let mut add_attribute = |name: &str, source: &str, full_text| {
@@ -42,7 +42,7 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
         document
     };
     let documents = Vec::from_iter((0..5000).map(generate_document));
-    FormatVersion::SEGMENT_VERSIONS.map(|version| {
+    FormatVersion::ALL.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents[50..], &documents[..50], false);
@@ -51,12 +51,16 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     })
 });
 
-/// Checks that both versions agree. Returns the rounds of version 2, and the share of it that they read.
+/// Checks that all versions agree. Returns the most rounds from version 2 on, and the greatest share
+/// of the segment that they read.
 fn measure_reads(query: RowQuery) -> (usize, f64) {
     let request = create_request(vec![query]);
-    let [(expected, _), (actual, rounds)] = NAMESPACES.each_ref().map(|n| n.run_request(&request));
-    assert_eq!(actual.unwrap(), expected.unwrap(), "{request:?}");
-    (rounds.len(), NAMESPACES[1].compute_read_share(&rounds))
+    let expected = NAMESPACES[0].run_request(&request).0.unwrap();
+    NAMESPACES[1..].iter().fold((0, 0.0), |(round_count, share), namespace| {
+        let (actual, rounds) = namespace.run_request(&request);
+        assert_eq!(actual.unwrap(), expected, "{request:?}");
+        (rounds.len().max(round_count), namespace.compute_read_share(&rounds).max(share))
+    })
 }
 
 fn create_listing(filter: Option<Filter>, attributes: &[&str]) -> RowQuery {

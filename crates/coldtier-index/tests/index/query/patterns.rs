@@ -94,7 +94,7 @@ fn generate_document(random: &mut StdRng, schema: &Schema, id: u64) -> Document 
 }
 
 /// The same rows in version 1, and in version 2 with deletions and a segment too small for an index.
-static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
+static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
     let mut schema = create_schema(ScalarType::Uint);
     for name in ["text", "titles"] {
         let attribute = schema.attributes.get_mut(name).unwrap();
@@ -102,7 +102,7 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     }
     let random = &mut StdRng::seed_from_u64(0);
     let documents = Vec::from_iter((0..1500).map(|id| generate_document(random, &schema, id)));
-    FormatVersion::SEGMENT_VERSIONS.map(|version| {
+    FormatVersion::ALL.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents[100..], &documents[..100], false);
@@ -227,11 +227,13 @@ fn long_repeated_strings_keep_their_dictionary() {
         Document { id: Id::Uint(id), attributes: vec![(schema.attributes["path"].id, path)] }
     };
     let documents = Vec::from_iter((0..20_000).map(create_row));
-    let [first_size, second_size] = FormatVersion::SEGMENT_VERSIONS.map(|version| {
+    let [first_size, later_sizes @ ..] = FormatVersion::ALL.map(|version| {
         let mut namespace = Namespace::new(schema.clone());
         namespace.version = version;
         namespace.add_segment(&documents, &[], false);
         namespace.snapshot.segments[0].segment.get_data_length()
     });
-    assert!(second_size <= first_size, "{second_size} bytes exceed the {first_size} of version 1");
+    for size in later_sizes {
+        assert!(size <= first_size, "{size} bytes exceed the {first_size} of version 1");
+    }
 }

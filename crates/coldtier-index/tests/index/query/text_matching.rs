@@ -2,6 +2,7 @@
 
 use coldtier_index::model::*;
 use coldtier_index::query::Condition;
+use coldtier_index::segment::FormatVersion;
 use rand::prelude::*;
 
 use super::fixture::*;
@@ -9,6 +10,8 @@ use super::fixture::*;
 /// One row for each text, whose id is its index.
 struct Corpus<'a> {
     namespace: Namespace,
+    /// The same rows without word keys. Each query must have the same result there.
+    version_2: Namespace,
     texts: Vec<&'a str>,
 }
 
@@ -19,13 +22,18 @@ impl<'a> Corpus<'a> {
         let documents = Vec::from_iter(texts.iter().zip(0..).map(|(&text, id)| {
             create_document(&schema, Id::Uint(id), vec![("text", Value::String(text.into()))])
         }));
-        let mut namespace = Namespace::new(schema);
-        namespace.add_segment(&documents, &[], false);
-        Self { namespace, texts }
+        let [namespace, version_2] = [FormatVersion::LATEST, FormatVersion::V2].map(|version| {
+            let mut namespace = Namespace { version, ..Namespace::new(schema.clone()) };
+            namespace.add_segment(&documents, &[], false);
+            namespace
+        });
+        Self { namespace, version_2, texts }
     }
 
     fn query_texts(&self, query: RowQuery) -> Vec<&'a str> {
-        let rows = self.namespace.query_rows(RowQuery { limit: 1000, ..query }).unwrap();
+        let query = RowQuery { limit: 1000, ..query };
+        let rows = self.namespace.query_rows(query.clone()).unwrap();
+        assert_eq!(rows, self.version_2.query_rows(query.clone()).unwrap(), "{query:?}");
         let get_text = |row: &ResultRow| match row.id {
             Id::Uint(index) => self.texts[index as usize],
             _ => unreachable!("the id type is uint"),
@@ -42,6 +50,13 @@ impl<'a> Corpus<'a> {
         let texts = self.query_texts(create_query(create_ordering("id"), Some(filter.clone())));
         assert_eq!(texts, Vec::from_iter(matches.map(|(_, &text)| text)), "{filter:?}");
         texts
+    }
+
+    /// Returns the share of the segment that `query` reads.
+    fn measure_read_share(&self, query: RowQuery) -> f64 {
+        let (results, rounds) = self.namespace.run_request(&create_request(vec![query]));
+        results.unwrap();
+        self.namespace.compute_read_share(&rounds)
     }
 
     fn find_all(&self, operand: &str) -> Vec<&'a str> {
@@ -133,6 +148,65 @@ fn identifier_keeps_the_stop_words_that_make_it_a_sequence() {
     assert_eq!(corpus.find_all("is_not"), ["isNotNull"]);
     assert_eq!(corpus.find_all("_a"), ["x_a"]);
     assert_eq!(corpus.find_all("i++"), ["$i++"]);
+}
+
+#[test]
+fn identifiers_of_stop_words_match_as_in_a_scan() {
+    let mut random = StdRng::seed_from_u64(2);
+    // `owned` is no stop word, but has the stem of one.
+    let words = [("Get", "This"), ("User", "Own"), ("Id", "I")];
+    let texts = Vec::from_iter((0..200).map(|index| {
+        let text = generate_identifier(&mut random).text;
+        let text = words.iter().fold(text, |text, (word, stop_word)| text.replace(word, stop_word));
+        if index % 5 == 0 { text.replace("Own", "Owned") } else { text }
+    }));
+    for stemming in [false, true] {
+        let options = FullTextOptions::new(TokenizerKind::CodeV3);
+        let options = FullTextOptions { remove_stopwords: true, stemming, ..options };
+        let corpus = Corpus::new(options, texts.iter().map(String::as_str));
+        for text in &corpus.texts {
+            assert!(corpus.find_all(text).contains(text), "{text}");
+            assert!(corpus.find_sequence(text).contains(text), "{text}");
+        }
+    }
+}
+
+/// Returns 5,000 texts of `words`, which are too large to be read whole.
+fn generate_padded_texts(words: &str) -> Vec<String> {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut generate_padding =
+        || String::from_iter((0..2000).map(|_| random.random_range('%'..='/')));
+    (0..5000).map(|_| format!("{words} {}", generate_padding())).collect()
+}
+
+#[test]
+fn identifier_of_stop_words_reads_only_its_candidates() {
+    let options =
+        FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::CodeV3) };
+    let (texts, matches) =
+        (generate_padded_texts("this.user = $item[i] j++"), ["$thisValue", "row_i++", "allRows"]);
+    let corpus = Corpus::new(options, texts.iter().map(String::as_str).chain(matches));
+    for (operand, expected) in ["$this", "i++", "__all__"].into_iter().zip(matches) {
+        assert_eq!(corpus.find_all(operand), [expected]);
+        let filter =
+            create_filter("text", Predicate::ContainsAllTokens(create_text_query(operand)));
+        let share = corpus.measure_read_share(create_query(create_ordering("id"), Some(filter)));
+        assert!(share < 0.05, "{operand} reads {share} of the segment");
+    }
+}
+
+#[test]
+fn stemmed_prefix_reads_no_rows() {
+    for (language, words, prefix) in
+        [(Language::Greek, "γεγονότων", "άνθρωπ"), (Language::English, "serial", "serializ")]
+    {
+        let texts = generate_padded_texts(words);
+        let corpus =
+            Corpus::new(create_stemming_options(language), texts.iter().map(String::as_str));
+        let score = Score::Bm25("text".into(), create_prefix_query(prefix));
+        let share = corpus.measure_read_share(create_query(Ranking::Score(score), None));
+        assert!(share < 0.05, "{prefix} reads {share} of the segment");
+    }
 }
 
 #[test]
@@ -264,13 +338,16 @@ fn first_turkish_revision_ignores_case() {
     assert!(!corpus.find_all("istek").is_empty(), "istek misses İstek");
 }
 
+/// The API's reference specifies this order.
 #[test]
-#[should_panic(expected = "configuracion misses configuración")]
-fn stemmed_word_matches_its_ascii_form() {
+fn folding_follows_stemming() {
     let options =
         FullTextOptions { ascii_folding: true, ..create_stemming_options(Language::Spanish) };
-    let corpus = Corpus::new(options, ["configuración"]);
-    assert!(!corpus.find_all("configuracion").is_empty(), "configuracion misses configuración");
+    let texts = ["configuración", "configuraciones", "configuracion", "árboles"];
+    let corpus = Corpus::new(options, texts);
+    assert_eq!(corpus.find_all("configuración"), texts[..2]);
+    assert_eq!(corpus.find_all("configuracion"), texts[2..3]);
+    assert_eq!(corpus.find_all("arbol"), texts[3..]);
 }
 
 #[test]

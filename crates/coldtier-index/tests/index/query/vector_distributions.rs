@@ -14,6 +14,8 @@ const MINORITY_PERIOD: usize = 40;
 pub(super) enum Distribution {
     /// Topics of unequal sizes and spreads.
     Topics,
+    /// 300 topics of one size and spread.
+    EqualTopics,
     LogNormalNorms,
     /// The minority has 100 times the norm.
     UnnormalizedMinority,
@@ -34,6 +36,14 @@ pub(super) enum Distribution {
     Sparse,
     /// Squared distances underflow an `f32`.
     TinyElements,
+    /// Topics whose mean is 30 times as long as an embedding.
+    DistantTopics,
+    /// Integers around 100, as in an image descriptor.
+    SmallIntegers,
+    /// Beside the rows, every embedding is at their center.
+    HugeElements,
+    /// Each element is from 0 to 1.
+    Uniform,
 }
 
 pub(super) const DISTRIBUTIONS: [Distribution; 12] = [
@@ -51,11 +61,21 @@ pub(super) const DISTRIBUTIONS: [Distribution; 12] = [
     Distribution::TinyElements,
 ];
 
+/// The queries that are independent of these rows are nearly equal in the rows' scale.
+pub(super) const RESCALED_DISTRIBUTIONS: [Distribution; 4] = [
+    Distribution::DistantTopics,
+    Distribution::SmallIntegers,
+    Distribution::HugeElements,
+    Distribution::Uniform,
+];
+
 impl Distribution {
     /// Omits the cosine distance where only the norms are special.
     pub(super) fn list_metrics(self) -> &'static [DistanceMetric] {
         match self {
-            Self::UnnormalizedMinority | Self::TinyElements => &[EuclideanSquared],
+            Self::UnnormalizedMinority | Self::TinyElements | Self::HugeElements => {
+                &[EuclideanSquared]
+            }
             _ => &[CosineDistance, EuclideanSquared],
         }
     }
@@ -121,6 +141,7 @@ impl VectorGenerator {
                 noise.rotate_left(topic % 4 * length / 4);
                 (self.generate_center(topic), [0.5, 0.1, 1.0][topic % 3])
             }
+            Distribution::EqualTopics => (self.generate_center(random.random_range(0..300)), 0.7),
             Distribution::LogNormalNorms => (zero, generate_normal(random).exp()),
             Distribution::UnnormalizedMinority => (zero, if is_minority { 100.0 } else { 1.0 }),
             Distribution::CauchyElements => {
@@ -156,6 +177,15 @@ impl VectorGenerator {
                 (vector, 0.0)
             }
             Distribution::TinyElements => (zero, 1e-30),
+            Distribution::DistantTopics => {
+                let topic = self.generate_center(random.random_range(1..200));
+                (add_vectors(&topic, 30.0, &self.generate_center(0)), 0.5)
+            }
+            Distribution::SmallIntegers => {
+                (noise.iter().map(|element| (element * 100.0 + 100.0).round()).collect(), 0.0)
+            }
+            Distribution::HugeElements => (zero, 1e9),
+            Distribution::Uniform => ((0..length).map(|_| random.random()).collect(), 0.0),
         };
         add_vectors(&center, noise_scale, &noise)
     }
@@ -199,7 +229,7 @@ fn generate_normal(random: &mut SmallRng) -> f32 {
     radius * (std::f32::consts::TAU * random.random::<f32>()).cos()
 }
 
-fn add_vectors(vector: &[f32], factor: f32, addend: &[f32]) -> Vec<f32> {
+pub(super) fn add_vectors(vector: &[f32], factor: f32, addend: &[f32]) -> Vec<f32> {
     vector.iter().zip(addend).map(|(x, y)| x + factor * y).collect()
 }
 

@@ -207,3 +207,31 @@ fn recall_holds_in_several_segments_of_format_version_1() {
     let layout = create_layout(&[12_000, 6000, 1900, 100], 64);
     assert_recall(Layout { version: FormatVersion::V1, ..layout }, &DISTRIBUTIONS);
 }
+
+#[test]
+fn recall_holds_for_the_second_subject_of_scattered_rows() {
+    for segment_sizes in [&[50_000][..], &[25_000, 25_000], &[150_000]] {
+        let (layout, row_count) = (create_layout(segment_sizes, 384), segment_sizes.iter().sum());
+        let generator = VectorGenerator::new(Distribution::EqualTopics, row_count, 384);
+        let queries = (0..QUERY_COUNT).map(|i| generator.generate_query(QueryKind::Unrelated, i));
+        let queries = Vec::from_iter(queries);
+        // Twelve rows mention the subject of each query.
+        let period = row_count / (12 * QUERY_COUNT);
+        let generate_row = |id: usize| {
+            let weight = if id.is_multiple_of(period) { 0.6 } else { 0.0 };
+            add_vectors(&generator.generate_row(id), weight, &queries[id / period % QUERY_COUNT])
+        };
+        let vectors: Vec<_> = (0..row_count).into_par_iter().map(generate_row).collect();
+        let namespace = create_namespace(layout, CosineDistance, &vectors);
+        let rank = |query| rank_vectors(CosineDistance, &vectors, query);
+        let queries: Vec<_> = queries.into_par_iter().map(rank).collect();
+        let recall = measure_recall(&namespace, CosineDistance, &queries, &None, |_| true);
+        assert!(recall >= RECALL_MIN, "{layout:?}: recall {recall}");
+    }
+}
+
+#[test]
+fn recall_holds_for_nearly_equal_outliers() {
+    assert_recall(create_layout(&[12_000], 128), &RESCALED_DISTRIBUTIONS);
+    assert_recall(create_layout(&[20_000, 3000], 32), &RESCALED_DISTRIBUTIONS);
+}

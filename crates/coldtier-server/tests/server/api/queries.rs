@@ -212,6 +212,22 @@ async fn a_fusion_refuses_one_name_for_two_values() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fusion_accepts_one_highlight_in_its_default_and_explicit_forms() {
+    let node = TestNode::start_with_documents().await;
+    let score = json!(["text", "BM25", "user"]);
+    let explicit = json!(["Highlight", "text", {"rank_fragments_by": score}]);
+    let queries = json!([
+        {"rank_by": score, "top_k": 1, "compute_attributes": {"h": ["Highlight", "text"]}},
+        {"rank_by": ["vector", "ANN", [1, 0]], "top_k": 1, "compute_attributes": {"h": explicit}},
+    ]);
+    let response = node.query(json!({"queries": queries, "rerank_by": ["RRF"]})).await;
+    assert_eq!(
+        response["results"][0]["rows"][0]["h"],
+        json!([{"text": "fn parse_user_agent user"}])
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn orders_by_an_attribute_with_the_name_of_an_operator() {
     let node = TestNode::start().await;
     let columns = json!({"id": [1, 2], "Attribute": [1, 2], "Highlight": [1, 2], "asc": [1, 2]});

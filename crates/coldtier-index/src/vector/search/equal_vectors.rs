@@ -1,0 +1,46 @@
+//! Finds every match with the vector of a neighbor, since only their ids order equal vectors.
+//!
+//! A copy may be in any cluster of any segment, and leaves no sign in the distances that a search reads.
+
+use super::Neighbor;
+use super::column::MatchingRows;
+use crate::model::Result;
+use crate::segment::request_uncached_range;
+
+/// A table up to this length transfers in less time than a round trip takes.
+const SPECULATIVE_TABLE_LENGTH_MAX: u64 = 4 << 20;
+
+impl MatchingRows<'_> {
+    /// Adds to the next round what [`Self::find_equal_vectors`] reads for neighbors of this segment,
+    /// and if `has_other_segments`, of others.
+    pub(super) fn request_digests(&self, has_other_segments: bool) {
+        let (index, tables) = (self.column.index, self.column.index.header.digest_tables);
+        for table in
+            [tables.repeated].into_iter().chain(has_other_segments.then_some(tables.unique))
+        {
+            let range = table.get_range(index.data_offset);
+            if range.end - range.start <= SPECULATIVE_TABLE_LENGTH_MAX {
+                request_uncached_range(self.column.open_data(), range);
+            }
+        }
+    }
+
+    /// Returns at least the further matches that have a code and the vector of one of `neighbors`.
+    pub(super) async fn find_equal_vectors(&self, neighbors: &[Neighbor]) -> Result<Vec<u32>> {
+        let list_digests = |skipped_segment| {
+            let selected = neighbors.iter().filter(|n| Some(n.segment_index) != skipped_segment);
+            let mut digests = Vec::from_iter(selected.filter_map(|neighbor| neighbor.digest));
+            digests.sort_unstable();
+            digests.dedup();
+            digests
+        };
+        let [digests, other_digests] = [None, Some(self.column.segment_index)].map(list_digests);
+        let (index, data) = (self.column.index, self.column.open_data());
+        let tables = index.header.digest_tables;
+        let (repeated, unique) = futures::try_join!(
+            tables.repeated.find_positions(data, index.data_offset, &digests),
+            tables.unique.find_positions(data, index.data_offset, &other_digests),
+        )?;
+        Ok(repeated.into_iter().chain(unique).filter(|&p| self.is_clustered_match(p)).collect())
+    }
+}
