@@ -125,6 +125,8 @@ struct PendingWrite {
     routed_at: Instant,
     is_overtaken: bool,
     is_client_confirmed: bool,
+    /// Its preparation outlasts the wait of other writes, so an overlapping one must not overtake it.
+    is_protected: bool,
     /// Its body is late, so small writes do not wait for it.
     is_stalled: bool,
     /// While a group applies it, the earlier writes that it has stopped waiting for.
@@ -263,11 +265,13 @@ impl OrderState {
     }
 
     fn overlaps_protected_write(&self, key: OrderKey, now: Instant) -> bool {
-        let footprint = self.pending.get(&key).and_then(|write| write.footprint.as_ref());
-        self.protected.iter().filter(|other| other.expires_at > now).any(|other| {
-            let footprints = footprint.zip(other.footprint.upgrade());
-            footprints.is_none_or(|(footprint, other)| footprint.overlaps_footprint(&other))
-        })
+        let Some(write) = self.pending.get(&key) else { return false };
+        let mut earlier = self.list_unresolved_writes(key).map(|(_, other)| other);
+        earlier.any(|other| other.is_protected && write.overlaps_write(other) != Some(false))
+            || self.protected.iter().filter(|other| other.expires_at > now).any(|other| {
+                let footprints = write.footprint.as_ref().zip(other.footprint.upgrade());
+                footprints.is_none_or(|(footprint, other)| footprint.overlaps_footprint(&other))
+            })
     }
 
     fn forget_applied_write(&mut self, key: OrderKey) {
@@ -325,6 +329,11 @@ impl WritePosition {
         if let Some(requested) = requested {
             requested.notified().await;
         }
+    }
+
+    /// Makes later overlapping writes fail at the end of their wait, instead of this one.
+    pub(crate) fn mark_protected(&self) {
+        self.update_write(|write| write.is_protected = true);
     }
 
     pub(crate) fn get_origin(&self) -> Option<Arc<dyn WriteOrigin>> {

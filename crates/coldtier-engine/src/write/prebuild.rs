@@ -120,6 +120,7 @@ impl PreparedWrite {
         options: &mut WriteOptions,
     ) -> Result<()> {
         let Some(backlog) = self.prebuild.lock().backlog.take() else { return Ok(()) };
+        options.position.iter().for_each(|position| position.mark_protected());
         self.extend_deadline(&backlog.targets, options).await;
         let scope = &CommitScope {
             engine,

@@ -1,7 +1,7 @@
 //! Patches of more rows than fit the memory or the deadline.
 
 use async_trait::async_trait;
-use coldtier_engine::{EngineConfig, OwnershipError, WriteArrival, WriteOptions, WriteOrigin};
+use coldtier_engine::{EngineConfig, EngineError, OwnershipError, WriteArrival, WriteOptions, WriteOrigin};
 use coldtier_runtime::SystemPlatform;
 
 use super::*;
@@ -101,6 +101,14 @@ async fn slow_complete_patch_commits_on_top_of_the_writes_during_its_build() {
             let write = fixture.write_rows(node, request);
             tokio::time::timeout(Duration::from_secs(1), write).await.unwrap().unwrap();
         }
+        // A write with a position waits for the patch, whose rows it could change.
+        let now = node.runtime.now();
+        let arrival = WriteArrival { arrived_at: now, routed_at: now };
+        let registration = node.engine.register_write(&node.name, arrival);
+        let position = Some(registration.get_position());
+        let options = WriteOptions { position, ..node.create_options() };
+        let result = node.engine.write_rows(&node.name, create_large_rows(5..6, 10), options).await;
+        assert!(matches!(result, Err(EngineError::CommitQueueFull(_))), "{result:?}");
     };
     let (outcome, ()) =
         tokio::join!(node.engine.write_rows(&node.name, request, options), write_others);
