@@ -95,7 +95,8 @@ impl ClientProbe {
             && self.state.upgrade().is_some_and(|state| state.lock().has_responded)
     }
 
-    /// Completes once the client has shown that it still waits for the request that was just read.
+    /// Completes once the client has shown that it waited for the request that was just read at some
+    /// time after this call began. It may have left since.
     /// Returns the time for which that request had been in the kernel before this call.
     pub(crate) async fn confirm_client(&self) -> io::Result<Duration> {
         let tcp = self.read_state()?;

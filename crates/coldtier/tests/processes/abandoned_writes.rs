@@ -86,6 +86,23 @@ async fn late_write_is_not_applied_with_tls_or_through_a_forwarder() {
     }
 }
 
+/// A socket that received the probe before its close also acknowledges it after the link's recovery.
+#[tokio::test(flavor = "multi_thread")]
+async fn write_whose_probe_is_acknowledged_late_does_not_overwrite_a_newer_one() {
+    let _reservation = reserve_cluster_cores().await;
+    let (cluster, http) = (start_cluster(1, "instant").await, create_http_client());
+    let node_url = &cluster.get_node_urls()[0];
+    let (relay_url, socket) = start_relay(node_url).await;
+    write_value(http.post(format!("{relay_url}{WRITE_PATH}")), "initial").await.unwrap();
+    sleep(IDLE_TIME).await;
+    drop_incoming_packets(&socket);
+    let late = tokio::spawn(write_value(http.post(format!("{relay_url}{WRITE_PATH}")), "late"));
+    sleep(Duration::from_secs(2)).await;
+    write_value(http.post(format!("{node_url}{WRITE_PATH}")), "newer").await.unwrap();
+    SockRef::from(&socket).detach_filter().unwrap();
+    late.await.unwrap().expect_err("the late write was applied");
+}
+
 /// The new owner cannot know the rows of its predecessor's last writes, or trust their times.
 #[tokio::test(flavor = "multi_thread")]
 async fn write_that_waits_for_a_failover_applies_only_if_its_client_is_connected() {

@@ -1,7 +1,9 @@
 //! Patches of more rows than fit the memory or the deadline.
 
 use async_trait::async_trait;
-use coldtier_engine::{EngineConfig, EngineError, OwnershipError, WriteArrival, WriteOptions, WriteOrigin};
+use coldtier_engine::{
+    EngineConfig, EngineError, OwnershipError, WriteArrival, WriteOptions, WriteOrigin,
+};
 use coldtier_runtime::SystemPlatform;
 
 use super::*;

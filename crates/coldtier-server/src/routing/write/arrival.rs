@@ -34,7 +34,8 @@ impl Routing {
         request: &mut NamespaceRequest,
         deadline: Instant,
     ) -> Result<WriteArrival, ApiError> {
-        let mut buffered_time = Duration::ZERO;
+        // The wait for the probe counts: the client may leave while its acknowledgement is lost.
+        let (read_at, mut buffered_time) = (self.runtime.now(), Duration::ZERO);
         if let Some(probe) = request.parts.extensions.get::<ClientProbe>().cloned() {
             request.parts.extensions.insert(PipelineState {
                 connection_number: probe.get_connection_number(),
@@ -47,7 +48,7 @@ impl Routing {
             };
             buffered_time = time;
         }
-        let arrived_at = self.runtime.now() - buffered_time;
+        let arrived_at = read_at - buffered_time;
         Ok(WriteArrival { arrived_at, routed_at: arrived_at })
     }
 
