@@ -126,6 +126,7 @@ def test_purge_erases_the_store_and_the_disk_caches(
 
     path = f"/v2/namespaces/{namespace_name}/purge"
     response = cluster.create_client(2).post(path, cast_to=object)
+    assert isinstance(response, dict) and response.pop("snapshot_version") >= 2
     assert response == {"retained_object_count": 0, "retaining_branches": []}
     assert list_directories_with(cluster, secret_bytes) == set()
 

@@ -148,6 +148,8 @@ pub struct PurgeOutcome {
     pub retained_object_count: usize,
     /// Those branches.
     pub retaining_branches: BTreeSet<NamespaceName>,
+    /// The version of the namespace, or of its tombstone, after the purge's rewrites.
+    pub snapshot_version: u64,
 }
 
 /// What a read cost.

@@ -66,6 +66,7 @@ pub struct Node {
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
     _load_task: RemoteHandle<()>,
+    _erasure_task: RemoteHandle<()>,
 }
 
 impl Node {
@@ -128,6 +129,7 @@ impl Node {
         Self {
             _join_task: spawn_task(routing.clone().preload_and_join().boxed()),
             _load_task: spawn_task(routing.clone().measure_process_load().boxed()),
+            _erasure_task: spawn_task(routing.clone().erase_missed_purges().boxed()),
             _announcement_task: spawn_task(routing.clone().announce_lost_namespaces().boxed()),
             router: NodeService(routing.clone()),
             routing,

@@ -13,9 +13,9 @@ use super::{
     WritePosition, WriteStage, receipt,
 };
 use crate::engine::create_context;
-use crate::head::{Head, StoredHead};
+use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
@@ -262,6 +262,7 @@ async fn apply_pending(
             let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
+            let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
             let mut outcome = mutation.apply(scope, head).await?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
@@ -269,7 +270,11 @@ async fn apply_pending(
                 scope.engine.record_applied_write(position, outcome.snapshot_version);
             }
             scope.engine.record_write(&mut head.log, options, &outcome, scope.now_ms);
-            head.contents.iter_mut().for_each(|contents| contents.updated_at_ms = scope.now_ms);
+            if let Some(contents) = &mut head.contents {
+                contents.updated_at_ms = scope.now_ms;
+                contents.has_only_inherited_rows =
+                    was_unchanged && outcome.row_counts == RowCounts::default();
+            }
             outcome
         }
     };

@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
+use super::{BranchPath, Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
 use crate::NamespaceName;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
@@ -61,6 +61,8 @@ struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
     /// Identifies the namespace, so that a head at the key of another one is detected.
     name_hash: [u8; 8],
+    branch_paths: BTreeMap<u128, BranchPath>,
+    has_only_inherited_rows: bool,
 }
 
 /// The cause of the error for an intact head of another namespace.
@@ -134,8 +136,14 @@ impl Head {
     fn encode_log_extension(&self, name: &NamespaceName) -> Vec<u8> {
         let history = self.log.request_history.as_ref();
         let request_history = history.map(RequestHistory::select_stored_requests);
-        postcard::to_stdvec(&LogExtensionRecord { request_history, name_hash: hash_name(name) })
-            .expect("a Vec accepts any record")
+        let contents = self.contents.as_ref();
+        let record = LogExtensionRecord {
+            request_history,
+            name_hash: hash_name(name),
+            branch_paths: contents.map(|c| c.branch_paths.clone()).unwrap_or_default(),
+            has_only_inherited_rows: contents.is_some_and(|c| c.has_only_inherited_rows),
+        };
+        postcard::to_stdvec(&record).expect("a Vec accepts any record")
     }
 
     /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head.
@@ -167,7 +175,12 @@ impl Head {
                     );
                 }
             };
-        let LogExtensionRecord { request_history, name_hash } = log_extension;
+        let LogExtensionRecord {
+            request_history,
+            name_hash,
+            branch_paths,
+            has_only_inherited_rows,
+        } = log_extension;
         if number >= 3 && name_hash != hash_name(name) {
             return Err(MisplacedHead.into());
         }
@@ -177,6 +190,14 @@ impl Head {
         if let Some(contents) = contents.as_mut().filter(|_| number == 1) {
             // Version 1 has no times, so its deletions count from the last write.
             contents.record_deletion_times(contents.updated_at_ms);
+        }
+        if let Some(contents) = &mut contents {
+            // Version 2 has no flag, so a read-only branch without an object of its own counts.
+            let is_backup = number == 2
+                && contents.read_only
+                && contents.segments.iter().all(|s| s.is_inline() || s.origin.is_some());
+            contents.has_only_inherited_rows = has_only_inherited_rows || is_backup;
+            contents.branch_paths = branch_paths;
         }
         Ok(Self { log: Log { request_history, ..record.log.into_owned() }, contents })
     }
@@ -217,6 +238,8 @@ fn decode_contents(
         updated_at_ms: record.updated_at_ms,
         read_only: record.read_only,
         deletion_times_ms,
+        branch_paths: BTreeMap::new(),
+        has_only_inherited_rows: false,
     })
 }
 

@@ -9,6 +9,10 @@ use roaring::RoaringBitmap;
 use super::ObjectName;
 use crate::NamespaceName;
 
+/// Identifies the references through which a shared segment has come from its origin. Two with the
+/// same element only keep each other from being collected.
+pub(crate) type BranchPath = Vec<u32>;
+
 /// The rows and settings of a namespace that exists.
 #[derive(Clone)]
 pub(crate) struct Contents {
@@ -20,6 +24,10 @@ pub(crate) struct Contents {
     pub(crate) read_only: bool,
     /// By the id of each segment with deleted rows, the time of its first deletion.
     pub(crate) deletion_times_ms: BTreeMap<u128, i64>,
+    /// By the id of a shared segment, its path if that is known. Stored since version 3.
+    pub(crate) branch_paths: BTreeMap<u128, BranchPath>,
+    /// Whether this is a branch whose own writes have changed no row. Stored since version 3.
+    pub(crate) has_only_inherited_rows: bool,
 }
 
 impl Contents {
@@ -31,6 +39,8 @@ impl Contents {
             updated_at_ms: now_ms,
             read_only: false,
             deletion_times_ms: BTreeMap::new(),
+            branch_paths: BTreeMap::new(),
+            has_only_inherited_rows: false,
         }
     }
 
@@ -41,9 +51,9 @@ impl Contents {
         self.deletion_times_ms = segments.map(|s| (s.id, get_time(s.id))).collect();
     }
 
-    /// Reports whether this is a branch without a write of its own, whose indexes are complete.
+    /// Reports whether this is a branch that has changed no row, and whose indexes are complete.
     pub(crate) fn is_unchanged_branch(&self) -> bool {
-        self.updated_at_ms == self.created_at_ms
+        (self.updated_at_ms == self.created_at_ms || self.has_only_inherited_rows)
             && self.segments.iter().any(|segment| segment.origin.is_some())
             && self.segments.iter().all(|segment| segment.live.segment.is_built_for(&self.schema))
     }

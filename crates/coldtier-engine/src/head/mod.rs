@@ -15,7 +15,7 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use codec::MisplacedHead;
-pub(crate) use contents::{Contents, HeadSegment};
+pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
 
@@ -150,6 +150,7 @@ impl Head {
     ) {
         let Some(contents) = &mut self.contents else { return };
         for segment in contents.segments.extract_if(.., |segment| is_removed(segment)) {
+            contents.branch_paths.remove(&segment.id);
             if let Some(object) = segment.get_object() {
                 self.log.add_garbage(object, now_ms);
             }

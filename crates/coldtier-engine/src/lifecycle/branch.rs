@@ -11,10 +11,13 @@ use futures::future::{join, join3, try_join};
 use super::clone::{PreparedClone, replace_segments};
 use crate::commit::CommitResult;
 use crate::engine::create_context;
-use crate::head::{Contents, Head, HeadSegment, StoredHead};
+use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
 use crate::maintenance::branch_references::BranchReference;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
+
+/// Bounds the head. A segment with a longer path keeps every reference that it may have passed.
+const PATH_LENGTH_MAX: usize = 256;
 
 impl Engine {
     pub(super) async fn branch_namespace(
@@ -79,7 +82,8 @@ impl Engine {
         put_result?;
         let index = head_result.and(index)?;
         let prepare = |stored: Arc<StoredHead>| async move {
-            let contents = self.share_contents(source, destination, &stored.head, context);
+            let contents =
+                self.share_contents(source, destination, reference, &stored.head, context);
             let (contents, index_result) =
                 join(contents, self.add_to_branch_index(source, reference, index, context)).await;
             index_result?;
@@ -92,6 +96,7 @@ impl Engine {
         self: &Arc<Self>,
         source: &Namespace,
         destination: &Arc<Namespace>,
+        reference: &BranchReference,
         destination_head: &Head,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
@@ -109,6 +114,17 @@ impl Engine {
             let origin = (!segment.is_inline()).then(|| origin.clone());
             HeadSegment { id: self.runtime.generate_u128(), live: segment.live.clone(), origin }
         };
-        Ok(replace_segments(contents, contents.segments.iter().map(share_segment).collect()))
+        let segments = Vec::from_iter(contents.segments.iter().map(share_segment));
+        let extend_path = |(old, new): (&HeadSegment, &HeadSegment)| {
+            let mut path = match old.get_object()? {
+                ObjectName::Shared(..) => contents.branch_paths.get(&old.id)?.clone(),
+                _ => Vec::new(),
+            };
+            path.push(reference.get_path_entry());
+            (path.len() <= PATH_LENGTH_MAX).then_some((new.id, path))
+        };
+        let branch_paths =
+            contents.segments.iter().zip(&segments).filter_map(extend_path).collect();
+        Ok(Contents { branch_paths, ..replace_segments(contents, segments) })
     }
 }

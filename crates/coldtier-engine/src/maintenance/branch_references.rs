@@ -11,7 +11,7 @@ use coldtier_index::plan::SegmentName;
 use coldtier_storage::{BackendError, GetOutcome, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::head::{Head, ObjectName};
+use crate::head::{BranchPath, Head, ObjectName};
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// Starts the object name of a reference.
@@ -42,6 +42,11 @@ impl BranchReference {
         Some(Self { source: source.ok()?, branch: branch.ok()?, id: SegmentName::parse(id)? })
     }
 
+    /// Returns the element that stands for this reference in a [`BranchPath`].
+    pub(crate) fn get_path_entry(&self) -> u32 {
+        self.id.nonce as u32
+    }
+
     /// Reports whether the attempt cannot commit to the branch's `head` or to a successor.
     pub(crate) fn is_fenced(&self, head: &Head) -> bool {
         head.log.upload_generation > self.id.generation
@@ -53,10 +58,19 @@ impl BranchReference {
     }
 }
 
+/// A segment of another namespace that a branch uses.
+#[derive(Clone)]
+struct SharedSegment {
+    origin: NamespaceName,
+    name: SegmentName,
+    /// `None` if the segment may have passed through any reference.
+    path: Option<BranchPath>,
+}
+
 /// The state of a branch after its reference was fenced.
 struct BranchState {
-    /// The origin and name of each shared segment that is in use. With a damaged head, any may be.
-    segments: Result<Vec<(NamespaceName, SegmentName)>>,
+    /// The shared segments that are in use. With a damaged head, any may be.
+    segments: Result<Vec<SharedSegment>>,
     /// Listed after `segments` was read.
     references: BTreeSet<BranchReference>,
 }
@@ -81,9 +95,9 @@ impl BranchGraph {
         origin: &NamespaceName,
         name: SegmentName,
     ) -> Vec<NamespaceName> {
-        let segment = (origin.clone(), name);
+        let is_segment = |used: &SharedSegment| used.origin == *origin && used.name == name;
         let users = (self.states.iter())
-            .filter(|(_, state)| state.segments.iter().all(|used| used.contains(&segment)));
+            .filter(|(_, state)| state.segments.iter().all(|used| used.iter().any(is_segment)));
         users.map(|(reference, _)| reference.branch.clone()).collect()
     }
 
@@ -100,8 +114,12 @@ impl BranchGraph {
         let branches: BTreeSet<_> = reachable.iter().map(|reference| &reference.branch).collect();
         // Without a cycle, a segment of one of these branches has not passed through `first`.
         let has_cycle = branches.contains(&first.source);
+        let may_have_passed = |SharedSegment { origin, path, .. }: &SharedSegment| match path {
+            Some(path) => path.contains(&first.get_path_entry()),
+            None => has_cycle || !branches.contains(origin),
+        };
         reachable.iter().any(|&reference| match &self.states[reference].segments {
-            Ok(used) => used.iter().any(|(origin, _)| has_cycle || !branches.contains(origin)),
+            Ok(used) => used.iter().any(may_have_passed),
             Err(_) => true,
         })
     }
@@ -174,7 +192,7 @@ impl Engine {
         &self,
         reference: &BranchReference,
         grace_period: Duration,
-    ) -> Result<Vec<(NamespaceName, SegmentName)>> {
+    ) -> Result<Vec<SharedSegment>> {
         let (name, context) = (&reference.branch, self.create_sweep_context());
         let mut stored = self.read_uncached_head(name, &context).await?;
         while !reference.is_fenced(&stored.head) {
@@ -188,9 +206,16 @@ impl Engine {
                 return Err(EngineError::UnknownOutcome("cannot fence a branch operation".into()));
             }
         }
-        let objects = self.list_used_objects(&stored.head, grace_period).into_iter();
+        let objects = self.list_used_objects(name, &stored.head, grace_period).await.into_iter();
+        let find_path = |name| {
+            let contents = stored.head.contents.as_ref()?;
+            let segment = contents.segments.iter().find(|s| s.get_name() == Some(name))?;
+            contents.branch_paths.get(&segment.id).cloned()
+        };
         Ok(Vec::from_iter(objects.filter_map(|object| match object {
-            ObjectName::Shared(origin, name) => Some((origin, name)),
+            ObjectName::Shared(origin, name) => {
+                Some(SharedSegment { origin, name, path: find_path(name) })
+            }
             _ => None,
         })))
     }

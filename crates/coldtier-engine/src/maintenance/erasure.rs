@@ -64,6 +64,7 @@ impl Engine {
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),
+            snapshot_version: stored.head.log.snapshot_version,
         })
     }
 

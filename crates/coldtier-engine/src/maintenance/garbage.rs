@@ -6,18 +6,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{RequestClass, RequestContext, StorageError, keys};
+use coldtier_storage::{RequestContext, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::branch_references::is_damaged_head;
 use crate::commit::{CommitResult, CommitScope, Mutation};
-use crate::engine::create_context;
 use crate::head::{Garbage, Head, HeadSegment, Log, ObjectName};
 use crate::namespace::Namespace;
 use crate::{Engine, NamespaceName, Result, WriteOutcome};
 
 const DELETE_CONCURRENCY: usize = 16;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// With more branches, replaced segments are left to the sweep, which reads their heads once a day.
 const PROMPT_BRANCH_COUNT_MAX: usize = 32;
@@ -130,7 +128,7 @@ impl Engine {
         if stored.etag.is_none() {
             return Err(StorageError::NotFound { key: keys::get_head_key(origin.as_str()) }.into());
         }
-        let used = self.list_used_objects(&stored.head, limits.grace_period);
+        let used = self.list_used_objects(origin, &stored.head, limits.grace_period).await;
         segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
         if !segments.is_empty() {
             self.delete_unshared_segments(origin, segments, limits).await?;
@@ -142,13 +140,41 @@ impl Engine {
         self.get_remaining_time(garbage.replaced_at_ms, grace_period).is_zero()
     }
 
-    /// Returns the objects of `head` that are live, or were within `grace_period`. Only the
-    /// configured period protects the pins of another namespace, so a purge cannot shorten it.
-    pub(super) fn list_used_objects(&self, head: &Head, grace_period: Duration) -> Vec<ObjectName> {
-        let grace_period =
-            if head.contents.is_some() { self.config.garbage_grace_period } else { grace_period };
-        let recent = head.log.garbage.iter().filter(|g| !self.is_expired(g, grace_period));
-        head.list_live_objects().chain(recent.map(|garbage| garbage.object.clone())).collect()
+    /// Returns the objects of `head`, which belongs to namespace `name`, that are live or were within
+    /// `grace_period`. A purge also spares those that the owner has pinned, or may have.
+    pub(super) async fn list_used_objects(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        grace_period: Duration,
+    ) -> Vec<ObjectName> {
+        let (old, mut used): (Vec<_>, Vec<_>) =
+            head.log.garbage.iter().partition(|garbage| self.is_expired(garbage, grace_period));
+        // The owner renews a pinned object within the configured period.
+        let may_be_pinned = |garbage: &&Garbage| {
+            head.contents.is_some()
+                && !matches!(garbage.object, ObjectName::Marker(_))
+                && !self.is_expired(garbage, self.config.garbage_grace_period)
+        };
+        let mut pinned = Vec::from_iter(old.into_iter().filter(may_be_pinned));
+        if !pinned.is_empty()
+            && let Some(keys) = self.find_pinned_keys(name, head.log.incarnation).await
+        {
+            pinned.retain(|garbage| keys.contains(&garbage.object.get_key(name)));
+        }
+        used.extend(pinned);
+        head.list_live_objects().chain(used.iter().map(|garbage| garbage.object.clone())).collect()
+    }
+
+    async fn find_pinned_keys(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+    ) -> Option<Vec<String>> {
+        match self.list_pinned_keys(name, incarnation) {
+            None => self.ownership.request_pinned_keys(name, incarnation).await,
+            keys => keys,
+        }
     }
 
     /// Deletes those `segments` of namespace `name` that no branch uses, and its unused branch
@@ -186,15 +212,10 @@ impl Engine {
         segments: &[HeadSegment],
     ) {
         let objects = segments.iter().filter_map(HeadSegment::get_name).map(ObjectName::Segment);
-        let keys = objects.map(|object| object.get_key(name)).collect();
-        let (engine, name) = (self.clone(), name.clone());
-        self.runtime.spawn(async move {
-            let deadline = engine.runtime.now() + DISCARD_TIMEOUT;
-            let context = create_context(&name, RequestClass::Bulk, deadline);
-            if let Err(error) = engine.delete_objects(keys, &context).await {
-                tracing::debug!(namespace = %name, %error, "cannot discard an unused segment");
-            }
-        });
+        let keys = Vec::from_iter(objects.map(|object| object.get_key(name)));
+        if !keys.is_empty() {
+            self.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
+        }
     }
 
     pub(crate) async fn delete_objects(

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use coldtier_storage::{BlockCache, GetOutcome, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::MAINTENANCE_TIMEOUT;
 use crate::{Engine, NamespaceName, Result};
 
 const RECORD_PREFIX: &str = "store/purges/";
@@ -65,6 +66,8 @@ impl Engine {
         let GetOutcome::Found { bytes, .. } = outcome else { return Ok(Vec::new()) };
         match NamespaceName::parse(&String::from_utf8_lossy(&bytes)) {
             Ok(name) if hash_directory(&name) == directory_hash => {
+                let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+                self.wait_for_cleanups(&self.registry.open_namespace(&name), deadline).await?;
                 self.list_stored_keys(&name).await
             }
             _ => Ok(Vec::new()),

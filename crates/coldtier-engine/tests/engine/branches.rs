@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
+use coldtier_index::segment::FormatVersion;
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::{Operation, Response};
 use futures::future::{join, join_all};
@@ -313,4 +314,63 @@ async fn branch_of_an_earlier_release_is_found_without_a_listing_after_a_sweep()
     source.delete_namespace().await.unwrap();
     sleep_seconds(200).await;
     assert_stored_ids(&branch, 0..300).await;
+}
+
+fn count_references(node: &TestNode) -> usize {
+    node.store.objects.list_keys().iter().filter(|key| key.contains("/branch!")).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_keeps_its_references_only_while_a_segment_has_passed_through_them() {
+    let source = start_with_source().await;
+    let retained = create_branch(&source, "retained").await;
+    for index in 0..3 {
+        let backup = create_branch(&source, &format!("backup-{index}")).await;
+        source.delete_namespace().await.unwrap();
+        create_branch(&backup, source.name.as_str()).await;
+        backup.delete_namespace().await.unwrap();
+        sweep_namespaces(&[&source, &backup]).await;
+        assert_eq!(count_references(&source), 3);
+        assert_stored_ids(&source, 0..300).await;
+        source.write_rows(create_upsert(0..300)).await.unwrap();
+        sweep_namespaces(&[&source, &backup]).await;
+        assert_eq!(count_references(&source), 1);
+    }
+    assert_stored_ids(&retained, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_that_is_created_again_keeps_one_reference() {
+    let source = start_with_source().await;
+    for _ in 0..3 {
+        create_branch(&source, "fork").await.delete_namespace().await.unwrap();
+    }
+    let branch = create_branch(&source, "fork").await;
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source]).await;
+    assert_eq!(count_references(&source), 1);
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_flag_does_not_end_the_sharing_of_a_branch() {
+    for (version, flags) in [(FormatVersion::V2, &[true][..]), (FormatVersion::V3, &[true, false])]
+    {
+        let source = TestNode::start_owner().await;
+        source.set_write_version(version);
+        for start in [0, 300] {
+            source.write_rows(create_upsert(start..start + 300)).await.unwrap();
+        }
+        let backup = create_branch(&source, "backup").await;
+        for &flag in flags {
+            let options = backup.create_options();
+            backup.engine.set_read_only(&backup.name, flag, options).await.unwrap();
+        }
+        sleep_seconds(10).await;
+        let backup = backup.fail_over().await.select_namespace("backup");
+        sweep_namespaces(&[&backup]).await;
+        sleep_seconds(1000).await;
+        assert!(backup.store.list_segment_keys().iter().all(|key| !key.contains("/backup/")));
+        backup.assert_ids(0..600).await;
+    }
 }

@@ -42,8 +42,10 @@ fn is_secret_stored(node: &TestNode) -> bool {
     objects.any(|bytes| contains_secret(&bytes))
 }
 
+/// Returns the outcome without its version.
 async fn purge_namespace(node: &TestNode) -> Result<PurgeOutcome, EngineError> {
-    node.engine.purge_namespace(&node.name).await
+    let outcome = node.engine.purge_namespace(&node.name).await?;
+    Ok(PurgeOutcome { snapshot_version: 0, ..outcome })
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,8 +85,11 @@ async fn purge_of_a_deleted_namespace_names_the_branches_that_retain_its_objects
     assert!(matches!(purge_namespace(&branch).await, Err(EngineError::NamespaceNotFound(_))));
     branch.clone_namespace(&source, CloneMode::Branch).await.unwrap();
     source.delete_namespace().await.unwrap();
-    let expected =
-        PurgeOutcome { retained_object_count: 1, retaining_branches: [branch.name.clone()].into() };
+    let expected = PurgeOutcome {
+        retained_object_count: 1,
+        retaining_branches: [branch.name.clone()].into(),
+        snapshot_version: 0,
+    };
     assert_eq!(purge_namespace(&source).await.unwrap(), expected);
 
     branch.write_rows(create_delete(0..1)).await.unwrap();
@@ -274,4 +279,28 @@ async fn node_erases_only_the_deleted_objects_of_a_purge_that_it_has_missed() {
     }
     sleep(Duration::from_hours(16 * 24 + 1)).await;
     assert!(!owner.store.objects.list_keys().iter().any(|key| key.starts_with("store/")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_states_the_version_of_its_rewrite() {
+    let node = start_with_secret().await;
+    let written_version = node.write_rows(create_delete(0..1)).await.unwrap().snapshot_version;
+    let version = node.engine.purge_namespace(&node.name).await.unwrap().snapshot_version;
+    assert_eq!(version, written_version + 1);
+    assert_eq!(node.get_metadata().await.snapshot_version, version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_an_object_that_a_related_namespace_has_just_replaced() {
+    for is_source_purged in [true, false] {
+        let source = start_with_secret().await;
+        let branch = source.select_namespace("fork");
+        branch.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+        for node in [&source, &branch] {
+            node.write_rows(create_delete(0..3000)).await.unwrap();
+        }
+        let outcome = purge_namespace(if is_source_purged { &source } else { &branch }).await;
+        assert_eq!(outcome.unwrap(), PurgeOutcome::default());
+        assert!(!is_secret_stored(&source));
+    }
 }

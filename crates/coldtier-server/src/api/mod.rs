@@ -4,6 +4,7 @@
 //! then through the routing layer, and reaches `handle_request` on the node that
 //! answers it.
 
+mod audit;
 mod auth;
 mod body;
 mod error;
@@ -24,6 +25,7 @@ use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 use http::{HeaderMap, HeaderName, header};
 
+pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
 pub(crate) use body::is_clone_request;

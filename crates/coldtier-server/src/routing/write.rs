@@ -80,9 +80,13 @@ impl Routing {
             if let Some(response) =
                 self.attempt_write(request, &options, &mut arrival, deadline, &map).await?
             {
-                if request.is_operation(NamespaceOperation::Purge) && response.status().is_success()
+                let is_forwarded =
+                    map.get_slot(request.key_slot).owner != Some(self.cluster.get_incarnation());
+                if request.is_operation(NamespaceOperation::Purge)
+                    && is_forwarded
+                    && response.status().is_success()
                 {
-                    self.erase_member_caches(&request.name).await?;
+                    self.finish_forwarded_purge(&request.name).await?;
                 }
                 return Ok(response);
             }
@@ -246,8 +250,14 @@ impl Routing {
         let mut parts = request.parts.clone();
         parts.extensions.insert(options);
         let handler = self.serve_locally(&parts, &request.body, None);
-        let response =
-            request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response();
+        let handler = async {
+            request.get_ticket().run_handler(handler).await.map_err(ApiError::from).into_response()
+        };
+        let response = if request.is_operation(NamespaceOperation::Purge) {
+            Box::pin(self.run_purge(request, forwarded.map(|write| write.forwarder), handler)).await
+        } else {
+            handler.await
+        };
         (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))
             .then_some(response)
     }

@@ -16,7 +16,7 @@ use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_metadata, encode_write_response, parse_json,
     parse_schema_update, parse_write,
 };
-use crate::api::{IDEMPOTENCY_KEY_HEADER, REQUEST_ID_HEADER};
+use crate::api::{AuditEntry, IDEMPOTENCY_KEY_HEADER};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
@@ -83,46 +83,23 @@ pub(super) async fn delete_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let options = build_write_options(scope).await?;
-    let outcome =
-        run_audited(scope, name, scope.api.engine.delete_namespace(name, options)).await?;
+    let audit_entry = AuditEntry::new(scope.parts);
+    let result = scope.api.engine.delete_namespace(name, options).await.map_err(ApiError::from);
+    audit_entry.log_outcome(result.as_ref().err().map(ApiError::get_kind));
+    let outcome = result?;
     encode_json(&json!({"status": "OK", "snapshot_version": outcome.snapshot_version}))
 }
 
+/// The routing layer then erases the caches, and logs the outcome.
 pub(super) async fn purge_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let mut outcome = run_audited(scope, name, scope.api.engine.purge_namespace(name)).await?;
+    let mut outcome = scope.api.engine.purge_namespace(name).await?;
     let grant = scope.get_grant()?;
     (outcome.retaining_branches)
         .retain(|branch| grant.check_permission(Permission::Write, Some(branch)).is_ok());
     encode_json(&outcome)
-}
-
-/// Runs `operation` and logs its outcome, also if the client leaves before that is known.
-async fn run_audited<T>(
-    scope: &RequestScope<'_>,
-    name: &NamespaceName,
-    operation: impl Future<Output = Result<T, EngineError>>,
-) -> Result<T, EngineError> {
-    let mut outcome = scopeguard::guard("unknown", |outcome| {
-        tracing::info!(
-            target: "audit",
-            request_id = scope.parts.headers.get(REQUEST_ID_HEADER).and_then(|id| id.to_str().ok()),
-            namespace = %name,
-            key_name = scope.get_grant().ok().map(|grant| grant.key_name.as_str()),
-            outcome,
-            "{}",
-            scope.route.get_label(),
-        );
-    });
-    let result = operation.await;
-    match &result {
-        Ok(_) => *outcome = "succeeded",
-        Err(EngineError::UnknownOutcome(_)) => {}
-        Err(_) => *outcome = "failed",
-    }
-    result
 }
 
 pub(super) async fn update_schema(

@@ -13,6 +13,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let purge = json!({
         "retained_object_count": describe_integer(),
         "retaining_branches": describe_array(string.clone()),
+        "snapshot_version": describe_integer(),
     });
     vec![
         ("Error", describe_object(error, json!({}))),

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldtier_storage::DiskCacheConfig;
 use coldtier_storage::keys::get_head_key;
 use http::{Request, StatusCode};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cluster::environment::{ProcessState, StorageFault};
-use crate::cluster::harness::{TestCluster, format_address};
+use crate::cluster::harness::{Client, TestCluster, format_address};
 
 #[tokio::test(start_paused = true)]
 async fn forwarded_copy_outlasts_the_timeouts_of_a_write() {
@@ -123,4 +124,83 @@ async fn long_copy_starts_again_as_soon_as_its_destination_moves() {
     let (result, ()) = tokio::join!(tokio::time::timeout(Duration::from_secs(38), copy), drain);
     result.unwrap().unwrap();
     assert_eq!(client.list_ids().await, Vec::from_iter(0..4));
+}
+
+async fn send_post(
+    client: &Client,
+    namespace: &str,
+    route: &str,
+) -> (StatusCode, serde_json::Value) {
+    let request = Request::post(format!("/v2/namespaces/{namespace}/{route}"));
+    client.send_request(request.body(Bytes::new()).unwrap()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_erases_the_rows_of_a_purge_that_it_missed_while_paused_or_down() {
+    for is_killed in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_owned();
+        let mut cluster = TestCluster::start_configured(3, move |config| {
+            let directory = path.join(&config.cluster.address);
+            config.cache.disk = Some(DiskCacheConfig { directory, capacity: 1 << 20 });
+            config.engine.tail_bytes = 1;
+        })
+        .await;
+        let data_path = directory.path().join(format_address(2)).join("blocks.data");
+        let has_blocks = || std::fs::read(&data_path).unwrap().iter().any(|&byte| byte != 0);
+        let namespace = cluster.find_namespace(2);
+        let client = cluster.create_client(0, &namespace);
+        client.write_value(1).await.unwrap();
+        match is_killed {
+            true => cluster.kill_node(2),
+            false => cluster.set_state(2, ProcessState::Paused),
+        }
+        cluster.wait_for_members(vec![0, 1]).await;
+        client.delete_namespace().await.unwrap();
+        assert_eq!(send_post(&client, &namespace, "purge").await.0, StatusCode::OK);
+        assert!(has_blocks());
+        match is_killed {
+            true => cluster.start_nodes(2..3),
+            false => cluster.set_state(2, ProcessState::Running),
+        }
+        cluster.run_for(Duration::from_secs(2)).await;
+        assert!(!has_blocks());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_asks_the_owner_of_a_branch_for_its_pins() {
+    for is_pinned in [false, true] {
+        let cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;
+        let names = [0, 1].map(|index| cluster.find_namespace(index));
+        let [source, branch] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
+        source.write_value(1).await.unwrap();
+        branch.send_write(json!({"branch_from_namespace": names[0]})).await.unwrap();
+        if is_pinned {
+            assert_eq!(send_post(&branch, &names[1], "pin_snapshot").await.0, StatusCode::OK);
+        }
+        branch.write_value(2).await.unwrap();
+        source.delete_namespace().await.unwrap();
+        let (_, outcome) = send_post(&source, &names[0], "purge").await;
+        assert_eq!(outcome["retaining_branches"], json!(names[1..][..usize::from(is_pinned)]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_does_not_wait_for_the_drain_of_its_forwarder() {
+    let cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(0);
+    let client = cluster.create_client(2, &namespace);
+    client.write_value(1).await.unwrap();
+    cluster.get_node(2).drain().await;
+    let close_port = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        cluster.environment.listeners.lock().entry(format_address(2)).and_modify(|(router, _)| {
+            let service = axum::routing::any_service(router.clone());
+            *router = axum::Router::new().route(coldtier_cluster::CONTROL_PATH, service);
+        });
+    };
+    let purge =
+        tokio::time::timeout(Duration::from_secs(5), send_post(&client, &namespace, "purge"));
+    assert_eq!(tokio::join!(purge, close_port).0.unwrap().0, StatusCode::OK);
 }
