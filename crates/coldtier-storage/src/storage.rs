@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::backend::{BodySink, Operation, PutCondition, Response};
+use crate::cache::multipart::OpenUploads;
 use crate::scheduler::Scheduler;
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
@@ -54,12 +56,16 @@ pub enum SwapOutcome {
 #[derive(Clone)]
 pub struct Storage {
     scheduler: Arc<Scheduler>,
+    pub(crate) open_uploads: Arc<Mutex<OpenUploads>>,
 }
 
 impl Storage {
     /// Creates a client. It starts no task.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
-        Self { scheduler: Arc::new(Scheduler::new(backend, runtime, config)) }
+        Self {
+            scheduler: Arc::new(Scheduler::new(backend, runtime, config)),
+            open_uploads: Arc::default(),
+        }
     }
 
     /// Reads a whole object. Every attempt is sent after the call begins.

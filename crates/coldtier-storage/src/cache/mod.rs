@@ -8,7 +8,7 @@ mod extent_map;
 mod fetch;
 mod loader;
 mod memory;
-mod multipart;
+pub(crate) mod multipart;
 mod object;
 mod pages;
 mod pipe;

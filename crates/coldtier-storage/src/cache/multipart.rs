@@ -1,15 +1,15 @@
 //! The requests of one multipart upload.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::TaskClass;
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::backend::{Operation, Response};
-use crate::{BackendError, ETag, RequestContext, Storage, StorageError};
+use crate::{BackendError, ETag, RequestClass, RequestContext, Storage, StorageError};
 
 /// The least time for aborting an upload, which may have failed because its deadline passed.
 const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
@@ -23,8 +23,34 @@ pub(super) struct MultipartUpload<'a> {
     upload_id: String,
     etags_by_index: Mutex<BTreeMap<usize, ETag>>,
     context: &'a RequestContext,
-    /// Whether the store has completed or aborted the upload.
-    is_closed: AtomicBool,
+}
+
+/// The uploads of a [`Storage`] that the store has neither completed nor aborted.
+#[derive(Default)]
+pub(crate) struct OpenUploads {
+    /// The key and the id of each.
+    ids: BTreeSet<(String, String)>,
+    is_stopped: bool,
+}
+
+impl Storage {
+    /// Aborts every multipart upload, and refuses further ones. A process calls it before it exits,
+    /// since nothing else deletes their parts.
+    pub async fn stop_uploads(&self) {
+        let ids = {
+            let mut uploads = self.open_uploads.lock();
+            uploads.is_stopped = true;
+            uploads.ids.clone()
+        };
+        let deadline = self.get_runtime().now() + BACKGROUND_ABORT_INTERVAL;
+        let context = &RequestContext::new(RequestClass::Foreground, 0, deadline);
+        join_all(ids.iter().map(|(key, upload_id)| send_abort(self, key, upload_id, context)))
+            .await;
+    }
+
+    fn close_upload(&self, key: &str, upload_id: &str) {
+        self.open_uploads.lock().ids.remove(&(key.to_owned(), upload_id.to_owned()));
+    }
 }
 
 /// Executes `operation`, in a bulk task if its body is large.
@@ -50,8 +76,17 @@ impl<'a> MultipartUpload<'a> {
     ) -> Result<Self, StorageError> {
         match storage.execute(&key, Operation::CreateUpload, context).await? {
             Response::UploadCreated(upload_id) => {
-                let (etags_by_index, is_closed) = Default::default();
-                Ok(Self { storage, key, upload_id, etags_by_index, context, is_closed })
+                let mut uploads = storage.open_uploads.lock();
+                uploads.ids.insert((key.clone(), upload_id.clone()));
+                let is_stopped = uploads.is_stopped;
+                drop(uploads);
+                let upload =
+                    Self { storage, key, upload_id, etags_by_index: Mutex::default(), context };
+                if is_stopped {
+                    let error = BackendError::NotSent("the node is stopping".into());
+                    return Err(StorageError::from_backend(&upload.key, error));
+                }
+                Ok(upload)
             }
             _ => Err(StorageError::from_unexpected_response(&key)),
         }
@@ -89,7 +124,7 @@ impl<'a> MultipartUpload<'a> {
                 let exists = storage.contains_object(key, context).await?;
                 exists.then_some(()).ok_or(StorageError::from_backend(key, error))
             }
-            result => result.map(|_| self.is_closed.store(true, Ordering::Relaxed)),
+            result => result.map(|_| storage.close_upload(key, upload_id)),
         }
     }
 
@@ -97,19 +132,19 @@ impl<'a> MultipartUpload<'a> {
     pub(super) async fn abort_upload(&self) {
         let (now, mut context) = (self.storage.get_runtime().now(), self.context.clone());
         context.deadline = context.deadline.max(now + ABORT_TIMEOUT_MIN);
-        let is_aborted = send_abort(self.storage, &self.key, &self.upload_id, &context).await;
-        self.is_closed.fetch_or(is_aborted, Ordering::Relaxed);
+        send_abort(self.storage, &self.key, &self.upload_id, &context).await;
     }
 }
 
 /// No listing shows the parts of a cancelled upload, so neither a purge nor the sweep deletes them.
 impl Drop for MultipartUpload<'_> {
     fn drop(&mut self) {
-        if *self.is_closed.get_mut() {
+        let id = (self.key.clone(), self.upload_id.clone());
+        if !self.storage.open_uploads.lock().ids.contains(&id) {
             return;
         }
-        let (storage, mut context) = (self.storage.clone(), self.context.clone());
-        let (key, upload_id) = (self.key.clone(), self.upload_id.clone());
+        let (storage, mut context, (key, upload_id)) =
+            (self.storage.clone(), self.context.clone(), id);
         self.storage.get_runtime().spawn(async move {
             for _ in 0..BACKGROUND_ABORT_COUNT {
                 context.deadline = storage.get_runtime().now() + BACKGROUND_ABORT_INTERVAL;
@@ -131,7 +166,10 @@ async fn send_abort(
 ) -> bool {
     let operation = Operation::AbortUpload { upload_id: upload_id.to_owned() };
     match storage.execute(key, operation, context).await {
-        Ok(_) | Err(StorageError::NotFound { .. }) => true,
+        Ok(_) | Err(StorageError::NotFound { .. }) => {
+            storage.close_upload(key, upload_id);
+            true
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot abort a multipart upload");
             false

@@ -143,3 +143,26 @@ async fn cancelled_upload_is_aborted() {
     let operation = store.take_requests().pop().unwrap().operation;
     assert!(matches!(operation, Operation::AbortUpload { .. }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stopping_aborts_a_running_upload_and_refuses_a_later_one() {
+    let store = ModelStore::new();
+    let (sender, mut part_requests) = tokio::sync::mpsc::unbounded_channel();
+    store.set_script(move |request| match request.operation {
+        Operation::UploadPart { .. } if sender.send(()).is_ok() => Behavior::HANG,
+        _ => Behavior::NORMAL,
+    });
+    let client = Client::new(store.clone());
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+    let upload = || cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context);
+    let mut running_upload = Box::pin(upload());
+    tokio::select! {
+        _ = &mut running_upload => panic!(),
+        _ = part_requests.recv() => {}
+    }
+    client.storage.stop_uploads().await;
+    let is_abort = |operation: &Operation| matches!(operation, Operation::AbortUpload { .. });
+    assert!(store.take_requests().iter().any(|request| is_abort(&request.operation)));
+    assert!(upload().await.is_err_and(|error| error.to_string().contains("stopping")));
+}
