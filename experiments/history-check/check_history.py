@@ -1,0 +1,118 @@
+"""Checks a recorded directory: `check_history.py DIRECTORY`. Exits with 1 if a promise is broken."""
+
+import bisect
+import multiprocessing
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import orjson
+
+from consistency import WRITE_KINDS, Violation, check_namespace
+from model import Json
+
+# No request may fail if it starts this long after every node is ready again.
+RECOVERY_SECONDS = 3.5
+
+
+class Attempt(NamedTuple):
+    start: float
+    end: float
+    node: int
+    status: int
+    is_failure: bool
+    # "write", or the level of a query.
+    category: str
+    message: str
+
+
+def load_lines(directory: Path) -> dict[str, list[bytes]]:
+    """Groups the lines by their first field, the namespace."""
+    lines = defaultdict(list)
+    for path in sorted(directory.glob("history-*.jsonl")):
+        with path.open("rb") as file:
+            for line in file:
+                if line.endswith(b"\n"):
+                    lines[line.split(b'"', 4)[3].decode()].append(line)
+    return lines
+
+
+def list_attempts(record: Json) -> Iterator[Attempt]:
+    category = "write" if record["kind"] in WRITE_KINDS else record.get("level")
+    if category is None or record["attempts"][0][4] == "sdk":
+        return
+    for node, start, end, status, code, message in record["attempts"]:
+        if code != "abandoned" and "changed nothing" not in message:
+            is_failure = status in (0, 408, 429) or status >= 500
+            yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")
+
+
+def check_lines(lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
+    records = [orjson.loads(line) for line in lines]
+    attempts = [attempt for record in records for attempt in list_attempts(record)]
+    return check_namespace(records), attempts, Counter(record["kind"] for record in records)
+
+
+def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
+    for attempt in attempts:
+        limit = {"write": 0, "strong": 2, "eventual": 60, "minimum": 60}.get(attempt.category)
+        age = attempt.start - incident["injected"]
+        if limit is not None and attempt.status == 200 and age > limit and attempt.end < incident["end"]:
+            yield f"answered {age:.1f} s into a storage outage: {attempt}"
+
+
+def report_incident(incident: Json, attempts: list[Attempt]) -> list[str]:
+    """Prints the effect of `incident` on the attempts up to the next one, and returns its violations."""
+    start, end = incident["start"], incident["end"]
+    healthy = [attempt for attempt in attempts if attempt.node not in incident["victims"]]
+    reads = [attempt for attempt in healthy if attempt.category in ("strong", "eventual", "minimum")]
+    failed_writes = [attempt for attempt in healthy if attempt.category == "write" and attempt.is_failure]
+    failures = [attempt for attempt in attempts if attempt.is_failure]
+    print(
+        f"{start:9.1f} {'+'.join(incident['names'])} {incident['details']} nodes {incident['victims']} for {end - start:.1f} s,"
+        f" ready after {incident['ready'] - end:.1f} s; other nodes: {sum(read.is_failure for read in reads)} failed reads,"
+        f" slowest {max((read.end - read.start for read in reads), default=0):.2f} s; {len(failed_writes)} failed writes,"
+        f" last sent at {max((write.start for write in failed_writes), default=start) - start:.1f} s;"
+        f" last failure sent {max((failure.start for failure in failures), default=start) - end:+.1f} s from the repair"
+    )
+    problems = list(incident["problems"])
+    late = [failure for failure in failures if failure.start > incident["ready"] + RECOVERY_SECONDS]
+    if late:
+        problems.append(f"{len(late)} attempts failed after the recovery, the last: {late[-1]}")
+    if incident["names"][0] == "outage":
+        problems += list(check_outage(incident, attempts))[:3]
+    return problems
+
+
+def check_directory(directory: Path) -> int:
+    violations: list[Violation] = []
+    attempts: list[Attempt] = []
+    counts: Counter[str] = Counter()
+    with multiprocessing.Pool(4) as pool:
+        for result in pool.imap_unordered(check_lines, load_lines(directory).values()):
+            violations += result[0]
+            attempts += result[1]
+            counts += result[2]
+    attempts.sort()
+    incidents = [orjson.loads(line) for line in (directory / "faults.jsonl").read_bytes().splitlines()]
+    indexes = [bisect.bisect_left(attempts, incident["start"], key=lambda attempt: attempt.start) for incident in incidents]
+    for incident, first, last in zip(incidents, indexes, [*indexes[1:], len(attempts)], strict=False):
+        next_start = attempts[last].start if last < len(attempts) else float("inf")
+        # An attempt that overlaps the next incident may fail because of that.
+        own_attempts = [attempt for attempt in attempts[first:last] if attempt.end < next_start]
+        violations += [Violation("Availability", problem, incident) for problem in report_incident(incident, own_attempts)]
+    verdicts: Counter[str] = Counter()
+    for verdict, message, record in violations:
+        verdicts[verdict] += 1
+        if verdicts[verdict] <= 5:
+            print(f"\n{verdict}: {message}\n    at {record}")
+    fault_count = sum(len(incident["names"]) for incident in incidents)
+    print(f"\n{counts.total()} calls {dict(counts)}, {fault_count} faults in {len(incidents)} incidents")
+    print(f"BROKEN: {dict(verdicts)}" if violations else "holds")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(check_directory(Path(sys.argv[1])))

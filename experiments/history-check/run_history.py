@@ -1,0 +1,134 @@
+"""Records clients of a local cluster under faults, and checks the record. See README.md."""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import random
+import shutil
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+from check_history import check_directory
+from cluster import CLIENT_GROUP_ID, Cluster
+from faults import FaultInjector
+from workload import WorkloadOptions, record_workload
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=os.path.abspath)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--duration", type=float, default=300, help="seconds in which incidents start")
+    parser.add_argument("--first-port", type=int, default=20000, help="the store's port; the nodes use the next ones")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--node-count", type=int, default=5)
+    parser.add_argument("--worker-count", type=int, default=2, help="client processes")
+    parser.add_argument("--namespace-count", type=int, default=15, help="for each client process")
+    parser.add_argument("--pause", type=float, default=0.05, help="mean seconds between a client's queries")
+    parser.add_argument("--profile", default="brief", help="of the simulated store")
+    parser.add_argument(
+        "--faults", default=",".join(FaultInjector.list_fault_names()), help="default: %(default)s; A+B combines two"
+    )
+    parser.add_argument("--fault-seconds", default="0.5,2,4,7,12", help="the durations to choose from")
+    parser.add_argument("--combined-share", type=float, default=0.3, help="share of incidents with two faults")
+    parser.add_argument("--quiet-seconds", type=float, default=4, help="between incidents")
+    parser.add_argument("--long-outage", action="store_true", help="end with a storage outage of 70 s")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--node-option", action="append", default=[], help="for example --node-option=--validate-reads")
+    parser.add_argument("--initial-binary", type=os.path.abspath, help="nodes run this until their first restart")
+    parser.add_argument("--faketime-library", help="path of libfaketime, to give the nodes --clocks")
+    parser.add_argument("--clocks", default="+0,+20,-20,+1,-3", help="FAKETIME values, one for each node; `+0 x1.04` sets a rate")
+    return parser.parse_args()
+
+
+def run_worker(options: WorkloadOptions, worker_index: int) -> None:
+    os.setgid(CLIENT_GROUP_ID)
+    asyncio.run(record_workload(options, worker_index))
+
+
+def monitor_memory(cluster: Cluster) -> None:
+    while True:
+        time.sleep(1)
+        for node in cluster.nodes:
+            try:
+                node.enforce_memory_limit()
+            except OSError:
+                pass  # The process has exited.
+
+
+def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    injector, generator = FaultInjector(cluster, arguments.seed, arguments.binary), random.Random(arguments.seed)
+    names = arguments.faults.split(",")
+    schedule: list[str] = []
+    deadline = time.monotonic() + arguments.duration
+    time.sleep(8)
+    while time.monotonic() < deadline:
+        schedule = schedule or generator.sample(names, len(names))
+        selected = schedule.pop().split("+")
+        if generator.random() < arguments.combined_share:
+            selected += [name for name in generator.choice(names).split("+") if name not in selected]
+        injector.run_incident(selected, float(generator.choice(arguments.fault_seconds.split(","))), arguments.quiet_seconds)
+    if arguments.long_outage:
+        injector.run_incident(["outage"], 70, arguments.quiet_seconds)
+    time.sleep(8)
+
+
+def record_history(arguments: argparse.Namespace, directory: Path) -> None:
+    cluster = Cluster(
+        arguments.binary,
+        directory,
+        arguments.first_port,
+        arguments.node_count,
+        arguments.profile,
+        arguments.node_option,
+        arguments.tls,
+    )
+    for index, node in enumerate(cluster.nodes):
+        node.command[0] = arguments.initial_binary or arguments.binary
+        if arguments.faketime_library:
+            clocks = arguments.clocks.split(",")
+            clock = clocks[index % len(clocks)]
+            node.environment |= {"LD_PRELOAD": arguments.faketime_library, "FAKETIME": clock}
+            node.environment |= {} if "x" in clock else {"DONT_FAKE_MONOTONIC": "1"}
+    ports = [node.port for node in cluster.nodes]
+    options = WorkloadOptions(directory, ports, arguments.tls, arguments.seed, arguments.namespace_count, arguments.pause)
+    workers = [
+        multiprocessing.Process(target=run_worker, args=(options, index), daemon=True) for index in range(arguments.worker_count)
+    ]
+    try:
+        cluster.start_processes()
+        for worker in workers:
+            worker.start()
+        threading.Thread(target=monitor_memory, args=(cluster,), daemon=True).start()
+        run_faults(cluster, arguments)
+        (directory / "stop").touch()
+        for worker in workers:
+            worker.join()
+            if worker.exitcode:
+                print(f"a client process exited with status {worker.exitcode}; the record may be incomplete")
+        for node in cluster.nodes:
+            (directory / f"{node.name}.metrics").write_bytes(node.send_request("GET", "/metrics")[1])
+    finally:
+        cluster.stop_processes()
+        for server in (cluster.store, *cluster.nodes):
+            shutil.rmtree(directory / server.name, ignore_errors=True)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if "COLDTIER_HISTORY_IS_ISOLATED" not in os.environ:
+        environment = os.environ | {"COLDTIER_HISTORY_IS_ISOLATED": "1", "AWS_EC2_METADATA_DISABLED": "true"}
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], environment)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    directory = arguments.output_directory.resolve()
+    directory.mkdir(parents=True)
+    record_history(arguments, directory)
+    return check_directory(directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

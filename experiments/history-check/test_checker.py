@@ -1,0 +1,104 @@
+"""Proves that the checker detects violations: `test_checker.py DIRECTORY` doctors a record that passes."""
+
+import copy
+import random
+import sys
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import orjson
+
+from check_history import load_lines
+from consistency import check_namespace
+from model import Json
+
+TRIAL_COUNT = 10
+
+
+def list_strong_queries(records: list[Json]) -> list[Json]:
+    return [record for record in records if record["kind"] == "query" and record["level"] == "strong" and "rows" in record]
+
+
+def list_observed_upserts(records: list[Json]) -> list[Json]:
+    """Returns the upserts that were acknowledged at their first attempt, and that a query has shown."""
+    stamps = {row[1] for record in list_strong_queries(records) for row in record["rows"]}
+    writes = [record for record in records if record["kind"] == "write" and [a[3] for a in record["attempts"]] == [200]]
+    writes = [write for write in writes if not {"patch_rows", "upsert_condition"} & set(write["body"])]
+    return [write for write in writes if any(row["stamp"] in stamps for row in write["body"].get("upsert_rows", []))]
+
+
+def shift_times(record: Json, seconds: float) -> None:
+    for attempt in record["attempts"]:
+        attempt[1:3] = [attempt[1] + seconds, attempt[2] + seconds]
+
+
+def lose_write(records: list[Json], generator: random.Random) -> None:
+    """Adds an acknowledged write that the query of its version does not show."""
+    versions = {record["version"] for record in list_strong_queries(records)}
+    write = generator.choice([w for w in list_observed_upserts(records) if w["response"]["snapshot_version"] in versions])
+    write["body"]["upsert_rows"].append({"id": 50, "stamp": 1, "group": 9, "text": ""})
+    write["response"]["rows_upserted"] += 1
+    write["response"]["rows_affected"] += 1
+
+
+def make_strong_query_stale(records: list[Json], generator: random.Random) -> None:
+    shift_times(generator.choice(list_strong_queries(records)[:100]), 4)
+
+
+def make_eventual_query_stale(records: list[Json], generator: random.Random) -> None:
+    shift_times(generator.choice([r for r in records[:200] if r.get("level") == "eventual" and "rows" in r]), 70)
+
+
+def reorder_write(records: list[Json], generator: random.Random) -> None:
+    shift_times(generator.choice(list_observed_upserts(records)[:10]), 4)
+
+
+def apply_refused_write(records: list[Json], generator: random.Random) -> None:
+    generator.choice(list_observed_upserts(records))["attempts"][0][3:5] = [429, "overloaded"]
+
+
+def replay_abandoned_write(records: list[Json], generator: random.Random) -> None:
+    write = generator.choice(list_observed_upserts(records)[20:])
+    write["attempts"][0][3:5] = [0, "timeout"]
+    shift_times(write, -12)
+
+
+def change_row_count(records: list[Json], generator: random.Random) -> None:
+    generator.choice(list_observed_upserts(records))["response"]["rows_upserted"] += 1
+
+
+def change_row(records: list[Json], generator: random.Random) -> None:
+    generator.choice([record for record in list_strong_queries(records) if record["rows"]])["rows"][0][4] = "wrong"
+
+
+def hide_namespace(records: list[Json], generator: random.Random) -> None:
+    query = generator.choice(list_strong_queries(records))
+    query["attempts"][0][3] = 404
+    del query["version"], query["group_ids"]
+
+
+def main() -> int:
+    lines_by_name = load_lines(Path(sys.argv[1]))
+    histories = [
+        [orjson.loads(line) for line in lines[:3000]] for name, lines in lines_by_name.items() if name.startswith("plain")
+    ]
+    histories = [records for records in histories if not check_namespace(records)]
+    generator, missed_count = random.Random(1), 0
+    mutations: list[Callable[[list[Json], random.Random], None]] = [
+        *(lose_write, make_strong_query_stale, make_eventual_query_stale, reorder_write, apply_refused_write),
+        *(replay_abandoned_write, change_row_count, change_row, hide_namespace),
+    ]
+    for mutate_records in mutations:
+        verdicts: Counter[str] = Counter()
+        for _ in range(TRIAL_COUNT):
+            records = copy.deepcopy(generator.choice(histories))
+            mutate_records(records, generator)
+            verdicts["+".join(sorted({violation.verdict for violation in check_namespace(records)})) or "missed"] += 1
+        print(mutate_records.__name__, dict(verdicts))
+        missed_count += verdicts["missed"]
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

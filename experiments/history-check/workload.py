@@ -1,0 +1,393 @@
+"""Clients that record each call, with the times and statuses of its attempts, as a line of JSON."""
+
+import asyncio
+import base64
+import itertools
+import random
+import ssl
+import struct
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import aiohttp
+import httpx2
+import orjson
+import turbopuffer
+
+from consistency import may_have_applied
+from model import Json
+
+ROW_IDS = list(range(6))
+FIRST_BALLAST_ID = 1000
+BALLAST_ROW_COUNT = 12000
+BALLAST_DIMENSIONS = 256
+UNKNOWN_WRITE_COUNT_MAX = 3
+FINAL_TIMEOUT_SECONDS = 90
+SCHEMA: Json = {
+    "stamp": {"type": "uint"},
+    "group": {"type": "int"},
+    "text": {"type": "string", "full_text_search": True},
+    "padding": {"type": "string", "filterable": False},
+}
+
+
+@dataclass
+class WorkloadOptions:
+    directory: Path
+    ports: list[int]
+    use_tls: bool
+    seed: int
+    namespace_count: int
+    pause_seconds: float
+
+
+def encode_vector(generator: random.Random, dimensions: int) -> str:
+    return base64.b64encode(struct.pack(f"<{dimensions}f", *(generator.random() for _ in range(dimensions)))).decode()
+
+
+class Recorder:
+    def __init__(self, options: WorkloadOptions, worker_index: int, output: BinaryIO) -> None:
+        self.options, self.output = options, output
+        self.generator = random.Random(options.seed * 1000 + worker_index)
+        self.stamps = itertools.count((worker_index + 1) * 10**9)
+        self.is_stopping = False
+        context = ssl.create_default_context(cafile=options.directory / "ca.pem") if options.use_tls else True
+        self.urls = [f"{'https' if options.use_tls else 'http'}://127.0.0.1:{port}" for port in options.ports]
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
+        # Otherwise aiohttp repeats a DELETE after a lost connection, and the record lacks an attempt.
+        self.session._retry_connection = False
+        self.sdk_clients = [
+            turbopuffer.AsyncTurbopuffer(
+                base_url=url, api_key="unused", timeout=6, http_client=httpx2.AsyncClient(verify=context, trust_env=False)
+            )
+            for url in self.urls
+        ]
+        self.avoided_until = [0.0] * len(self.urls)
+
+    def choose_node(self) -> int:
+        """Prefers the nodes without a recent connection failure, as a load balancer does."""
+        now = time.monotonic()
+        indexes = [index for index, until in enumerate(self.avoided_until) if until < now]
+        return self.generator.choice(indexes if indexes and self.generator.random() < 0.98 else range(len(self.urls)))
+
+    async def send_attempt(
+        self, method: str, path: str, body: bytes | None, timeout: float, headers: dict[str, str] | None = None
+    ) -> tuple[list[Any], Json, bool]:
+        """Returns [node, start, end, status, code, message], the response body and whether to retry."""
+        node, start = self.choose_node(), time.monotonic()
+        try:
+            async with asyncio.timeout(timeout):
+                async with self.session.request(method, self.urls[node] + path, data=body, headers=headers) as response:
+                    content = orjson.loads(await response.read())
+        except (TimeoutError, aiohttp.ClientError) as error:
+            code = (
+                "connect"
+                if isinstance(error, aiohttp.ClientConnectorError)
+                else "timeout"
+                if isinstance(error, TimeoutError)
+                else "reset"
+            )
+            if code == "timeout" and timeout < 1:
+                code = "abandoned"
+            else:
+                self.avoided_until[node] = time.monotonic() + 1
+            await asyncio.sleep(0)  # The transport closes its socket in the next iteration.
+            return [node, start, time.monotonic(), 0, code, ""], {}, True
+        status = response.status
+        code, message = ("", "") if status == 200 else (content.get("code"), content.get("error", "")[:300])
+        should_retry = (status in (408, 409, 429) or status >= 500) and response.headers.get("x-should-retry") != "false"
+        return [node, start, time.monotonic(), status, code, message], content, should_retry
+
+    async def send_sdk_call(self, path: str, body: Json) -> tuple[list[list[Any]], Json]:
+        """Uses the SDK's default retries. Its earlier attempts are recorded as one with an unknown outcome."""
+        node, start = self.choose_node(), time.monotonic()
+        try:
+            response = await self.sdk_clients[node].post(path, body=body, cast_to=httpx2.Response)
+        except turbopuffer.APIStatusError as error:
+            response = error.response
+        except turbopuffer.APIConnectionError:
+            return [[node, start, time.monotonic(), 0, "sdk", ""]], {}
+        content, end = response.json(), time.monotonic()
+        attempts = [[node, start, end, 0, "sdk", ""]] if response.request.headers["x-stainless-retry-count"] != "0" else []
+        return [
+            *attempts,
+            [node, start, end, response.status_code, content.get("code", ""), content.get("error", "")[:300]],
+        ], content
+
+    def write_record(self, record: Json) -> None:
+        self.output.write(orjson.dumps(record, option=orjson.OPT_APPEND_NEWLINE))
+
+
+class NamespaceWorkload:
+    def __init__(self, recorder: Recorder, name: str, kind: str) -> None:
+        """`kind` is "plain", "lifecycle" (also deleted and restored) or "hot" (busy enough for replicas)."""
+        self.recorder, self.name, self.kind, self.generator = recorder, name, kind, recorder.generator
+        self.path = f"/v2/namespaces/{name}"
+        self.dimensions = BALLAST_DIMENSIONS if kind == "hot" else self.generator.choice([0, 4])
+        self.vectors = [encode_vector(self.generator, self.dimensions) for _ in range(8)]
+        self.unknown_end_times: list[float] = []
+        self.barrier_lock = asyncio.Lock()
+        self.latest_version = 0
+        self.latest_stamps: dict[int, int] = {}
+        self.pinned_version: int | None = None
+        self.backups: list[tuple[str, list[Any]]] = []
+
+    def build_row(self, row_id: int, stamp: int) -> Json:
+        group = self.generator.randrange(3)
+        row: Json = {"id": row_id, "stamp": stamp, "group": group, "text": f"word{stamp % 3}"}
+        if self.generator.random() < 0.3:
+            row["extra"] = f"value{stamp}"
+        if self.dimensions:
+            row["vector"] = self.generator.choice(self.vectors)
+        return row
+
+    def build_upsert(self, row_ids: list[int], stamp: int) -> Json:
+        body: Json = {"upsert_rows": [self.build_row(row_id, stamp) for row_id in row_ids], "schema": SCHEMA}
+        return body | ({"distance_metric": "euclidean_squared"} if self.dimensions else {})
+
+    def build_write(self) -> Json:
+        generator, stamp = self.generator, next(self.recorder.stamps)
+        first, second, third = generator.sample(ROW_IDS, 3)
+        condition = ["stamp", "Eq", self.latest_stamps.get(first, 0)]
+        group_filter = ["group", "Eq", generator.randrange(3)]
+        patch = {"stamp": stamp, "group": generator.randrange(3)}
+        match generator.choices(range(12), [25, 10, 10, 10, 5, 4, 5, 6, 5, 5, 2, 2])[0]:
+            case 0:
+                return self.build_upsert([first, second], stamp)
+            case 1:
+                return self.build_upsert([first], stamp) | {"upsert_condition": condition}
+            case 2:
+                return {"patch_rows": [{"id": first, **patch}]}
+            case 3:
+                return {"patch_rows": [{"id": first, **patch}], "patch_condition": condition}
+            case 4:
+                return {"deletes": [first], "delete_condition": ["stamp", "Lt", stamp]}
+            case 5:
+                return {"delete_by_filter": ["And", [group_filter, ["stamp", "Lt", stamp]]]}
+            case 6:
+                return {"patch_by_filter": {"filters": group_filter, "patch": generator.choice([patch, {"stamp": stamp}])}}
+            case 7:
+                return self.build_upsert([first], stamp) | {"delete_by_filter": group_filter}
+            case 8:
+                return self.build_upsert([first], stamp) | {"deletes": [second], "patch_rows": [{"id": third, **patch}]}
+            case 9:
+                condition = ["stamp", "Lt", {"$ref_new": "stamp"}]
+                return self.build_upsert([first, second], stamp) | {"upsert_condition": condition}
+            case 10:
+                return {"schema": {"extra": {"drop": True}}}
+            case _:
+                return {"schema": {"extra": {"type": "string", "full_text_search": generator.random() < 0.5}}}
+
+    async def send_write(self, body: Json, mode: str, kind: str = "write", **details: Any) -> bool:
+        """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited) or "sdk"."""
+        recorder, wire_body = self.recorder, body
+        if "upsert_rows" in body and mode != "persistent" and self.generator.random() < 0.02:
+            padding = base64.b64encode(self.generator.randbytes(720_000)).decode()
+            wire_body = body | {"upsert_rows": [body["upsert_rows"][0] | {"padding": padding}, *body["upsert_rows"][1:]]}
+        method, path = {"delete": ("DELETE", self.path), "read_only": ("PATCH", f"/v1/namespaces/{self.name}/metadata")}.get(
+            kind, ("POST", self.path)
+        )
+        is_keyed = mode in ("keyed", "persistent")
+        if mode == "sdk":
+            attempts, content = await recorder.send_sdk_call(path, wire_body)
+        else:
+            attempts, encoded = [], None if kind == "delete" else orjson.dumps(wire_body)
+            headers = {"Idempotency-Key": str(next(recorder.stamps))} if is_keyed else {}
+            for retry_count in range({"single": 1, "abandon": 1, "persistent": 200}.get(mode, 5)):
+                is_abandoned = mode == "abandon" or (mode in ("retry", "keyed") and self.generator.random() < 0.15)
+                timeout = self.generator.uniform(0.005, 0.25) if is_abandoned else self.generator.choice([2, 4, 15])
+                if mode == "retry":
+                    headers["x-stainless-retry-count"] = str(retry_count)
+                attempt, content, should_retry = await recorder.send_attempt(method, path, encoded, timeout, headers)
+                attempts.append(attempt)
+                if not should_retry:
+                    break
+                await asyncio.sleep(self.generator.uniform(0, min(0.8, 0.1 * 2**retry_count)))
+        recorded_body = {key: value for key, value in body.items() if value is not SCHEMA}
+        if "upsert_rows" in body:
+            recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
+        content.pop("performance", None)
+        record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
+        recorder.write_record(record | {"body": recorded_body, "response": content} | details)
+        if attempts[-1][3] == 200:
+            self.latest_version = max(self.latest_version, content["snapshot_version"])
+            return True
+        if any(map(may_have_applied, attempts)):
+            self.unknown_end_times.append(attempts[-1][2])
+        return False
+
+    async def send_barrier(self) -> None:
+        """Commits a write that overlaps every other, which bounds the checker's search."""
+        async with self.barrier_lock:
+            start, stamp = time.monotonic(), next(self.recorder.stamps)
+            body = self.build_upsert(ROW_IDS, stamp) | {"patch_rows": [{"id": 99, "stamp": stamp}]}
+            if await self.send_write(body, "persistent", is_barrier=True):
+                self.unknown_end_times = [end for end in self.unknown_end_times if end > start]
+            else:
+                await self.send_write({"read_only": False}, "persistent", "read_only")
+
+    async def send_query(self, level: str, name: str | None = None, **details: Any) -> list[Any] | None:
+        """`level` is "strong", "eventual", "minimum" or "pinned". Returns the rows."""
+        generator, path = self.generator, f"/v2/namespaces/{name or self.name}/query"
+        group, word = generator.randrange(3), f"word{generator.randrange(3)}"
+        queries: list[Json] = [
+            {
+                "filters": ["id", "Lt", FIRST_BALLAST_ID],
+                "top_k": 20,
+                "exclude_attributes": ["padding"] + ["vector"] * bool(self.dimensions),
+            },
+            {"filters": ["group", "Eq", group], "top_k": 20},
+            {"rank_by": ["text", "BM25", word], "top_k": 20},
+        ]
+        if self.kind == "hot":
+            queries.append({"rank_by": ["vector", "kNN", self.vectors[0]], "filters": ["group", "Eq", -1], "top_k": 1})
+        body: Json = {"queries": queries}
+        if level == "eventual":
+            details["staleness"] = generator.choice([1, 5, 60, 3600])
+            body["consistency"] = {"level": "eventual", "max_staleness_seconds": details["staleness"]}
+        elif level == "minimum":
+            details |= {"staleness": 60, "minimum_version": self.latest_version}
+            body["consistency"] = {"level": "eventual", "min_snapshot_version": self.latest_version}
+        elif level == "pinned":
+            details["pinned_version"] = self.pinned_version
+            path += f"_snapshot?snapshot_version={self.pinned_version}"
+        attempt, content, _ = await self.recorder.send_attempt("POST", path, orjson.dumps(body), 8 if level == "pinned" else 4)
+        record: Json = {
+            "namespace": self.name,
+            "kind": "backup_query" if name else "query",
+            "level": level,
+            "attempts": [attempt],
+        }
+        rows = None
+        if attempt[3] == 200:
+            results = [result["rows"] for result in content["results"]]
+            rows = [[row["id"], row.get("stamp"), row.get("group"), row.get("text"), row.get("extra")] for row in results[0]]
+            record |= {"version": content["snapshot_version"], "rows": rows, "group": group, "word": word}
+            record |= {"group_ids": [row["id"] for row in results[1]], "word_ids": [row["id"] for row in results[2]]}
+            if not name and level != "pinned":
+                self.latest_version = max(self.latest_version, content["snapshot_version"])
+                self.latest_stamps = {row[0]: row[1] for row in rows}
+        elif level == "pinned" and attempt[3] in (404, 410):
+            self.pinned_version = None
+        self.recorder.write_record(record | details)
+        return rows
+
+    async def send_metadata_request(self, kind: str) -> None:
+        method, path = {
+            "metadata": ("GET", f"{self.path}/metadata"),
+            "pin": ("POST", f"{self.path}/pin_snapshot"),
+            "purge": ("POST", f"{self.path}/purge"),
+            "listing": ("GET", f"/v1/namespaces?prefix={self.name}"),
+        }[kind]
+        attempt, content, _ = await self.recorder.send_attempt(method, path, None, 15 if kind == "purge" else 8)
+        record: Json = {"namespace": self.name, "kind": kind, "attempts": [attempt], "is_final": self.recorder.is_stopping}
+        if attempt[3] == 200 and kind == "listing":
+            record["is_listed"] = any(entry["id"] == self.name for entry in content["namespaces"])
+        elif attempt[3] == 200 and kind != "purge":
+            record["version"] = content["snapshot_version"]
+            if kind == "pin":
+                self.pinned_version = content["snapshot_version"]
+        self.recorder.write_record(record)
+
+    async def create_backup(self) -> None:
+        name = f"backup-{self.name}-{next(self.recorder.stamps)}"
+        source = self.generator.choice([self.name] * 3 + [backup[0] for backup in self.backups[-1:]])
+        body = orjson.dumps({self.generator.choice(["branch_from_namespace"] * 3 + ["copy_from_namespace"]): source})
+        expected_rows = dict(self.backups).get(source)
+        attempt, _, _ = await self.recorder.send_attempt("POST", f"/v2/namespaces/{name}", body, 15)
+        if attempt[3] != 200:
+            return
+        for _ in range(20):
+            rows = await self.send_query("strong", name, backup=name, clone_times=attempt[1:3], expected_rows=expected_rows)
+            if rows is not None:
+                self.backups.append((name, rows))
+                break
+            await asyncio.sleep(0.5)
+        if len(self.backups) > 3:
+            name, _ = self.backups.pop(self.generator.randrange(3))
+            await self.recorder.send_attempt("DELETE", f"/v2/namespaces/{name}", None, 15)
+
+    async def run_lifecycle_client(self) -> None:
+        """Is the only client that uses the backups, so none is deleted during its use."""
+        generator = self.generator
+        while not self.recorder.is_stopping:
+            await asyncio.sleep(generator.expovariate(1 / 2))
+            choice, mode = generator.random(), generator.choice(["keyed", "single", "retry"])
+            if choice < 0.2:
+                await self.create_backup()
+            elif choice < 0.5 and self.backups:
+                name, rows = generator.choice(self.backups)
+                await self.send_query("strong", name, backup=name, expected_rows=rows)
+            elif choice < 0.53:
+                await self.send_metadata_request("purge")
+            elif self.kind != "lifecycle" or len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
+                continue
+            elif choice < 0.63:
+                await self.send_write({"read_only": True}, mode, "read_only")
+                await self.send_write({"read_only": False}, "persistent", "read_only")
+            else:
+                await self.send_write({}, mode, "delete")
+                if self.backups and generator.random() < 0.6:
+                    name, rows = generator.choice(self.backups)
+                    field = generator.choice(["branch_from_namespace", "copy_from_namespace"])
+                    await self.send_write({field: name}, mode, "restore", rows=rows)
+
+    async def run_writer(self, pause_seconds: float) -> None:
+        while not self.recorder.is_stopping:
+            await asyncio.sleep(self.generator.expovariate(1 / pause_seconds))
+            if self.barrier_lock.locked():
+                await asyncio.sleep(0.2)
+            elif len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
+                await self.send_barrier()
+            else:
+                mode = self.generator.choices(["single", "abandon", "retry", "keyed", "sdk"], [35, 5, 25, 25, 10])[0]
+                await self.send_write(self.build_write(), mode)
+
+    async def run_reader(self, pause_seconds: float) -> None:
+        levels, weights = (
+            ["strong", "eventual", "minimum", "pinned", "metadata", "listing", "pin"],
+            [68, 12, 6, 8, 4, 1.5, 0.5],
+        )
+        while not self.recorder.is_stopping:
+            await asyncio.sleep(self.generator.expovariate(1 / pause_seconds))
+            level = self.generator.choices(levels, weights)[0]
+            if level in ("metadata", "listing", "pin"):
+                await self.send_metadata_request(level)
+            elif level != "pinned" or self.pinned_version is not None:
+                await self.send_query(level)
+
+    async def run_clients(self) -> None:
+        await self.send_barrier()
+        if self.kind == "hot":
+            row_ids = range(FIRST_BALLAST_ID, FIRST_BALLAST_ID + BALLAST_ROW_COUNT)
+            rows = [{"id": row_id, "group": -1, "vector": encode_vector(self.generator, self.dimensions)} for row_id in row_ids]
+            body = orjson.dumps({"upsert_rows": rows})
+            while (await self.recorder.send_attempt("POST", self.path, body, 60))[0][3] != 200:
+                await asyncio.sleep(1)
+        pause = self.recorder.options.pause_seconds
+        readers = [self.run_reader(0.04) for _ in range(8)] if self.kind == "hot" else [self.run_reader(pause) for _ in range(2)]
+        await asyncio.gather(*readers, *(self.run_writer(pause * 8) for _ in range(3)), self.run_lifecycle_client())
+        await self.send_query("strong", is_final=True)
+        await self.send_metadata_request("listing")
+        for name, rows in self.backups:
+            await self.send_query("strong", name, backup=name, expected_rows=rows)
+
+
+async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
+    """Runs until the file `stop` exists in the output directory."""
+    with (options.directory / f"history-{worker_index}.jsonl").open("wb") as output:
+        recorder = Recorder(options, worker_index, output)
+        kinds = ["lifecycle" if index % 3 == 0 else "plain" for index in range(options.namespace_count)]
+        kinds += ["hot"] * (worker_index == 0)
+        workloads = [
+            NamespaceWorkload(recorder, f"{kind}-{options.seed}-{worker_index}-{index:03}", kind)
+            for index, kind in enumerate(kinds)
+        ]
+        clients = asyncio.gather(*(workload.run_clients() for workload in workloads))
+        while not (options.directory / "stop").exists() and not clients.done():
+            await asyncio.sleep(0.2)
+        recorder.is_stopping = True
+        await asyncio.wait_for(clients, FINAL_TIMEOUT_SECONDS)
+        await recorder.session.close()
