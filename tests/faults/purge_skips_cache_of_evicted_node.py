@@ -1,8 +1,6 @@
 """Promise: after a successful purge, no running node's disk cache has the deleted rows.
 
 Trigger: the namespace's owner is paused for about 5 s, and the client repeats its purge until the 200.
-Cause: server/routing/purge.rs tells only the members of the current map, and a node that rejoins
-after an eviction (server/handover/mod.rs `preload_and_join`) does not learn of the purges that it missed.
 The control resumes the node, and waits for its join, before the purge.
 `--audit` checks promise G14 instead: a purge that got a 503 is not logged with `outcome="succeeded"`.
 """
@@ -32,7 +30,7 @@ def check_audit_outcome(owner: Server, peer: Server, is_control: bool) -> str | 
     if not is_control:
         peer.process.send_signal(signal.SIGSTOP)
     status, body = owner.send_request("POST", PURGE_PATH)
-    time.sleep(0.2)
+    assert wait_until(lambda: "audit: purge_namespace" in owner.log_path.read_text())
     entries = [line for line in owner.log_path.read_text().splitlines() if "audit: purge_namespace" in line]
     if ('outcome="succeeded"' in entries[-1]) != (status == 200):
         return f"the purge got {status} {body}, but the audit entry is {entries[-1]}"

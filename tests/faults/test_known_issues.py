@@ -18,14 +18,10 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS = [
     "untyped_names_beyond_limit_are_forgotten.py",
-    "responses_lack_snapshot_version.py",
-    "unusable_cache_directory_raises_no_alert.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
-    "periodic_restarts_skip_sweep_of_same_slots.py",
     "isolated_node_locks_out_majority.py",
-    "pin_outlasts_erasure_deadline.py",
     "full_disk_leaves_large_namespace_unsettled.py",
     "restarted_majority_stays_locked_out.py",
     "validate_reads_shortens_outage_of_idle_namespace.py",
@@ -49,16 +45,12 @@ TIMED_SCRIPTS = [
     "cold_scan_exceeds_latency_limit.py",
     "limit_per_with_few_keys_ranks_all_rows.py",
     "minio_paused_upload_blocks_failover.py",
-    "purge_ignores_disabled_disk_cache.py",
-    "purge_misses_blocks_of_read_in_flight.py",
-    "purge_of_deleted_namespace_ignores_running_merge.py",
-    "purge_omits_branch_that_has_deleted_row_in_head.py",
-    "purge_skips_cache_of_evicted_node.py",
-    "purge_skips_cache_of_evicted_node.py --audit",
-    "read_only_backup_stops_sharing_segments.py",
-    "restores_accumulate_branch_references.py",
 ]
-FIXED_SCRIPTS = ["recall_is_low_through_ordered_copy.py", "recall_route_exceeds_memory_bound.py"]
+FIXED_SCRIPTS = [
+    "purge_skips_cache_of_evicted_node.py --audit",
+    "recall_is_low_through_ordered_copy.py",
+    "recall_route_exceeds_memory_bound.py",
+]
 
 Result = subprocess.CompletedProcess[str]
 

@@ -16,6 +16,7 @@ use coldtier_index::model::Schema;
 use coldtier_runtime::{BlockingClass, catch_panic};
 use coldtier_storage::{RequestClass, StorageError};
 use futures::future::join;
+use tokio::sync::oneshot;
 
 pub(crate) use self::compactor::Compactor;
 use self::merge::Merge;
@@ -127,6 +128,17 @@ impl Engine {
         schema: &Arc<Schema>,
         inputs: Vec<&HeadSegment>,
     ) {
+        drop(self.spawn_compaction(namespace, schema, inputs));
+    }
+
+    /// Like [`Self::start_compaction`], and returns the receiver of its result.
+    pub(crate) fn spawn_compaction(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        schema: &Arc<Schema>,
+        inputs: Vec<&HeadSegment>,
+    ) -> oneshot::Receiver<CommitResult<()>> {
+        let (reply, receiver) = oneshot::channel();
         namespace.compacting_ids.lock().extend(inputs.iter().map(|input| input.id));
         self.compactor.backlog.fetch_add(1, Ordering::Relaxed);
         let mut compaction = Compaction {
@@ -140,8 +152,10 @@ impl Engine {
                 catch_panic(compaction.run()).await.unwrap_or_else(|error| Err(error.into()));
             let (engine, name) = (compaction.engine.clone(), compaction.namespace.name.clone());
             drop(compaction);
+            let _ = reply.send(result.clone());
             engine.finish_maintenance(&name, "compaction", result);
         });
+        receiver
     }
 }
 

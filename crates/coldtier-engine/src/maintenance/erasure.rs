@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
+use tokio::sync::oneshot;
 
 use super::garbage::CollectionLimits;
 use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
@@ -16,6 +17,9 @@ use crate::engine::create_context;
 use crate::head::{Garbage, Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, PurgeOutcome, Result, WriteOutcome};
+
+/// The sweep waits for one namespace's rewrite for its interval divided by this.
+const SWEEP_WAIT_DIVISOR: u32 = 256;
 
 impl Engine {
     /// Removes from the store what was deleted from namespace `name` before this call, except for
@@ -69,7 +73,8 @@ impl Engine {
     }
 
     /// Rewrites the segments of `head` whose first deletion is older than the rewrite delay.
-    /// Version 1 stores no such times, so under it any deletion may be.
+    /// Version 1 stores no such times, so under it any deletion may be. A long rewrite continues
+    /// in the background, so that the sweep reaches the other namespaces in time.
     pub(super) async fn erase_overdue_rows(
         self: &Arc<Self>,
         name: &NamespaceName,
@@ -86,16 +91,26 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         self.read_head(&namespace, &self.create_sweep_context()).await?;
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT + head.compute_rewrite_timeout();
-        self.rewrite_segments(&namespace, &ids, deadline).await
+        let (engine, (reply, receiver)) = (self.clone(), oneshot::channel());
+        self.runtime.spawn(async move {
+            let _ = reply.send(engine.rewrite_segments(&namespace, &ids, deadline).await);
+        });
+        let timeout = (self.config.sweep_interval / SWEEP_WAIT_DIVISOR).max(RETRY_DELAY);
+        match self.runtime.run_until(self.runtime.now() + timeout, receiver).await {
+            Ok(Ok(result)) => result,
+            _ => Ok(()),
+        }
     }
 
-    /// Returns once compaction has replaced the segments with `ids`.
+    /// Returns once compaction has replaced the segments with `ids`, or a merge of them has failed
+    /// for a reason that is not transient.
     async fn rewrite_segments(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         ids: &BTreeSet<u128>,
         deadline: Instant,
     ) -> CommitResult<()> {
+        let mut merge_results = Vec::new();
         while self.runtime.now() < deadline {
             self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
             let commit_guard = namespace.commit_lock.lock().await;
@@ -107,10 +122,17 @@ impl Engine {
             if inputs.is_empty() {
                 return Ok(());
             }
+            for receiver in &mut merge_results {
+                if let Ok(Err(CommitError::Failed(error))) = oneshot::Receiver::try_recv(receiver)
+                    && !error.is_transient()
+                {
+                    return Err(CommitError::Failed(error));
+                }
+            }
             inputs.retain(|segment| !namespace.compacting_ids.lock().contains(&segment.id));
             let has_empty_input = inputs.iter().any(|segment| segment.count_live_rows() == 0);
             if !inputs.is_empty() && !has_empty_input {
-                self.start_compaction(namespace, &contents.schema, inputs);
+                merge_results.push(self.spawn_compaction(namespace, &contents.schema, inputs));
             }
             drop(commit_guard);
             if has_empty_input {

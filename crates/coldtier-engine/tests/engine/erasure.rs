@@ -12,7 +12,7 @@ use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
 
@@ -147,19 +147,22 @@ async fn head_update_keeps_the_deadline_of_a_segment_that_its_receiver_knows() {
     assert!(!is_secret_stored(&owner));
 }
 
-/// Returns a namespace whose merge has read the secret, and uploads it in 2 s.
-async fn start_with_slow_merge() -> TestNode {
-    let node = start_with_secret().await;
-    node.write_rows(create_delete(1000..3000)).await.unwrap();
-    let started_at = tokio::time::Instant::now();
+fn refuse_uploads_until(node: &TestNode, recovers_at: Instant) {
     node.store.set_handler(move |objects, request| {
         let is_upload = matches!(request.operation, Operation::Put { .. })
             && SegmentName::parse(request.key.rsplit('/').next().unwrap()).is_some();
-        if is_upload && started_at.elapsed().as_secs() < 2 {
+        if is_upload && Instant::now() < recovers_at {
             return Err(BackendError::NotSent("connection refused".into()));
         }
         objects.apply_request(request)
     });
+}
+
+/// Returns a namespace whose merge has read the secret, and uploads it in 2 s.
+async fn start_with_slow_merge() -> TestNode {
+    let node = start_with_secret().await;
+    node.write_rows(create_delete(1000..3000)).await.unwrap();
+    refuse_uploads_until(&node, Instant::now() + Duration::from_secs(2));
     assert_eq!(node.engine.get_metrics().compaction_backlog, 1);
     node
 }
@@ -303,4 +306,31 @@ async fn purge_deletes_an_object_that_a_related_namespace_has_just_replaced() {
         assert_eq!(outcome.unwrap(), PurgeOutcome::default());
         assert!(!is_secret_stored(&source));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_segment_fails_a_purge_at_once_with_its_key() {
+    let node = start_with_secret().await;
+    node.write_rows(create_delete(0..1)).await.unwrap();
+    let [key] = node.store.list_segment_keys().try_into().unwrap();
+    let length = node.store.objects.get_object(&key).unwrap().len();
+    node.store.objects.put_object(&key, vec![0; length].into());
+    let node = node.fail_over().await;
+    let result = timeout(Duration::from_secs(10), purge_namespace(&node)).await.unwrap();
+    assert!(result.unwrap_err().to_string().contains(&key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrite_that_does_not_end_continues_without_delaying_the_sweep() {
+    let node = start_with_deadline_of_16_hours().await;
+    node.write_rows(create_delete(0..1)).await.unwrap();
+    node.revoke_lease();
+    sleep(Duration::from_hours(9)).await;
+    let node = node.activate().await;
+    let recovers_at = Instant::now() + Duration::from_secs(25);
+    refuse_uploads_until(&node, recovers_at);
+    node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+    assert!(Instant::now() < recovers_at);
+    sleep_seconds(300).await;
+    assert!(!is_secret_stored(&node));
 }
