@@ -1,5 +1,7 @@
 use super::Value;
 
+const TEXT_BYTES_PER_OPERATOR: usize = 128;
+
 /// A two-valued condition on a document. `NotEq`, `NotIn` and the like are [`Filter::Not`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Filter {
@@ -14,14 +16,18 @@ pub enum Filter {
 }
 
 impl Filter {
-    /// Counts this operator and the nested ones.
+    /// Counts this operator and the nested ones, for batches. A long text counts as several.
     pub(crate) fn count_operators(&self) -> usize {
         1 + match self {
             Self::And(filters) | Self::Or(filters) => {
                 filters.iter().map(Self::count_operators).sum()
             }
             Self::Not(filter) => filter.count_operators(),
-            Self::Attribute(..) => 0,
+            Self::Attribute(_, predicate) => {
+                let texts =
+                    predicate.get_text_query().into_iter().flat_map(|q| q.input.get_texts());
+                texts.map(String::len).sum::<usize>() / TEXT_BYTES_PER_OPERATOR
+            }
         }
     }
 }
@@ -53,6 +59,18 @@ pub enum Predicate {
     ContainsAnyToken(TextQuery),
     /// The words are adjacent and in order within one array element. The query has no prefix.
     ContainsTokenSequence(TextQuery),
+}
+
+impl Predicate {
+    /// Returns the operand of a token filter.
+    pub(crate) fn get_text_query(&self) -> Option<&TextQuery> {
+        match self {
+            Self::ContainsAllTokens(query)
+            | Self::ContainsAnyToken(query)
+            | Self::ContainsTokenSequence(query) => Some(query),
+            _ => None,
+        }
+    }
 }
 
 /// A comparison operator.

@@ -207,6 +207,15 @@ pub struct QueryResponse {
 /// Values with their names or labels.
 pub type NamedValues = Vec<(String, Value)>;
 
+/// Returns the logical size of `values` and their names, plus a byte for each array element.
+pub fn measure_named_values(values: &NamedValues) -> usize {
+    let sizes = values.iter().map(|(name, value)| match value {
+        Value::Array(elements) => name.len() + value.get_logical_size() + elements.len(),
+        _ => name.len() + value.get_logical_size(),
+    });
+    sizes.sum()
+}
+
 /// The result of a subquery.
 #[derive(Clone, Debug, PartialEq)]
 pub enum QueryResult {
@@ -227,6 +236,8 @@ pub struct ResultRow {
     pub score: Option<f64>,
     /// The projected attributes that the row has, then the computed ones.
     pub attributes: NamedValues,
+    /// In a result of very many values, this holds all of them but the vectors.
+    pub packed_attributes: Option<crate::segment::PackedValues>,
     /// The result of each [`ComputedAttribute::Highlight`], with its label.
     pub highlights: Vec<(String, Vec<super::Fragment>)>,
 }

@@ -13,6 +13,9 @@ pub const ID_ATTRIBUTE: &str = "id";
 /// The name of the attribute that is a vector column without a declaration.
 pub const VECTOR_ATTRIBUTE: &str = "vector";
 
+/// Among the untyped names, this stands for all that exceed their limit.
+pub(super) const ANY_UNTYPED_NAME: &str = "*";
+
 /// Identifies an attribute in stored data. A dropped attribute's id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributeId(pub u32);
@@ -41,6 +44,15 @@ pub struct InferenceState {
 }
 
 impl Schema {
+    /// Reports whether `name` may have had only null or `[]`. It is then missing in every row.
+    pub(crate) fn is_untyped(&self, name: &str) -> bool {
+        let names = &self.inference.untyped_names;
+        names.contains(name)
+            || names.contains(ANY_UNTYPED_NAME)
+                && name != ID_ATTRIBUTE
+                && !self.attributes.contains_key(name)
+    }
+
     /// Yields the name, id and type of each vector column.
     pub fn iter_vector_columns(&self) -> impl Iterator<Item = (&str, AttributeId, VectorType)> {
         self.attributes.iter().filter_map(|(name, attribute)| match attribute.value_type {

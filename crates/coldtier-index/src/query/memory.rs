@@ -8,8 +8,9 @@ use super::context::Context;
 use super::score::SharedColumns;
 use crate::model::bind::ExpressionSize;
 use crate::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX, WORKING_BYTES_MAX};
-use crate::model::{IndexError, Result, Value};
+use crate::model::{IndexError, NamedValues, Result, ResultRow, Value};
 use crate::plan::try_join_all;
+use crate::segment::{PackedValues, ValuePacker};
 
 /// Raises [`WORKING_BYTES_MAX`], so that a few columns or 256 row sets fit in any namespace.
 const WORKING_BYTES_PER_ROW: usize = 32;
@@ -22,6 +23,9 @@ const PENDING_OPERATOR_BYTES: usize = 2 << 10;
 
 /// The most row bytes that the hits of all subqueries read in one round.
 const ROUND_ROW_BYTES_MAX: usize = 128 << 20;
+
+/// Beyond this overhead of a result, its further rows are packed.
+const UNPACKED_OVERHEAD_BYTES_MAX: usize = 32 << 20;
 
 /// The state that all subqueries of a request share.
 #[derive(Default)]
@@ -46,6 +50,24 @@ impl Context<'_> {
         let size = value.get_overhead_size(name);
         let total = self.memory.result_overhead_bytes.fetch_add(size, Ordering::Relaxed) + size;
         check_result_size(total, RESULT_OVERHEAD_BYTES_MAX, " of names and structure")
+    }
+
+    pub(super) fn is_result_large(self) -> bool {
+        self.memory.result_overhead_bytes.load(Ordering::Relaxed) > UNPACKED_OVERHEAD_BYTES_MAX
+    }
+
+    /// Packs the attributes of a complete `row`, which then count less.
+    pub(super) fn pack_attributes(self, row: &mut ResultRow, packer: &ValuePacker) {
+        let (vectors, others): (NamedValues, _) = std::mem::take(&mut row.attributes)
+            .into_iter()
+            .partition(|(_, value)| matches!(value, Value::Vector(_)));
+        let count_saving = |(name, value): &(String, Value)| {
+            value.get_overhead_size(name) - PackedValues::get_overhead_size(name, value)
+        };
+        self.memory
+            .result_overhead_bytes
+            .fetch_sub(others.iter().map(count_saving).sum(), Ordering::Relaxed);
+        (row.attributes, row.packed_attributes) = (vectors, Some(packer.pack_values(others)));
     }
 
     pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
@@ -126,20 +148,26 @@ impl Context<'_> {
         if size <= WORKING_BYTES_MAX {
             return Ok(());
         }
-        let size_max = WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * self.count_stored_rows();
-        if size > size_max {
-            return Err(IndexError::InvalidRequest(format!(
-                "the query needs over {size_max} bytes of memory; use fewer operators, tokens or \
-                 highlights, or fewer rows with long keys"
-            )));
-        }
-        Ok(())
+        check_working_size(
+            size,
+            WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * self.count_stored_rows(),
+        )
     }
 
     /// Includes deleted rows.
     pub(super) fn count_stored_rows(self) -> usize {
         self.iter_segments().map(|segment| segment.get_row_count() as usize).sum()
     }
+}
+
+pub(super) fn check_working_size(size: usize, size_max: usize) -> Result<()> {
+    if size > size_max {
+        return Err(IndexError::InvalidRequest(format!(
+            "the query needs over {size_max} bytes of memory; use fewer operators, tokens or \
+             highlights, or fewer rows with long keys"
+        )));
+    }
+    Ok(())
 }
 
 fn check_result_size(size: usize, size_max: usize, description: &str) -> Result<()> {

@@ -96,7 +96,7 @@ pub struct Condition<'a>(CompiledFilter<'a>);
 impl<'a> Condition<'a> {
     /// Compiles the bound `filter`.
     pub fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
-        CompiledFilter::compile(schema, filter).map(Self)
+        CompiledFilter::compile_bounded(schema, filter).map(Self)
     }
 
     /// Reports whether `current` satisfies the condition. `new` supplies the values of `$ref_new`,

@@ -69,7 +69,7 @@ pub(super) async fn find_neighbors(
     let neighbors = match filter {
         None => search_vectors(snapshot, reader, &search).await?,
         Some(filter) => {
-            let filter = CompiledFilter::compile(&snapshot.schema, filter)?;
+            let filter = CompiledFilter::compile_reserved(context, filter).await?;
             let summary = filter.create_summary(context, search.attribute_id);
             let matches = async {
                 let matches =

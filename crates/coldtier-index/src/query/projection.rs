@@ -1,5 +1,7 @@
 //! Converts hits to result rows.
 
+use std::sync::LazyLock;
+
 use super::context::{AttributeRef, Context};
 use super::highlight::Highlighter;
 use super::hits::{Hit, IdSource, read_ids, read_rows, split_hits};
@@ -11,7 +13,7 @@ use crate::model::{
     RowQuery, Schema, Value, VectorType,
 };
 use crate::plan::try_join_all;
-use crate::segment::Row;
+use crate::segment::{Row, ValuePacker};
 use crate::vector::ExactScorer;
 
 /// Returns [`IdSource::Index`] if `query` should be answered without reading the rows of its hits.
@@ -62,58 +64,59 @@ impl<'a> Projector<'a> {
         Ok(Self { stored, computed: computed? })
     }
 
-    /// Adds the attributes that `results` do not have yet. With [`IdSource::Index`], `rows` is empty,
-    /// and `columns` has the values of each stored attribute instead.
-    async fn add_attributes(
+    fn list_names(&self) -> impl Iterator<Item = String> {
+        let labels = self.computed.iter().map(|&(label, _)| label.clone());
+        self.stored.iter().map(|attribute| attribute.name.to_owned()).chain(labels)
+    }
+
+    /// Returns the result of [`Computation::compute_values`] for each computed attribute.
+    fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<Vec<Option<f64>>>> {
+        self.computed.iter().map(|(_, c)| c.compute_values(hits, rows)).collect()
+    }
+
+    /// Adds the attributes that the result of hit `index` does not have yet. With [`IdSource::Index`],
+    /// `rows` is empty, and `columns` has the values of each stored attribute instead.
+    fn add_attributes(
         &self,
         context: Context<'_>,
-        results: &mut [ResultRow],
-        hits: &[Hit],
+        (index, ResultRow { attributes, highlights, .. }): (usize, &mut ResultRow),
         rows: &[Row<'_>],
         columns: &[Vec<StoredValue<'_>>],
+        computed: &[Vec<Option<f64>>],
     ) -> Result<()> {
-        let computed: Vec<_> = self
-            .computed
-            .iter()
-            .map(|(_, c)| c.compute_values(hits, rows))
-            .collect::<Result<_>>()?;
-        for (index, ResultRow { attributes, highlights, .. }) in results.iter_mut().enumerate() {
-            context.reserve_memory(0).await?;
-            let existing_count = attributes.len();
-            let is_new = |attributes: &NamedValues, name: &str| {
-                attributes[..existing_count].iter().all(|(existing, _)| existing != name)
+        let existing_count = attributes.len();
+        let is_new = |attributes: &NamedValues, name: &str| {
+            attributes[..existing_count].iter().all(|(existing, _)| existing != name)
+        };
+        for (position, attribute) in self.stored.iter().enumerate() {
+            let decode_value = || match columns.get(position) {
+                Some(column) => column[index].decode_value(),
+                None => rows[index].get_value(attribute.get_definition()?.id),
             };
-            for (position, attribute) in self.stored.iter().enumerate() {
-                let decode_value = || match columns.get(position) {
-                    Some(column) => column[index].decode_value(),
-                    None => rows[index].get_value(attribute.get_definition()?.id),
-                };
-                if is_new(attributes, attribute.name)
-                    && let Some(mut value) = decode_value()?
-                {
-                    if let Value::Array(elements) = &mut value {
-                        elements.shrink_to_fit();
-                    }
-                    context.count_result_value(attribute.name, &value)?;
-                    attributes.push((attribute.name.into(), attribute.widen_value(value)));
+            if is_new(attributes, attribute.name)
+                && let Some(mut value) = decode_value()?
+            {
+                if let Value::Array(elements) = &mut value {
+                    elements.shrink_to_fit();
                 }
+                context.count_result_value(attribute.name, &value)?;
+                attributes.push((attribute.name.into(), attribute.widen_value(value)));
             }
-            for (&(label, ref computation), values) in self.computed.iter().zip(&computed) {
-                if !is_new(attributes, label) || highlights.iter().any(|(name, _)| name == label) {
-                    continue;
-                }
-                if let Computation::Highlight(attribute_id, highlighter) = computation {
-                    let text = rows[index].get_value(*attribute_id)?.unwrap_or(Value::Null);
-                    let fragments = highlighter.find_fragments(context.reader, &text)?;
-                    context.count_result_overhead(label, &Value::Null)?;
-                    context.count_result_bytes(
-                        fragments.iter().map(Fragment::get_logical_size).sum(),
-                    )?;
-                    highlights.push((label.clone(), fragments));
-                } else if let Some(value) = values[index] {
-                    context.count_result_overhead(label, &Value::Float(value))?;
-                    attributes.push((label.clone(), Value::Float(value)));
-                }
+        }
+        for (&(label, ref computation), values) in self.computed.iter().zip(computed) {
+            if !is_new(attributes, label) || highlights.iter().any(|(name, _)| name == label) {
+                continue;
+            }
+            if let Computation::Highlight(attribute_id, highlighter) = computation {
+                let text = rows[index].get_value(*attribute_id)?.unwrap_or(Value::Null);
+                let fragments = highlighter.find_fragments(context.reader, &text)?;
+                context.count_result_overhead(label, &Value::Null)?;
+                context
+                    .count_result_bytes(fragments.iter().map(Fragment::get_logical_size).sum())?;
+                highlights.push((label.clone(), fragments));
+            } else if let Some(value) = values[index] {
+                context.count_result_overhead(label, &Value::Float(value))?;
+                attributes.push((label.clone(), Value::Float(value)));
             }
         }
         Ok(())
@@ -208,12 +211,24 @@ async fn read_result_batch(
         id,
         score: has_scores.then_some(hit.score),
         attributes: Vec::new(),
+        packed_attributes: None,
         highlights: Vec::new(),
     };
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
-    for (index, projector) in projectors.iter().enumerate() {
-        let columns = columns.get(index).map_or(&[][..], Vec::as_slice);
-        projector.add_attributes(context, &mut results, hits, &rows, columns).await?;
+    let computed = projectors.iter().map(|projector| projector.compute_values(hits, &rows));
+    let computed: Vec<_> = computed.collect::<Result<_>>()?;
+    let packer = LazyLock::new(|| {
+        ValuePacker::new(projectors.iter().flat_map(Projector::list_names).collect())
+    });
+    for (hit_index, result) in results.iter_mut().enumerate() {
+        context.reserve_memory(0).await?;
+        for (index, (projector, computed)) in projectors.iter().zip(&computed).enumerate() {
+            let columns = columns.get(index).map_or(&[][..], Vec::as_slice);
+            projector.add_attributes(context, (hit_index, result), &rows, columns, computed)?;
+        }
+        if context.is_result_large() {
+            context.pack_attributes(result, &packer);
+        }
     }
     Ok(results)
 }

@@ -12,10 +12,12 @@ use super::hits::{self, Hit, IdSource};
 use super::neighbors::{
     find_neighbors, find_neighbors_among, find_staged_neighbors, sort_neighbors,
 };
+use super::row_set::RowSet;
 use super::score::Scorer;
 use super::sort::sort_rows;
 use super::values::{
-    KeyTuple, LongKeyForm, read_key_tuples, remove_rows_by_key, request_small_fields,
+    KeyTuple, LongKeyForm, read_key_tuples, remove_rows_by_key, remove_rows_like,
+    request_small_fields,
 };
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, LimitPerKey, Ranking, Result, RowQuery, VectorQuery};
@@ -26,6 +28,9 @@ const CANDIDATE_GROWTH_FACTOR: usize = 8;
 
 /// Above this many candidates, `limit.per` reads fields instead of their rows.
 const CANDIDATE_ROW_COUNT_MAX: usize = 256;
+
+/// If this many candidates do not fill the page, `limit.per` excludes the rows of full keys.
+const EXCLUSION_CANDIDATE_COUNT_MIN: usize = 2048;
 
 /// This many requests for each result cost less than a further round.
 const TIE_REQUESTS_PER_RESULT_MAX: usize = 6;
@@ -60,7 +65,7 @@ pub(super) async fn rank_rows(
         IdSource::Rows => query.offset..count.min(query.offset + prefetch_count),
     };
     let mut hits = match &query.limit_per_key {
-        None => find_first_hits(context, query, count, id_source, prefetch_range).await?,
+        None => find_first_hits(context, query, None, count, id_source, prefetch_range).await?,
         Some(limit_per_key) => {
             let hits = find_capped_hits(context, query, limit_per_key, count).await?;
             hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;
@@ -79,10 +84,12 @@ fn slice_hits(hits: &[Hit], range: Range<usize>) -> &[Hit] {
     &hits[range.start.min(hits.len())..range.end.min(hits.len())]
 }
 
-/// Returns the first `count` hits, with ties in ascending order of id.
+/// Returns the first `count` hits, with ties in ascending order of id. A vector ranking takes no
+/// `allowed_rows`.
 async fn find_first_hits(
     context: Context<'_>,
     query: &RowQuery,
+    allowed_rows: Option<&[RowSet]>,
     count: usize,
     id_source: IdSource,
     prefetch_range: Range<usize>,
@@ -98,7 +105,7 @@ async fn find_first_hits(
             find_neighbors(context, vector, filter, count, true).await?
         }
         Ranking::Attributes(keys) => {
-            let hits = sort_rows(context, keys, filter, count).await?;
+            let hits = sort_rows(context, keys, filter, allowed_rows, count).await?;
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }
         Ranking::Score(score) => {
@@ -107,7 +114,8 @@ async fn find_first_hits(
                 Candidates::read(context, filter)
             )?;
             let rank_rows = |rows: &[_], count| scorer.find_best_hits(rows, count);
-            let hits = candidates.find_first_hits(count, rank_rows).await?;
+            let hits =
+                candidates.restrict_rows(allowed_rows).find_first_hits(count, rank_rows).await?;
             order_ties(context, &hits, count, id_source, prefetch_range).await?
         }
     };
@@ -187,7 +195,8 @@ async fn find_capped_hits(
         let (id_source, prefetch_count) =
             if reads_rows { (IdSource::Rows, candidate_count) } else { (IdSource::Index, 0) };
         let candidates =
-            find_first_hits(context, query, candidate_count, id_source, 0..prefetch_count).await?;
+            find_first_hits(context, query, None, candidate_count, id_source, 0..prefetch_count)
+                .await?;
         let is_last = candidates.len() < candidate_count;
         let mut capped = CappedHits {
             attributes: &attributes,
@@ -196,9 +205,13 @@ async fn find_capped_hits(
             counts_by_key: FxHashMap::default(),
             hits: Vec::new(),
         };
-        capped.add_candidates(context, candidates).await?;
+        let rejected = capped.add_candidates(context, candidates).await?;
         if capped.hits.len() == count || is_last {
             return Ok(capped.hits);
+        }
+        if !is_vector_ranking(&query.ranking) && candidate_count >= EXCLUSION_CANDIDATE_COUNT_MIN {
+            return Box::pin(capped.add_further_hits(context, query, rejected, candidate_count))
+                .await;
         }
         if let Ranking::ApproximateNearest(vector) = &query.ranking
             && candidate_count == max_candidate_count
@@ -219,16 +232,64 @@ struct CappedHits<'a> {
 }
 
 impl<'a> CappedHits<'a> {
-    async fn add_candidates(&mut self, context: Context<'a>, candidates: Vec<Hit>) -> Result<()> {
+    /// Returns the `candidates` whose key was full.
+    async fn add_candidates(
+        &mut self,
+        context: Context<'a>,
+        candidates: Vec<Hit>,
+    ) -> Result<Vec<Hit>> {
+        let mut rejected = Vec::new();
         let keys =
             read_key_tuples(context, self.attributes, &candidates, LongKeyForm::Digest).await?;
         let capped = candidates.into_iter().zip(keys).filter_map(|(hit, key)| {
             let key_count = self.counts_by_key.entry(key).or_insert(0);
             *key_count += 1;
+            rejected.extend((*key_count > self.limit_per_key).then_some(hit));
             (*key_count <= self.limit_per_key).then_some(hit)
         });
         self.hits.extend(capped.take(self.count - self.hits.len()));
-        Ok(())
+        Ok(rejected)
+    }
+
+    /// Completes the hits of a ranking by score or attributes, among the rows that neither are hits
+    /// nor have the key of a `rejected` one.
+    async fn add_further_hits(
+        mut self,
+        context: Context<'a>,
+        query: &RowQuery,
+        mut rejected: Vec<Hit>,
+        mut candidate_count: usize,
+    ) -> Result<Vec<Hit>> {
+        let mut rows = Vec::from_iter(context.snapshot.segments.iter().map(RowSet::from_live_rows));
+        loop {
+            self.hits.iter().for_each(|hit| rows[hit.segment_index].remove(hit.ordinal));
+            let mut removals = Vec::new();
+            for (segment_index, rows) in rows.iter_mut().enumerate() {
+                removals.push(remove_rows_like(
+                    context,
+                    self.attributes,
+                    segment_index,
+                    rows,
+                    &rejected,
+                ));
+            }
+            try_join_all(removals).await?;
+            candidate_count *= 2;
+            let candidates = find_first_hits(
+                context,
+                query,
+                Some(&rows),
+                candidate_count,
+                IdSource::Index,
+                0..0,
+            )
+            .await?;
+            let is_last = candidates.len() < candidate_count;
+            rejected = self.add_candidates(context, candidates).await?;
+            if self.hits.len() == self.count || is_last {
+                return Ok(self.hits);
+            }
+        }
     }
 
     /// Completes the hits by searches among the other matches whose key is below its limit. Those do

@@ -12,12 +12,13 @@ use crate::plan::try_join_all;
 use crate::segment::ColumnValues;
 use crate::vector::{Simd, compute_mask, iterate_set_bits};
 
-/// Returns at least the first `count` matching rows, in order. The `score` of a hit only
+/// Returns at least the first `count` matching rows among `allowed_rows`, in order. The `score` of a hit only
 /// identifies its group of ties.
 pub(super) async fn sort_rows(
     context: Context<'_>,
     keys: &[SortKey],
     filter: Option<&Filter>,
+    allowed_rows: Option<&[RowSet]>,
     count: usize,
 ) -> Result<Vec<Hit>> {
     let attributes = keys.iter().map(|key| context.find_attribute(&key.attribute));
@@ -40,7 +41,7 @@ pub(super) async fn sort_rows(
         }
         Ok(hits)
     };
-    let hits = candidates.find_first_hits(count, rank_rows).await?;
+    let hits = candidates.restrict_rows(allowed_rows).find_first_hits(count, rank_rows).await?;
     if needs_merge { merge_segments(context, &attributes, keys, hits).await } else { Ok(hits) }
 }
 

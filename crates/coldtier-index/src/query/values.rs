@@ -10,9 +10,10 @@ use sha2::{Digest, Sha256};
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
 use super::row_set::RowSet;
+use crate::model::limits::KEY_ATTRIBUTE_COUNT_MAX;
 use crate::model::{Result, Value};
 use crate::plan::try_join_all;
-use crate::segment::{Field, KeyConversion, Row, encode_key};
+use crate::segment::{ColumnValues, Field, KeyConversion, Row, encode_key};
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
@@ -158,13 +159,7 @@ pub(super) async fn remove_rows_by_key<'a>(
     rows: &mut RowSet,
     is_removed: impl Fn(&KeyTuple) -> bool,
 ) -> Result<()> {
-    let segment = context.get_segment(segment_index);
-    let mut reads = Vec::new();
-    for attribute in attributes {
-        let column = attribute.open_value_field(segment, context.reader)?.get_column();
-        reads.push(async move { column.read_all().await });
-    }
-    let columns = try_join_all(reads).await?;
+    let columns = read_segment_columns(context, attributes, segment_index).await?;
     let all_ordinals = rows.list_rows();
     let (mut ordinals, mut ranks) = (&all_ordinals[..], Vec::new());
     while !ordinals.is_empty() {
@@ -191,6 +186,43 @@ pub(super) async fn remove_rows_by_key<'a>(
         ordinals = &ordinals[hit_indexes.len()..];
     }
     Ok(())
+}
+
+/// Removes the `rows` of a segment that have the keys of one of its `examples`. It reads no key.
+pub(super) async fn remove_rows_like<'a>(
+    context: Context<'a>,
+    attributes: &[AttributeRef<'a>],
+    segment_index: usize,
+    rows: &mut RowSet,
+    examples: &[Hit],
+) -> Result<()> {
+    let columns = read_segment_columns(context, attributes, segment_index).await?;
+    let get_ranks = |ordinal| {
+        let mut ranks = [None; KEY_ATTRIBUTE_COUNT_MAX];
+        ranks.iter_mut().zip(&columns).for_each(|(rank, column)| *rank = column.get(ordinal));
+        ranks.map(|rank| rank.map_or(0, |rank| rank + 1))
+    };
+    let examples = examples.iter().filter(|hit| hit.segment_index == segment_index);
+    let removed_ranks = FxHashSet::from_iter(examples.map(|hit| get_ranks(hit.ordinal)));
+    for ordinal in rows.list_rows() {
+        if removed_ranks.contains(&get_ranks(ordinal)) {
+            rows.remove(ordinal);
+        }
+    }
+    Ok(())
+}
+
+async fn read_segment_columns<'a>(
+    context: Context<'a>,
+    attributes: &[AttributeRef<'a>],
+    segment_index: usize,
+) -> Result<Vec<ColumnValues>> {
+    let (segment, mut reads) = (context.get_segment(segment_index), Vec::new());
+    for attribute in attributes {
+        let column = attribute.open_value_field(segment, context.reader)?.get_column();
+        reads.push(async move { column.read_all().await });
+    }
+    try_join_all(reads).await
 }
 
 async fn read_keys(

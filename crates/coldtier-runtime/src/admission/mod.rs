@@ -106,6 +106,10 @@ pub struct Admission {
     write_scans: Arc<FairQueue>,
     /// A permit is one byte.
     query_memory: Arc<FairQueue>,
+    /// A query that needs more also takes the one permit of `oversized_queries`, since
+    /// `query_memory` grants it only a tenant's share.
+    oversized_query_bytes: u64,
+    oversized_queries: Arc<FairQueue>,
     head_memory: Arc<FairQueue>,
     small_write_memory: Arc<FairQueue>,
     medium_write_memory: Arc<FairQueue>,
@@ -141,6 +145,8 @@ impl Admission {
             write_functions: create_queue("a write thread", 2),
             write_scans: create_queue("a scan thread", 2),
             query_memory: create_budget("query memory", memory_bytes),
+            oversized_query_bytes: memory_bytes / 4 * 3,
+            oversized_queries: FairQueue::new("query memory", 1, 1),
             head_memory: create_budget("the memory of commits", HEAD_MEMORY_BYTES),
             small_write_memory: create_budget("write memory", SMALL_WRITE_MEMORY_BYTES),
             medium_write_memory: create_budget("write memory", MEDIUM_WRITE_MEMORY_BYTES),

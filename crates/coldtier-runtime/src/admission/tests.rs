@@ -201,6 +201,22 @@ async fn queries_that_outgrow_their_memory_finish_within_the_capacity() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn queries_far_above_a_share_run_one_at_a_time() {
+    for (byte_count, is_concurrent) in [(150 * MIB, true), (400 * MIB, false)] {
+        let admission = start_virtual_node();
+        let [first, second] = [0, 1].map(|tenant| issue_ticket(&admission, tenant));
+        first.reserve_miss_memory(byte_count).await.unwrap();
+        let mut reservation = std::pin::pin!(second.reserve_miss_memory(byte_count));
+        assert_eq!(futures::poll!(&mut reservation).is_ready(), is_concurrent);
+        if !is_concurrent {
+            first.reserve_miss_memory(2 * byte_count).await.unwrap();
+            drop(first);
+            reservation.await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cache_misses_wait_longer_only_until_the_first_refusal() {
     let admission = start_virtual_node();
     let _tickets = reserve_until_full(&admission, 0, 8 * MIB);

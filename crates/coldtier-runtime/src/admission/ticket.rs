@@ -64,6 +64,8 @@ struct TicketState {
     burst_timeout: Duration,
     /// The bytes that were requested, and their permit.
     memory: Option<(u64, Permit)>,
+    /// While the request has this permit, `memory` is a whole share.
+    oversized_query: Option<Permit>,
     /// The permit of the next function on a thread pool.
     next_function: Option<Permit>,
 }
@@ -150,7 +152,13 @@ impl Ticket {
 
     /// Releases the request's memory.
     pub fn release_memory(&self) {
-        self.state.lock().memory = None;
+        let mut state = self.state.lock();
+        (state.memory, state.oversized_query) = (None, None);
+    }
+
+    /// Reports whether a query waits for memory.
+    pub fn is_query_memory_contended(&self) -> bool {
+        self.admission.query_memory.has_waiters() || self.admission.oversized_queries.has_waiters()
     }
 
     /// Acquires `byte_count` bytes for the heads that a commit loads and encodes. The caller holds
@@ -278,6 +286,9 @@ impl Ticket {
         burst_timeout: Duration,
     ) -> Result<(), Overloaded> {
         let (runtime, queue) = (&self.admission.runtime, self.select_memory_queue(byte_count));
+        if self.state.lock().oversized_query.is_some() {
+            return Ok(());
+        }
         let previous = self.state.lock().memory.take();
         let memory = match previous {
             Some(memory) if memory.0 >= byte_count => memory,
@@ -303,6 +314,11 @@ impl Ticket {
             ),
         };
         self.state.lock().memory = Some(memory);
+        // The holder of this permit waits for no further memory, so it cannot deadlock.
+        if self.kind == RequestKind::Read && byte_count > self.admission.oversized_query_bytes {
+            let permit = self.acquire_in_order(&self.admission.oversized_queries, 1).await;
+            self.state.lock().oversized_query = Some(permit);
+        }
         Ok(())
     }
 

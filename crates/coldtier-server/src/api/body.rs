@@ -1,5 +1,6 @@
 //! Request and response bodies: size limits, memory budgets and gzip.
 
+mod pending_responses;
 mod upload_progress;
 
 use std::io::{Read, Write};
@@ -19,6 +20,7 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::pending_responses::PendingResponses;
 use self::upload_progress::UploadProgress;
 use super::Route;
 use super::error::{ApiError, ErrorKind, Result};
@@ -122,6 +124,7 @@ pub(super) struct BodyReader {
     budgets: [StageBudgets; BodyStage::ALL.len()],
     stalled_bodies: Arc<FairQueue>,
     discard_permits: Arc<Semaphore>,
+    pub(super) responses: PendingResponses,
     has_new_read: AtomicBool,
     paced_until: Mutex<Instant>,
 }
@@ -140,6 +143,7 @@ impl BodyReader {
         Self {
             stalled_bodies: FairQueue::new(RESOURCE_NAME, SPARE_UPLOAD_BYTES, STALLED_BUDGET_BYTES),
             discard_permits: Arc::new(Semaphore::new(DISCARDED_BODY_COUNT_MAX)),
+            responses: PendingResponses::new(runtime.clone()),
             has_new_read: AtomicBool::new(false),
             paced_until: Mutex::new(runtime.now()),
             runtime,

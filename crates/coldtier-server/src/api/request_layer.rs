@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::{EngineError, NamespaceName};
-use coldtier_runtime::{Holder, RequestKind, catch_panic};
+use coldtier_runtime::{Holder, RequestKind, Ticket, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use xxhash_rust::xxh3::xxh3_64;
@@ -67,6 +67,8 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     });
     let mut response = match result {
         Ok((BufferedBody { bytes, _reservation }, client_read)) => {
+            // A peer reads its response at once.
+            let ticket = parts.extensions.get::<Arc<Ticket>>().filter(|_| is_client_read).cloned();
             let response = (catch_panic(next(parts, bytes)).await)
                 .unwrap_or_else(|error| ApiError::from(EngineError::from(error)).into_response());
             if let Some(read) = client_read
@@ -74,7 +76,12 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
             {
                 read.record_refusal();
             }
-            response
+            match ticket {
+                Some(ticket) => {
+                    api.bodies.responses.reserve_response(response, ticket).await.into_response()
+                }
+                None => response,
+            }
         }
         Err(error) => error.into_response(),
     };

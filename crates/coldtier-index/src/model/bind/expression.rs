@@ -194,7 +194,7 @@ impl<'a> ExpressionBinder<'a> {
 
     /// Reports whether `name` has had only null or `[]`.
     fn is_untyped(&self, name: &str) -> bool {
-        self.schema.inference.untyped_names.contains(name)
+        self.schema.is_untyped(name)
     }
 
     fn bind_attribute_filter(&self, name: &str, predicate: &Predicate) -> Result<Filter> {

@@ -6,6 +6,7 @@ use super::value::coerce_attribute_value;
 use super::vector::read_vector_elements;
 use super::{add_context, check_name};
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
+use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
     Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, NamedValues, Result,
     ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
@@ -58,11 +59,16 @@ pub(super) fn update_inference_state(
     let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
     let values = rows.chain(request.patch_by_filter.iter().map(|(_, patch)| patch)).flatten();
     for name in values.map(|(name, _)| name).chain(request.schema.keys()) {
-        if !attributes.contains_key(name)
-            && names.len() < ATTRIBUTE_COUNT_MAX
+        let is_declared = request.schema.get(name).is_some_and(|change| !change.is_inferred);
+        if !(attributes.contains_key(name)
+            || names.contains(name)
+            || is_declared
+            || name == ID_ATTRIBUTE)
             && check_name(name).is_ok()
         {
-            names.insert(name.clone());
+            names.insert(
+                if names.len() < ATTRIBUTE_COUNT_MAX { name } else { ANY_UNTYPED_NAME }.to_owned(),
+            );
         }
     }
     names.retain(|name| {

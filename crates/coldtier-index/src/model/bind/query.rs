@@ -162,7 +162,7 @@ fn bind_ranking(
         Ranking::Attributes(keys) => {
             check_count("the attribute count", keys.len(), KEY_ATTRIBUTE_COUNT_MAX)?;
             let mut keys = keys.clone();
-            keys.retain(|key| !schema.inference.untyped_names.contains(&key.attribute));
+            keys.retain(|key| !schema.is_untyped(&key.attribute));
             if keys.is_empty() {
                 keys.push(SortKey { attribute: ID_ATTRIBUTE.into(), descending: false });
             }
@@ -203,7 +203,7 @@ fn bind_projection(schema: &Schema, projection: &Projection) -> Result<Projectio
     for name in names.iter().filter(|name| *name != ID_ATTRIBUTE) {
         match find_attribute(schema, name) {
             Ok(_) if unique_names.insert(name) => bound.push(name.clone()),
-            Err(_) if schema.inference.untyped_names.contains(name) => {}
+            Err(_) if schema.is_untyped(name) => {}
             Err(error) if is_inclusion => return Err(add_context(error, "include_attributes")),
             _ => {}
         }

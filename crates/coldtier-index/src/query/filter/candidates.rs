@@ -58,8 +58,7 @@ impl<'a> Candidates<'a> {
             let rows = context.snapshot.segments.iter().map(RowSet::from_live_rows).collect();
             return Ok(Self { reader, rows, undecided: Vec::new() });
         };
-        Self::read_compiled(context, CompiledFilter::compile(&context.snapshot.schema, filter)?)
-            .await
+        Self::read_compiled(context, CompiledFilter::compile_reserved(context, filter).await?).await
     }
 
     pub(in crate::query) async fn read_compiled(
@@ -70,6 +69,17 @@ impl<'a> Candidates<'a> {
         let segments = context.join_segments(|live| read_segment(&filter, context, live));
         let (rows, undecided) = segments.await?.into_iter().unzip();
         Ok(Self { reader, rows, undecided })
+    }
+
+    /// Removes the rows that `allowed_rows` lacks for their segment.
+    pub(in crate::query) fn restrict_rows(mut self, allowed_rows: Option<&[RowSet]>) -> Self {
+        for (index, allowed) in allowed_rows.into_iter().flatten().enumerate() {
+            let undecided = self.undecided.get_mut(index).and_then(Option::as_mut);
+            for rows in [&mut self.rows[index]].into_iter().chain(undecided.map(|u| &mut u.rows)) {
+                *rows = rows.clone().into_intersection(allowed);
+            }
+        }
+        self
     }
 
     /// Declares that the caller will not read the rows of the matches.

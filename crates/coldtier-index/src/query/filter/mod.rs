@@ -22,12 +22,16 @@ pub(super) use self::prefix::read_prefix_rows;
 use self::tokens::{TokenCondition, TokenMode, compile_token_filter};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
-use super::memory::split_operands;
+use super::memory::{check_working_size, split_operands};
 use super::row_set::RowSet;
 use crate::model::bind::bind_comparison;
+use crate::model::limits::WORKING_BYTES_MAX;
 use crate::model::{Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value};
 use crate::plan::Reader;
 use crate::segment::Segment;
+
+/// This many keys of a token filter count as one operator of a batch.
+const KEYS_PER_OPERATOR: usize = 200;
 
 /// Returns, for each segment, the live rows that match `filter`. It takes one round, and
 /// further ones to verify a token sequence or a pattern on long strings.
@@ -61,14 +65,51 @@ pub(super) enum CompiledFilter<'a> {
 }
 
 impl<'a> CompiledFilter<'a> {
-    pub(super) fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
+    /// Compiles `filter` once the node has granted the memory of its tokens.
+    pub(super) async fn compile_reserved(context: Context<'a>, filter: &'a Filter) -> Result<Self> {
+        let schema = &context.snapshot.schema;
+        context.reserve_memory(Self::measure_tokens(schema, filter, Some(context.reader))?).await?;
+        Self::compile(schema, filter)
+    }
+
+    /// Compiles `filter`, unless its tokens exceed the working memory.
+    pub(super) fn compile_bounded(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
+        check_working_size(Self::measure_tokens(schema, filter, None)?, WORKING_BYTES_MAX)?;
+        Self::compile(schema, filter)
+    }
+
+    /// Returns the memory of the token conditions of `filter`. It holds one of them at a time.
+    fn measure_tokens(schema: &Schema, filter: &Filter, reader: Option<&Reader>) -> Result<usize> {
+        let measure = |filter| Self::measure_tokens(schema, filter, reader);
+        match filter {
+            Filter::And(filters) | Filter::Or(filters) => filters.iter().map(measure).sum(),
+            Filter::Not(filter) => measure(filter),
+            Filter::Attribute(_, predicate) if predicate.get_text_query().is_some() => {
+                reader.map(Reader::check_cancellation).transpose()?;
+                Ok(CompiledFilter::compile(schema, filter)?.estimate_token_memory())
+            }
+            Filter::Attribute(..) => Ok(0),
+        }
+    }
+
+    fn estimate_token_memory(&self) -> usize {
+        match self {
+            Self::And(filters) | Self::Or(filters) => {
+                filters.iter().map(Self::estimate_token_memory).sum()
+            }
+            Self::Tokens(_, condition) => condition.estimate_memory(),
+            _ => 0,
+        }
+    }
+
+    fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
         let compile = |filter| Self::compile(schema, filter);
         Ok(match filter {
             Filter::And(filters) => Self::And(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Or(filters) => Self::Or(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Not(filter) => Self::Not(Box::new(compile(filter)?)),
             Filter::Attribute(name, Predicate::CompareWithNew(comparison, source))
-                if schema.inference.untyped_names.contains(name) =>
+                if schema.is_untyped(name) =>
             {
                 Self::CompareWithNew(None, *comparison, AttributeRef::find(schema, source)?)
             }
@@ -169,6 +210,7 @@ impl<'a> CompiledFilter<'a> {
                 filters.iter().map(Self::count_operators).sum()
             }
             Self::Not(filter) => filter.count_operators(),
+            Self::Tokens(_, condition) => condition.count_keys() / KEYS_PER_OPERATOR,
             _ => 0,
         }
     }

@@ -1,6 +1,8 @@
 //! Conditions on the tokens of a full-text attribute.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
@@ -10,12 +12,15 @@ use super::prefix::compile_prefix;
 use super::values::{read_key_rows, read_missing_rows};
 use super::{CompiledFilter, try_any};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
-use crate::plan::{Reader, try_join_all};
+use crate::plan::Reader;
 use crate::query::context::AttributeRef;
 use crate::query::query_tokens::find_prefix;
 use crate::query::row_set::RowSet;
 use crate::segment::{CommonTokens, Field, Segment, Term, encode_stop_part_key};
 use crate::text::{Symbols, Tokenizer};
+
+/// A string's header, its share of a list's unused capacity, and the allocator's rounding.
+const STRING_OVERHEAD_BYTES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -101,6 +106,11 @@ impl Sequence {
         Some(Self { words, sufficient_tokens, parts })
     }
 
+    fn iter_strings(&self) -> impl Iterator<Item = &String> {
+        let parts = self.parts.iter().flat_map(|(parts, _)| parts);
+        self.words.iter().chain(self.sufficient_tokens.iter().flatten()).chain(parts)
+    }
+
     fn create_matcher(&self) -> SequenceMatcher<'_> {
         SequenceMatcher::new(self.parts.as_ref().map_or(&self.words, |(parts, _)| parts))
     }
@@ -115,12 +125,12 @@ impl Sequence {
 
     /// Returns the keys of the common pairs and of the other words, and whether they decide
     /// that the words are adjacent.
-    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Vec<u8>>, bool) {
+    fn list_keys(&self, common_tokens: Option<&CommonTokens>) -> (Vec<Cow<'_, [u8]>>, bool) {
         let (mut keys, mut is_paired) = (Vec::new(), vec![false; self.words.len()]);
         for (index, [first, second]) in self.words.array_windows().enumerate() {
             if let Some(key) = common_tokens.and_then(|common| common.find_pair_key(first, second))
             {
-                keys.push(key.to_vec());
+                keys.push(key.to_vec().into());
                 is_paired[index..index + 2].fill(true);
             }
         }
@@ -128,19 +138,17 @@ impl Sequence {
             && self.parts.is_none()
             && common_tokens.is_some_and(CommonTokens::has_exact_pairs);
         let unpaired = self.words.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired);
-        keys.extend(unpaired.map(|(word, _)| word.as_bytes().to_vec()));
+        keys.extend(unpaired.map(|(word, _)| word.as_bytes().into()));
         (keys, is_exact)
     }
 
-    /// If all parts are stop words, returns two keys for each. A matching row has one of the two,
+    /// Returns two keys for each part that only a stop word gives. A matching row has one of the two,
     /// since the part may also be the token of another word.
     fn list_stop_part_keys(&self) -> Vec<[Vec<u8>; 2]> {
-        let (Some((parts, [leading, trailing])), []) = (&self.parts, &self.words[..]) else {
-            return Vec::new();
-        };
+        let Some((parts, [leading, trailing])) = &self.parts else { return Vec::new() };
         let mut keys = Vec::new();
         for (index, part) in parts.iter().enumerate() {
-            if part == leading || part == trailing {
+            if part == leading || part == trailing || self.words.contains(part) {
                 continue;
             }
             let symbols = match index {
@@ -155,7 +163,7 @@ impl Sequence {
 }
 
 impl TokenCondition {
-    /// Leaves out the tokens that end with `last_word`, a slice of `texts` that may be incomplete.
+    /// Leaves out the tokens that end with or lie in `last_word`, a slice of `texts` that may be incomplete.
     fn new(
         options: &FullTextOptions,
         texts: &[String],
@@ -163,8 +171,12 @@ impl TokenCondition {
         mode: TokenMode,
     ) -> Self {
         let tokenizer = Tokenizer::new(options);
-        let get_end = |slice: &str| slice.as_bytes().as_ptr_range().end;
-        let is_complete = |source: &str| last_word.map(get_end) != Some(get_end(source));
+        let last_range = last_word.map(|word| word.as_bytes().as_ptr_range());
+        let is_complete = |source: &str| {
+            let source = source.as_bytes().as_ptr_range();
+            let is_within = |last: &Range<_>| last.start <= source.start && source.end <= last.end;
+            !last_range.as_ref().is_some_and(|last| source.end == last.end || is_within(last))
+        };
         let sequences = extract_sequences(&tokenizer, texts, mode, is_complete);
         let words = sequences.iter().flat_map(|sequence| &sequence.words);
         let (words, mut tokens) = (FxHashSet::from_iter(words.map(String::as_str)), Vec::new());
@@ -177,9 +189,27 @@ impl TokenCondition {
                 }
             });
         }
+        tokens.sort_unstable();
+        tokens.dedup();
+        tokens.shrink_to_fit();
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
         let sequence_tokenizer = Tokenizer::new(options).without_length_limit();
         Self { tokens, sequences, tokenizer, sequence_tokenizer, mode, is_pre_tokenized }
+    }
+
+    fn iter_strings(&self) -> impl Iterator<Item = &String> {
+        self.tokens.iter().chain(self.sequences.iter().flat_map(Sequence::iter_strings))
+    }
+
+    /// Returns about the number of keys that [`Self::read_index`] looks up.
+    pub(super) fn count_keys(&self) -> usize {
+        self.iter_strings().count()
+    }
+
+    /// Returns about the bytes that the condition has allocated.
+    pub(super) fn estimate_memory(&self) -> usize {
+        let sizes = self.iter_strings().map(|text| STRING_OVERHEAD_BYTES + text.len());
+        self.sequences.capacity() * size_of::<Sequence>() + sizes.sum::<usize>()
     }
 
     fn is_empty(&self) -> bool {
@@ -271,26 +301,28 @@ impl TokenCondition {
             (attribute.open_text_field(segment, reader)?, attribute.get_definition()?.id);
         let (row_count, common_tokens) =
             (segment.get_row_count(), segment.get_common_tokens(attribute_id));
-        let lookups = self.sequences.iter().map(|sequence| async move {
-            let (keys, is_exact) = sequence.list_keys(common_tokens);
-            if !is_exact {
-                segment.request_row_index(reader);
-            }
+        let (mut keys, mut lookups) = (Vec::new(), Vec::new());
+        for sequence in &self.sequences {
+            let (word_keys, is_exact) = sequence.list_keys(common_tokens);
             let sufficient_tokens = sequence.sufficient_tokens.as_deref().unwrap_or_default();
             let stop_keys =
                 if segment.has_word_keys() { sequence.list_stop_part_keys() } else { Vec::new() };
-            let (terms, sufficient_terms, stop_terms) = futures::try_join!(
-                field.find_terms(&keys),
-                field.find_terms(sufficient_tokens),
-                field.find_terms(stop_keys.as_flattened()),
-            )?;
-            Result::<_>::Ok((terms, sufficient_terms, stop_terms, is_exact))
-        });
-        let lookups = try_join_all(Vec::from_iter(lookups));
-        let (mut superset, lookups) =
-            futures::try_join!(self.read_rows(field, row_count), lookups)?;
-        let mut subset = None;
-        for (terms, sufficient_terms, stop_terms, is_exact) in lookups {
+            lookups
+                .push(([word_keys.len(), sufficient_tokens.len(), 2 * stop_keys.len()], is_exact));
+            keys.extend(word_keys);
+            keys.extend(sufficient_tokens.iter().map(|token| token.as_bytes().into()));
+            keys.extend(stop_keys.into_iter().flatten().map(Cow::Owned));
+        }
+        if lookups.iter().any(|(_, is_exact)| !is_exact) {
+            segment.request_row_index(reader);
+        }
+        let (mut superset, all_terms) =
+            futures::try_join!(self.read_rows(field, row_count), field.find_terms(&keys))?;
+        let (mut all_terms, mut subset) = (all_terms.into_iter(), None);
+        for (key_counts, is_exact) in lookups {
+            reader.check_cancellation()?;
+            let [terms, sufficient_terms, stop_terms] =
+                key_counts.map(|count| Vec::from_iter(all_terms.by_ref().take(count)));
             let matches = match sufficient_terms.is_empty() {
                 true => RowSet::create_empty(row_count),
                 false => intersect_terms(sufficient_terms, row_count)?,
@@ -335,9 +367,12 @@ fn extract_sequences(
     if mode == TokenMode::Any {
         return sequences;
     }
+    let mut identifiers = FxHashSet::default();
     for text in texts {
         tokenizer.for_each_identifier(text, |identifier, symbols @ [_, trailing]| {
-            if is_complete(identifier) || !trailing.is_empty() {
+            if (is_complete(identifier) || !trailing.is_empty())
+                && identifiers.insert((identifier.to_owned(), symbols))
+            {
                 sequences.extend(Sequence::from_identifier(tokenizer, identifier, symbols));
             }
         });

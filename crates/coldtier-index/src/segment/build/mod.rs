@@ -35,7 +35,7 @@ use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
 use self::patterns::DistinctValues;
-use self::row_encoding::write_row;
+pub(super) use self::row_encoding::write_row;
 use self::rows::RowWriter;
 use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;

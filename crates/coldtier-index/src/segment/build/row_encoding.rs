@@ -8,7 +8,7 @@ use crate::segment::encoding::{Decoder, encode_zigzag, write_slice, write_varint
 use crate::segment::row::{Row, read_attribute, tag};
 
 /// Appends a row without compression.
-pub(super) fn write_row<'a>(
+pub(in crate::segment) fn write_row<'a>(
     output: &mut Vec<u8>,
     id: &Id,
     attributes: impl Iterator<Item = &'a (AttributeId, Value)> + Clone,

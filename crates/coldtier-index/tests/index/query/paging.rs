@@ -218,3 +218,34 @@ fn isolated_pairs_of_equal_vectors_are_ordered_by_id() {
 fn isolated_pairs_of_equal_vectors_are_ordered_by_id_in_version_2() {
     assert_equal_vectors_are_ordered(FormatVersion::V2, TOPICAL_QUERIES, 27_000, 27_000);
 }
+
+#[test]
+fn limit_per_key_skips_the_rows_of_full_keys() {
+    // The last 4,000 rows of the ranking have the keys 3 and 4, and those before them 0 to 2.
+    let schema = create_schema(ScalarType::Uint);
+    let create_row = |id: u64| {
+        let size = if id < 196_000 { id % 3 } else { 3 + id % 2 };
+        let values = [("size", Value::Int(size as i64)), ("weight", Value::Float(1e6 - id as f64))];
+        let attributes = values.map(|(name, value)| (schema.attributes[name].id, value)).into();
+        Document { id: Id::Uint(id), attributes }
+    };
+    let mut namespace = Namespace::new(schema.clone());
+    for ids in [100_000..200_000, 0..100_000] {
+        namespace.add_segment(&Vec::from_iter(ids.map(create_row)), &[], false);
+    }
+    let limit_per_key = Some(LimitPerKey { attributes: vec!["size".into()], limit: 2 });
+    let expected = Vec::from_iter((0..6).chain(196_000..196_004).map(Id::Uint));
+    for ranking in [create_ordering("id"), Ranking::Score(Score::Attribute("weight".into()))] {
+        let query = RowQuery {
+            limit: 4,
+            limit_per_key: limit_per_key.clone(),
+            ..create_query(ranking, None)
+        };
+        let read_page =
+            |offset| namespace.query_rows(RowQuery { offset, ..query.clone() }).unwrap();
+        assert_eq!(
+            Vec::from_iter([0, 4, 8].into_iter().flat_map(read_page).map(|row| row.id)),
+            expected
+        );
+    }
+}

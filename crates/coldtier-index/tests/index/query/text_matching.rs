@@ -183,10 +183,12 @@ fn generate_padded_texts(words: &str) -> Vec<String> {
 fn identifier_of_stop_words_reads_only_its_candidates() {
     let options =
         FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::CodeV3) };
-    let (texts, matches) =
-        (generate_padded_texts("this.user = $item[i] j++"), ["$thisValue", "row_i++", "allRows"]);
+    let (texts, matches) = (
+        generate_padded_texts("this.user = $item[i] j++"),
+        ["$thisValue", "row_i++", "allRows", "x.asUserName"],
+    );
     let corpus = Corpus::new(options, texts.iter().map(String::as_str).chain(matches));
-    for (operand, expected) in ["$this", "i++", "__all__"].into_iter().zip(matches) {
+    for (operand, expected) in ["$this", "i++", "__all__", "as_user"].into_iter().zip(matches) {
         assert_eq!(corpus.find_all(operand), [expected]);
         let filter =
             create_filter("text", Predicate::ContainsAllTokens(create_text_query(operand)));
@@ -292,6 +294,14 @@ fn stemmed_prefix_matches_its_stem_and_its_continuations_only() {
         assert_eq!(corpus.find_prefix(prefix), expected);
         assert_eq!(corpus.rank_texts(create_prefix_query(prefix)), expected);
     }
+}
+
+#[test]
+fn identifier_as_a_prefix_finds_a_word_without_parts() {
+    let texts = ["filename", "FILENAME", "fileName", "file", "open"];
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::CodeV3), texts);
+    assert_eq!(corpus.find_prefix("fileNa"), texts[..3]);
+    assert!(corpus.find_prefix("open fileNa").is_empty());
 }
 
 #[test]

@@ -13,14 +13,16 @@ use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
-    ParsedQuery, VectorEncoding, WireRow, encode_query_response, get_result_size, parse_query,
-    parse_recall,
+    ParsedQuery, VectorEncoding, WireRow, encode_query_response, estimate_json_length,
+    get_result_size, parse_query, parse_recall,
 };
 
 /// The assumed memory of a row with attributes: 768 dimensions, decoded and as JSON.
 const RESULT_ROW_BYTES: u64 = 12 << 10;
 /// A smaller result is encoded within a poll or two, so the threads bound its memory.
 const LARGE_RESULT_ROW_COUNT: usize = 1000;
+/// The same for a result and its JSON together.
+const UNRESERVED_RESPONSE_BYTES_MAX: usize = 16 << 20;
 const UNRESERVED_BODY_BYTES_MAX: usize = 512 << 10;
 /// A list element of 7 bytes takes 32 in each of its three forms.
 const OPERAND_BYTES_PER_BODY_BYTE: u64 = 14;
@@ -61,6 +63,10 @@ pub(super) async fn execute_query(
     api.metrics.record_query(&outcome.statistics, total_time);
     api.slow_query_log.record_query(scope, name, shape, &outcome.statistics, finished_at);
     let result_size = get_result_size(&outcome);
+    let byte_count = result_size + estimate_json_length(&outcome, result_size, vector_encoding);
+    if byte_count > UNRESERVED_RESPONSE_BYTES_MAX {
+        scope.ticket.reserve_result_memory(byte_count as u64).await?;
+    }
     let encode = move || {
         encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
     };

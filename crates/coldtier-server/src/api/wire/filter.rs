@@ -1,11 +1,17 @@
 //! The filter grammar.
 
+use std::collections::HashSet;
+
+use coldtier_index::model::limits::LIST_LENGTH_MAX;
 use coldtier_index::model::{
     Comparison, Filter, Predicate, TextInput, TextQuery, Value, quote_text,
 };
 
 use super::json::{Json, List};
 use crate::api::error::{ApiError, Result};
+
+/// A longer string takes enough of the body.
+const SHORT_STRING_LENGTH_MAX: usize = 2;
 
 /// Parses the optional filter in `field`.
 pub(super) fn parse_filter_field(field: &str, items: Option<List<Json>>) -> Result<Option<Filter>> {
@@ -81,7 +87,7 @@ fn parse_predicate(
                     "the list has null, which no array has; use Eq null for a missing value",
                 ));
             }
-            Value::Array(values) => Predicate::In(values),
+            Value::Array(values) => Predicate::In(remove_repetitions(values)),
             // Taking `null` or a negated `"a,b"` for one element would match unintended rows.
             value if is_negated || value == Value::Null => {
                 return Err(ApiError::reject_value(format_args!(
@@ -101,6 +107,23 @@ fn parse_predicate(
     };
     options.map(|options| options.read_options([])).transpose()?;
     Ok(predicate)
+}
+
+/// A query holds a list as parsed, as bound and as keys. Only repeated values are short enough in
+/// JSON that those copies exceed its memory.
+fn remove_repetitions(mut values: Vec<Value>) -> Vec<Value> {
+    if values.len() <= LIST_LENGTH_MAX {
+        let (mut integers, mut strings) = (HashSet::new(), HashSet::new());
+        values.retain(|value| match value {
+            Value::Int(integer) => integers.insert(*integer),
+            Value::String(text) if text.len() <= SHORT_STRING_LENGTH_MAX => {
+                strings.insert(text.clone())
+            }
+            _ => true,
+        });
+        values.shrink_to_fit();
+    }
+    values
 }
 
 fn parse_comparison(operator: &str, operand: &Json) -> Result<Predicate> {

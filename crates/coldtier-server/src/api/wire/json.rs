@@ -15,8 +15,6 @@ use crate::api::error::{ApiError, ErrorKind, Result};
 /// The most memory for the array elements and object members of one body, not counting the
 /// contents of strings and vectors. Without it, the two bytes `0,` would each take 32.
 const STRUCTURE_BYTES_MAX: usize = 256 << 20;
-/// The same for a query, which holds its operands as parsed, as bound and as index keys.
-const QUERY_STRUCTURE_BYTES_MAX: usize = 96 << 20;
 /// A list of at least this many elements releases its unused capacity once it is complete.
 const SHRUNK_LIST_LENGTH_MIN: usize = 64;
 const TOO_MANY_VALUES: &str = "the body has too many JSON values";
@@ -31,30 +29,18 @@ thread_local! {
 
 /// Parses a request body, which is a JSON object.
 pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
-    parse_bounded_json(body, STRUCTURE_BYTES_MAX)
-}
-
-/// Like [`parse_json`], for the body of a query.
-pub(super) fn parse_query_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
-    parse_bounded_json(body, QUERY_STRUCTURE_BYTES_MAX)
-}
-
-fn parse_bounded_json<'a, T: Deserialize<'a>>(
-    body: &'a [u8],
-    structure_bytes_max: usize,
-) -> Result<T> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     // A derived deserializer would take the elements of an array for the fields of its struct.
     if body.trim_ascii_start().starts_with(b"[") {
         return Err(ApiError::reject_shape("the body is an array, expected a JSON object"));
     }
-    STRUCTURE_BYTES.set(structure_bytes_max);
+    STRUCTURE_BYTES.set(STRUCTURE_BYTES_MAX);
     let error = match serde_json::from_slice(body) {
         Ok(parsed) => return Ok(parsed),
         Err(error) => error,
     };
     // Tracking the path slows parsing, so only a second pass over invalid input does it.
-    STRUCTURE_BYTES.set(structure_bytes_max);
+    STRUCTURE_BYTES.set(STRUCTURE_BYTES_MAX);
     let mut deserializer = serde_json::Deserializer::from_slice(body);
     let message = match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
         Err(error_with_path) => error_with_path.to_string(),

@@ -19,8 +19,8 @@ mod write;
 pub(super) use json::parse_json;
 pub(super) use query::{ParsedQuery, parse_query, parse_recall};
 pub(super) use response::{
-    VectorEncoding, WireRow, encode_query_response, encode_write_response, get_cache_temperature,
-    get_result_size,
+    VectorEncoding, WireRow, encode_query_response, encode_write_response, estimate_json_length,
+    get_cache_temperature, get_result_size,
 };
 pub(super) use schema::{describe_metadata, describe_restore_schema, describe_schema};
 pub use surrogates::replace_lone_surrogates;

@@ -11,7 +11,7 @@ use coldtier_index::model::{
 use serde::Deserialize;
 
 use super::filter::parse_filter_field;
-use super::json::{Json, List, Members, Shorthand, parse_query_json};
+use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::ranking::{Expression, parse_computed_attribute, parse_ranking};
 use super::response::VectorEncoding;
 use super::vector::rewrite_query_vectors;
@@ -105,7 +105,7 @@ fn parse_rewritten_query(body: &[u8]) -> Option<ParsedQuery> {
 }
 
 fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {
-    let mut root: QueryBody = parse_query_json(body)?;
+    let mut root: QueryBody = parse_json(body)?;
     let consistency = parse_consistency(root.consistency.take().unwrap_or_default())?;
     let vector_encoding = root.vector_encoding.take().unwrap_or_default();
     let is_multi_query = root.queries.is_some();
@@ -358,7 +358,7 @@ struct RecallBody {
 
 /// Returns the request, and whether the response includes the true neighbors.
 pub(in crate::api) fn parse_recall(body: &[u8]) -> Result<(RecallRequest, bool)> {
-    let body: RecallBody = parse_query_json(if body.is_empty() { b"{}" } else { body })?;
+    let body: RecallBody = parse_json(if body.is_empty() { b"{}" } else { body })?;
     let ranking = body.rank_by.as_ref().map(parse_ranking).transpose();
     let (query, default_count, max_count) = match ranking.map_err(|e| e.add_context("rank_by"))? {
         None => (None, DEFAULT_RECALL_SAMPLE_COUNT, RECALL_SAMPLE_COUNT_MAX),

@@ -8,7 +8,9 @@ use base64::prelude::BASE64_STANDARD;
 use coldtier_engine::{QueryOutcome, ReadStatistics, WriteOutcome};
 use coldtier_index::model::{
     Fragment, Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
+    measure_named_values,
 };
+use coldtier_index::segment::PackedValues;
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -102,7 +104,8 @@ impl Serialize for WireRow<'_> {
         if let Some(score) = row.score {
             map.serialize_entry("$dist", &score)?;
         }
-        for (name, value) in &row.attributes {
+        let unpacked = row.packed_attributes.as_ref().map(PackedValues::unpack_values);
+        for (name, value) in row.attributes.iter().chain(unpacked.iter().flatten()) {
             map.serialize_entry(name, &WireValue(value, encoding))?;
         }
         for (label, fragments) in &row.highlights {
@@ -176,23 +179,39 @@ pub(in crate::api) fn get_cache_temperature(statistics: &ReadStatistics) -> &'st
 
 /// Returns the logical size of the returned values, counting 8 bytes for an id.
 pub(in crate::api) fn get_result_size(outcome: &QueryOutcome) -> usize {
-    let get_size = |values: &NamedValues| -> usize {
-        let sizes = values.iter().map(|(name, value)| match value {
-            Value::Array(elements) => name.len() + value.get_logical_size() + elements.len(),
-            _ => name.len() + value.get_logical_size(),
-        });
-        sizes.sum()
-    };
     let get_row_size = |row: &ResultRow| {
         let fragments = row.highlights.iter().flat_map(|(_, fragments)| fragments);
-        8 + get_size(&row.attributes) + fragments.map(Fragment::get_logical_size).sum::<usize>()
+        let packed_size = row.packed_attributes.as_ref().map_or(0, PackedValues::get_size);
+        8 + measure_named_values(&row.attributes)
+            + packed_size
+            + fragments.map(Fragment::get_logical_size).sum::<usize>()
     };
     let sizes = outcome.response.results.iter().map(|result| match result {
         QueryResult::Rows(rows) => rows.iter().map(get_row_size).sum(),
-        QueryResult::Aggregates(values) => get_size(values),
-        QueryResult::Groups(groups) => groups.iter().map(get_size).sum(),
+        QueryResult::Aggregates(values) => measure_named_values(values),
+        QueryResult::Groups(groups) => groups.iter().map(measure_named_values).sum(),
     });
     sizes.sum()
+}
+
+/// Returns about the length of the JSON for a result of `result_size`.
+pub(in crate::api) fn estimate_json_length(
+    outcome: &QueryOutcome,
+    result_size: usize,
+    encoding: VectorEncoding,
+) -> usize {
+    let rows = outcome.response.results.iter().flat_map(|result| match result {
+        QueryResult::Rows(rows) => &rows[..],
+        _ => &[],
+    });
+    let vector_lengths =
+        rows.flat_map(|row| &row.attributes).map(|(_, value)| match (encoding, value) {
+            (VectorEncoding::Float, Value::Vector(Vector::F32(vector))) => 8 * vector.len(),
+            (VectorEncoding::Float, Value::Vector(Vector::F16(vector))) => 10 * vector.len(),
+            (VectorEncoding::Float, Value::Vector(Vector::I8(vector))) => 3 * vector.len(),
+            _ => 0,
+        });
+    result_size + result_size / 3 + vector_lengths.sum::<usize>() + 2048
 }
 
 pub(in crate::api) fn encode_query_response(
@@ -234,7 +253,7 @@ pub(in crate::api) fn encode_query_response(
             storage_bytes,
         },
     };
-    let mut output = Vec::with_capacity(result_size + result_size / 4 + 2048);
+    let mut output = Vec::with_capacity(estimate_json_length(outcome, result_size, encoding));
     serde_json::to_writer(&mut output, &body)?;
     Ok(output)
 }

@@ -197,6 +197,12 @@ impl TestNode {
         Reply { status: parts.status.as_u16(), headers: parts.headers, body }
     }
 
+    /// Returns the response to a query, whose body is unread.
+    pub(super) async fn start_query(&self, query: &Value) -> Response<Body> {
+        let request = Request::post(QUERY_PATH).body(query.to_string().into()).unwrap();
+        self.node.get_router().oneshot(request).await.unwrap()
+    }
+
     pub(super) async fn get(&self, path: &str) -> Reply {
         self.send_request("GET", path, &[], ()).await
     }

@@ -1,6 +1,6 @@
 //! Values whose JSON form does not determine their type.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::client::{NAMESPACE_PATH, TestNode};
 
@@ -134,6 +134,26 @@ async fn an_attribute_without_a_type_is_missing_in_every_row() {
     }
     node.write(json!({"upsert_rows": [{"id": 2, "tags": ["a"]}]})).await;
     node.assert_matches(json!([[["tags", "Contains", "a"], [2]]])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_attributes_may_lack_a_type() {
+    let node = TestNode::start().await;
+    let mut row = Value::from_iter((0..1024).map(|index| (format!("name{index}"), Value::Null)));
+    row["id"] = json!(1);
+    node.write(json!({"upsert_rows": [row]})).await;
+    let query = json!({"filters": ["last", "Eq", null], "top_k": 1});
+    let reply = node.post(&format!("{NAMESPACE_PATH}/query"), query).await;
+    reply.assert_error(400, "not in the schema");
+    for row in [json!({"id": 2, "last": null}), json!({"id": 3, "name0": 5, "name1": 6})] {
+        node.write(json!({"upsert_rows": [row]})).await;
+    }
+    node.assert_matches(json!([
+        [["last", "Eq", null], [1, 2, 3]],
+        [["name0", "Eq", 5], [3]],
+        [["id", "Eq", 2], [2]],
+    ]))
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

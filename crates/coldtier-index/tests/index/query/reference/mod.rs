@@ -155,6 +155,7 @@ impl Reference<'_> {
             let values = columns.iter().map(|(name, values)| (name.clone(), values[row].clone()));
             let attributes = values.filter(|(_, value)| *value != Value::Null).collect();
             ResultRow {
+                packed_attributes: None,
                 id: self.documents[row].id.clone(),
                 score,
                 attributes,

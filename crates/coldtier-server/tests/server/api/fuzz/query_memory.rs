@@ -1,11 +1,16 @@
 //! The memory of queries that multiply the documented limits with each other.
 
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use http::Response;
+use http_body_util::BodyExt;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::monitor::measure_peak_memory;
 use super::select_cases;
-use crate::api::client::{QUERY_PATH, Reply, TestNode};
+use crate::api::client::{NAMESPACE_PATH, QUERY_PATH, Reply, TestNode};
 
 const ROW_COUNT: usize = 10_000;
 const RESULT_MESSAGE: &str = "the returned attributes exceed";
@@ -102,8 +107,92 @@ async fn empty_values_and_names_count_against_the_result_limit() {
         node.write(json!({"upsert_rows": Vec::from_iter((0..row_count).map(create_row))})).await;
         let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "include_attributes": true});
         assert_eq!(send_bounded_query(&node, &query, 100).await.status, 200);
-        let reply = send_bounded_query(&node, &json!({"queries": vec![query; 16]}), 300).await;
-        reply.assert_error(400, RESULT_MESSAGE);
+        let discard_response = async {
+            let mut response = node.start_query(&json!({"queries": vec![query; 16]})).await;
+            while response.body_mut().frame().await.transpose().unwrap().is_some() {}
+            response.status()
+        };
+        let (status, peak_mib) = measure_peak_memory(discard_response).await;
+        assert!(status == 200 && peak_mib <= 300, "{peak_mib} MiB and status {status}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_beyond_the_limit_of_its_structure_is_refused() {
+    let node = TestNode::start().await;
+    let rows = Vec::from_iter((0..24).map(|id| json!({"id": id, "lines": vec![""; 100_000]})));
+    node.write(json!({"upsert_rows": rows})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "include_attributes": true});
+    let reply = send_bounded_query(&node, &json!({"queries": vec![query; 16]}), 300).await;
+    reply.assert_error(400, RESULT_MESSAGE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn packed_rows_keep_their_values() {
+    let node = TestNode::start().await;
+    let create_row = |id: usize| {
+        let (numbers, text) = (Vec::from_iter(id..id + 20_000), format!("row {id}"));
+        json!({"id": id, "vector": [id as f64, 0.5], "numbers": numbers, "text": text, "none": null})
+    };
+    let rows = Vec::from_iter((0..100).map(create_row));
+    node.write(json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"})).await;
+    let query = |filter: Value| {
+        let computed = json!({"distance": ["vector", "VectorDist", [0, 0]]});
+        json!({"filters": filter, "top_k": 100, "include_attributes": true, "compute_attributes": computed})
+    };
+    let all = send_bounded_query(&node, &query(json!(["And", []])), 64).await.expect_json();
+    for id in [0, 99] {
+        assert_eq!(all["rows"][id], node.query(query(json!(["id", "Eq", id]))).await["rows"][0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_responses_stay_within_their_budget() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": Vec::from_iter(0..100), "bytes": vec!["AAAA".repeat(50_000); 100]});
+    node.write(json!({"schema": {"bytes": "bytes"}, "upsert_columns": columns})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "include_attributes": true});
+    let read_body = |response: Response<Body>| to_bytes(response.into_body(), usize::MAX);
+
+    // A slow client keeps its response while no other needs the memory.
+    let response = node.start_query(&query).await;
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    assert!(read_body(response).await.unwrap().len() > 20_000_000);
+
+    let send_queries = async {
+        let mut responses = Vec::new();
+        for _ in 0..20 {
+            responses.push(node.start_query(&query).await);
+        }
+        responses
+    };
+    let (mut responses, peak_mib) = measure_peak_memory(send_queries).await;
+    assert!(peak_mib <= 160, "{peak_mib} MiB");
+    assert!(responses.iter().all(|response| response.status() == 200));
+    assert!(read_body(responses.pop().unwrap()).await.unwrap().len() > 20_000_000);
+    assert!(read_body(responses.remove(0)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn identifiers_of_token_filters_count_as_working_memory() {
+    let node = TestNode::start_with_documents().await;
+    let letters = || ('a'..='z').chain('0'..='9');
+    let distinct = letters().flat_map(|a| letters().map(move |b| format!("x{a}Y{b} ")));
+    let (repeated, distinct) = ("aB ".repeat(2730), String::from_iter(distinct));
+    for (operand, count, status) in
+        [(&repeated, 300, 200), (&distinct, 100, 200), (&distinct, 600, 400)]
+    {
+        let filter = json!(["Or", vec![json!(["text", "ContainsAllTokens", operand]); count]]);
+        let query = json!({"filters": filter, "top_k": 1});
+        assert_eq!(send_bounded_query(&node, &query, 128).await.status, status);
+        for write in [
+            json!({"delete_by_filter": filter}),
+            json!({"deletes": [1], "delete_condition": filter}),
+        ] {
+            let (reply, peak_mib) = measure_peak_memory(node.post(NAMESPACE_PATH, write)).await;
+            assert!(peak_mib <= 128, "{peak_mib} MiB");
+            assert_eq!(reply.status, status);
+        }
     }
 }
 
@@ -133,7 +222,7 @@ async fn subqueries_that_do_not_fit_together_run_in_turn() {
 #[tokio::test(start_paused = true)]
 async fn the_lists_of_a_query_are_parsed_in_bounded_memory() {
     let node = TestNode::start_with_documents().await;
-    for (list_count, length, status) in [(16, 100_000, 200), (38, 70_000, 200), (120, 65_536, 413)]
+    for (list_count, length, status) in [(16, 100_000, 200), (38, 70_000, 200), (120, 65_536, 200)]
     {
         let filter = format!(r#"["id","In",[{}1]]"#, "1,".repeat(length - 1));
         let body =
@@ -174,6 +263,19 @@ async fn limit_per_key_does_not_hold_the_long_keys_of_its_candidates() {
     let query = json!({"rank_by": ["id", "asc"], "limit": limit});
     let response = send_bounded_query(&node, &query, 100).await.expect_json();
     assert_eq!(response["rows"].as_array().unwrap().len(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_per_key_with_few_keys_does_not_rank_every_match() {
+    let node = TestNode::start().await;
+    let ids = Vec::from_iter(0..200_000);
+    let keys = Vec::from_iter(ids.iter().map(|id| id % 3));
+    node.write(json!({"upsert_columns": {"id": ids, "key": keys}})).await;
+    let limit = json!({"total": 10, "per": {"attributes": ["key"], "limit": 2}});
+    let query = json!({"rank_by": ["id", "asc"], "limit": limit});
+    node.query(query.clone()).await;
+    let response = send_bounded_query(&node, &query, 10).await.expect_json();
+    assert_eq!(response["rows"], Value::from_iter((0..6).map(|id| json!({"id": id}))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,148 @@
+//! Bounds the memory of the responses that clients have not read yet.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::response::Response;
+use bytes::{Buf, Bytes};
+use coldtier_runtime::{FairQueue, Permit, Runtime, Ticket};
+use futures::FutureExt;
+use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
+
+use super::BUDGET_TIMEOUT;
+use crate::api::error::{ApiError, ErrorKind, Result};
+
+/// The budget, and what one namespace may hold of it. A larger response keeps its query's memory.
+const BUDGET_BYTES: u64 = 128 << 20;
+const SHARE_BYTES: u64 = 96 << 20;
+
+/// A connection buffers this much anyway.
+const FRAME_BYTES: usize = 64 << 10;
+const UNRESERVED_BYTES_MAX: u64 = 2 * FRAME_BYTES as u64;
+
+/// While others wait for its memory, a response is aborted after this many checks without progress,
+/// or in all. Checks are counted instead of time, so that a pause of this process is no stall.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const STALLED_CHECK_COUNT_MAX: u32 = 10;
+const CHECK_COUNT_MAX: u32 = 120;
+
+pub(in crate::api) struct PendingResponses {
+    runtime: Runtime,
+    budget: Arc<FairQueue>,
+}
+
+/// The part of a response that its connection has not taken.
+struct UnsentBytes {
+    bytes: Bytes,
+    _permit: Permit,
+    /// Holds the query's memory, if the response exceeds [`SHARE_BYTES`].
+    ticket: Option<Arc<Ticket>>,
+}
+
+/// `None` after an abort.
+type SharedBytes = Mutex<Option<UnsentBytes>>;
+
+impl PendingResponses {
+    pub(super) fn new(runtime: Runtime) -> Self {
+        Self { runtime, budget: FairQueue::new("response memory", SHARE_BYTES, BUDGET_BYTES) }
+    }
+
+    /// Makes the `response` to a client's read count against the budget until it is sent.
+    pub(in crate::api) async fn reserve_response(
+        &self,
+        response: Response,
+        ticket: Arc<Ticket>,
+    ) -> Result<Response> {
+        let size = response.body().size_hint().lower();
+        if size <= UNRESERVED_BYTES_MAX {
+            return Ok(response);
+        }
+        let permit = self.acquire_permit(size, &ticket).await.ok_or_else(|| {
+            let message = format!("the node has no memory for a response of {size} bytes");
+            ApiError::new(ErrorKind::Overloaded, message)
+        })?;
+        let (parts, body) = response.into_parts();
+        let bytes = to_bytes(body, usize::MAX).await.expect("a response is in memory");
+        let ticket = (size > SHARE_BYTES).then_some(ticket);
+        let unsent = Arc::new(Mutex::new(Some(UnsentBytes { bytes, _permit: permit, ticket })));
+        let (runtime, budget) = (self.runtime.clone(), self.budget.clone());
+        self.runtime.spawn(abort_stalled_response(runtime, budget, Arc::downgrade(&unsent)));
+        Ok(Response::from_parts(parts, Body::new(ReservedBody { unsent, unsent_size: size })))
+    }
+
+    async fn acquire_permit(&self, size: u64, ticket: &Ticket) -> Option<Permit> {
+        if size <= SHARE_BYTES
+            && let Some(permit) = ticket.acquire_in_order(&self.budget, size).now_or_never()
+        {
+            return Some(permit);
+        }
+        // The response exists already, so it may wait only as part of the memory of queries.
+        ticket.reserve_result_memory(size).now_or_never()?.ok()?;
+        let deadline = self.runtime.now() + BUDGET_TIMEOUT;
+        self.runtime.run_until(deadline, ticket.acquire_in_order(&self.budget, size)).await.ok()
+    }
+}
+
+async fn abort_stalled_response(
+    runtime: Runtime,
+    budget: Arc<FairQueue>,
+    unsent: Weak<SharedBytes>,
+) {
+    let (mut previous_size, mut stalled_check_count) = (0, 0);
+    for check_count in 1.. {
+        runtime.sleep(CHECK_INTERVAL).await;
+        let Some(unsent) = unsent.upgrade() else { return };
+        let mut unsent = unsent.lock();
+        let Some(UnsentBytes { bytes, ticket, .. }) = &*unsent else { return };
+        stalled_check_count =
+            if bytes.len() == previous_size { stalled_check_count + 1 } else { 0 };
+        previous_size = bytes.len();
+        if (stalled_check_count >= STALLED_CHECK_COUNT_MAX || check_count >= CHECK_COUNT_MAX)
+            && (budget.has_waiters()
+                || ticket.as_ref().is_some_and(|t| t.is_query_memory_contended()))
+        {
+            *unsent = None;
+        }
+    }
+}
+
+/// Copies each frame, since a slice in the connection's buffer would keep all bytes allocated.
+struct ReservedBody {
+    unsent: Arc<SharedBytes>,
+    unsent_size: u64,
+}
+
+impl HttpBody for ReservedBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        if self.is_end_stream() {
+            return Poll::Ready(None);
+        }
+        let frame = self.unsent.lock().as_mut().map(|UnsentBytes { bytes, .. }| {
+            let frame = Bytes::copy_from_slice(&bytes[..bytes.len().min(FRAME_BYTES)]);
+            bytes.advance(frame.len());
+            frame
+        });
+        self.unsent_size -= frame.as_ref().map_or(0, Bytes::len) as u64;
+        let create_error = || io::Error::other("the client has not read the response in time");
+        Poll::Ready(Some(frame.map(Frame::data).ok_or_else(create_error)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.unsent_size == 0
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.unsent_size)
+    }
+}
