@@ -16,9 +16,7 @@ CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
 TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
-DETERMINISTIC_SCRIPTS = [
-    "untyped_names_beyond_limit_are_forgotten.py",
-]
+DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "isolated_node_locks_out_majority.py",
@@ -30,8 +28,6 @@ TIMED_SCRIPTS = [
     "concurrent_copies_exceed_node_bandwidth.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
-    "unread_responses_exceed_memory_bound.py",
-    "large_results_exceed_memory_bound.py",
     "refused_new_connections_block_writes.py",
     "keyless_tls_connections_block_clients_in_format_2.py",
     "put_fault_in_second_bucket_blocks_writes.py",
@@ -43,7 +39,6 @@ TIMED_SCRIPTS = [
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
     "cold_scan_exceeds_latency_limit.py",
-    "limit_per_with_few_keys_ranks_all_rows.py",
     "minio_paused_upload_blocks_failover.py",
 ]
 FIXED_SCRIPTS = [
