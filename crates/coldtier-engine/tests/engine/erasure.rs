@@ -246,8 +246,8 @@ async fn writes_do_not_extend_the_deadline_under_version_1() {
 #[tokio::test(start_paused = true)]
 async fn downtime_at_every_turn_of_a_slot_does_not_extend_the_deadline() {
     let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
-    // The cluster runs for the first or the second third of every sweep interval.
-    for offset_minutes in [0, 20] {
+    // The cluster runs for a third of every sweep interval.
+    for offset_minutes in [0, 20, 40] {
         let mut node = start_with_secret().await;
         node.write_rows(create_delete(0..1)).await.unwrap();
         node.revoke_lease();
