@@ -8,6 +8,9 @@
 
 **Fix.** Dropping an open upload starts a task that aborts it, with retries for five minutes.
 
+**Variant.** The independent test of the operator's tools stopped a node with SIGTERM during a merge, and up to 438 MB stayed: the process exited
+before any drop. The storage client now lists its open uploads, and a leaving node aborts them. A store that is down for over five minutes, or at the exit, still keeps the parts until the bucket's lifecycle rule deletes them.
+
 **Cost.** None.
 
-**Tests.** `cancelled_upload_is_aborted`.
+**Tests.** `cancelled_upload_is_aborted`, `stopping_aborts_a_running_upload_and_refuses_a_later_one`.

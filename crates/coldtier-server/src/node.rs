@@ -63,6 +63,7 @@ impl NodeConfig {
 pub struct Node {
     routing: Arc<Routing>,
     router: NodeService,
+    storage: Storage,
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
     _load_task: RemoteHandle<()>,
@@ -99,7 +100,7 @@ impl Node {
         let api_state = ApiState::new(ApiConfig {
             runtime: runtime.clone(),
             engine: engine.clone(),
-            storage,
+            storage: storage.clone(),
             block_cache,
             admission: admission.clone(),
             api_keys: config.api_keys,
@@ -133,6 +134,7 @@ impl Node {
             _announcement_task: spawn_task(routing.clone().announce_lost_namespaces().boxed()),
             router: NodeService(routing.clone()),
             routing,
+            storage,
         }
     }
 
@@ -162,9 +164,9 @@ impl Node {
         self.get_cluster().drain().await;
     }
 
-    /// Leaves the cluster. Call it after [`Self::drain`], once all requests have been answered.
+    /// Leaves the cluster and aborts the uploads of merges. Call it after [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
-        self.get_cluster().leave().await;
+        futures::join!(self.get_cluster().leave(), self.storage.stop_uploads());
     }
 }
 
