@@ -7,6 +7,7 @@ use super::filter::read_matches;
 use super::grouping::{KeyColumn, for_each_group};
 use super::row_set::RowSet;
 use super::value_column::ValueColumn;
+use crate::model::limits::WORKING_BYTES_MAX;
 use crate::model::{
     Aggregate, AggregateQuery, NamedValues, QueryResult, Result, ScalarType, Value,
 };
@@ -29,13 +30,15 @@ pub(super) async fn execute_aggregate(
     context: Context<'_>,
     query: &AggregateQuery,
 ) -> Result<QueryResult> {
-    let (matches, segments) = futures::try_join!(
+    let (matches, mut segments) = futures::try_join!(
         read_matches(context, query.filter.as_ref()),
         context.join_segments(|live| SegmentColumns::read(context, query, live)),
     )?;
     let mut cursors = Vec::new();
-    for (segment, matches) in segments.iter().zip(&matches) {
+    for (segment, matches) in segments.iter_mut().zip(&matches) {
+        segment.transpose_arrays(context).await?;
         let groups = segment.aggregate_rows(context.reader, matches, query.limit.max(1))?;
+        segment.keys.iter_mut().for_each(KeyColumn::drop_transposed_array);
         cursors.push(groups.into_iter());
     }
     // Many groups may share a large key, so the merge holds only the next key of each segment.
@@ -210,6 +213,20 @@ impl SegmentColumns {
         let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));
         let (keys, summands) = futures::try_join!(try_join_all(keys), try_join_all(summands))?;
         Ok(Self { keys, summands })
+    }
+
+    /// Transposes the arrays that fit the working memory. The first part of the key has only one pass.
+    async fn transpose_arrays(&mut self, context: Context<'_>) -> Result<()> {
+        let mut total_size = 0;
+        for key in self.keys.iter_mut().skip(1) {
+            let size = total_size + key.compute_transposed_size()?;
+            if size <= WORKING_BYTES_MAX {
+                context.reader.reserve_memory(size).await;
+                key.transpose_array()?;
+                total_size = size;
+            }
+        }
+        Ok(())
     }
 
     fn get_keys(&self, elements: &[u32]) -> Result<GroupKeys> {

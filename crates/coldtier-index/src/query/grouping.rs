@@ -10,6 +10,10 @@ use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, Segment};
 /// Rows are partitioned by a counting sort unless the key has this many times more values.
 const COUNTING_SORT_VALUES_PER_ROW_MAX: usize = 8;
 
+/// The most pairs of a row and an element that one part of the key partitions at once, unless
+/// there are more rows.
+const BATCH_PAIR_COUNT_MAX: usize = 1 << 20;
+
 /// One part of the group key, for every row of a segment. An *element* is the rank of a value plus
 /// 1, or 0 for the null group, which has the missing values and the empty arrays.
 pub(super) struct KeyColumn {
@@ -20,10 +24,11 @@ pub(super) struct KeyColumn {
 
 enum KeyElements {
     Scalar(ColumnValues),
-    /// The postings are transposed on first use; the first part of a key does not need that.
+    /// Without `transposed`, each group of the earlier parts takes a pass over the postings.
     Array {
         row_count: u32,
-        transposed: OnceLock<Result<RowElements>>,
+        non_empty: OnceLock<Result<RowSet>>,
+        transposed: Option<RowElements>,
     },
 }
 
@@ -35,6 +40,9 @@ struct RowElements {
 
 /// The rows that have one element, in ascending order.
 type Partition = (u32, Vec<u32>);
+
+/// Takes an element and its rows, and reports whether it needs the next partition.
+type PartitionVisitor<'a> = dyn FnMut(u32, &[u32]) -> Result<bool> + 'a;
 
 /// Calls `visit` with the key's elements and the ascending rows of each of the first `limit` groups of `rows`,
 /// and returns their number. `prefix` has the key's earlier parts. Every partition holds a group,
@@ -50,20 +58,12 @@ pub(super) fn for_each_group(
         return visit(prefix, rows).map(|()| 1);
     };
     let mut group_count = 0;
-    let partitions = match key.elements {
-        KeyElements::Array { row_count, .. } if prefix.is_empty() => {
-            partition_by_postings(&key.dictionary, row_count, rows, limit)?
-        }
-        _ => key.partition_rows(rows, limit)?,
-    };
-    for (element, rows) in partitions {
+    key.for_each_partition(rows, limit, &mut |element, rows| {
         prefix.push(element);
-        group_count += for_each_group(later_keys, prefix, &rows, limit - group_count, visit)?;
+        group_count += for_each_group(later_keys, prefix, rows, limit - group_count, visit)?;
         prefix.pop();
-        if group_count == limit {
-            break;
-        }
-    }
+        Ok(group_count < limit)
+    })?;
     Ok(group_count)
 }
 
@@ -78,7 +78,8 @@ impl KeyColumn {
             (segment.get_row_count(), attribute.get_key_conversion(segment));
         if matches!(attribute.value_type, ValueType::Array(_)) {
             let dictionary = field.read_dictionary().await?;
-            let elements = KeyElements::Array { row_count, transposed: OnceLock::new() };
+            let elements =
+                KeyElements::Array { row_count, non_empty: OnceLock::new(), transposed: None };
             return Ok(Self { elements, dictionary, conversion });
         }
         let column = field.get_column();
@@ -91,60 +92,117 @@ impl KeyColumn {
         self.conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
     }
 
-    /// Returns the partitions of the `limit` smallest elements of `rows`, in ascending order.
-    fn partition_rows(&self, rows: &[u32], limit: usize) -> Result<Vec<Partition>> {
-        Ok(match &self.elements {
+    /// Returns the bytes that [`Self::transpose_array`] allocates.
+    pub(super) fn compute_transposed_size(&self) -> Result<usize> {
+        let KeyElements::Array { row_count, .. } = self.elements else { return Ok(0) };
+        let mut size = row_count as usize * size_of::<usize>();
+        self.dictionary.for_each_term(|term| {
+            size += term.postings.get_document_count() as usize * size_of::<u32>();
+            Ok(())
+        })?;
+        Ok(size)
+    }
+
+    /// Lists the elements of each row, so that the time for a group depends only on its own rows.
+    pub(super) fn transpose_array(&mut self) -> Result<()> {
+        if let KeyElements::Array { row_count, transposed, .. } = &mut self.elements {
+            *transposed = Some(transpose_postings(&self.dictionary, *row_count)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_transposed_array(&mut self) {
+        if let KeyElements::Array { transposed, .. } = &mut self.elements {
+            *transposed = None;
+        }
+    }
+
+    /// Visits the partitions of `rows` in ascending order, of which at most `limit` are needed.
+    fn for_each_partition(
+        &self,
+        rows: &[u32],
+        limit: usize,
+        visit: &mut PartitionVisitor<'_>,
+    ) -> Result<()> {
+        match &self.elements {
             KeyElements::Scalar(column) => {
                 let mut elements = vec![0; rows.len()];
                 column.gather_elements(rows, &mut elements);
-                partition_pairs(&elements, rows, limit)
+                visit_partitions(&partition_pairs(&elements, rows, limit), visit).map(drop)
             }
-            KeyElements::Array { row_count, transposed } => {
-                let transposed =
-                    transposed.get_or_init(|| transpose_postings(&self.dictionary, *row_count));
-                let RowElements { starts, elements: all_elements } =
-                    transposed.as_ref().map_err(Clone::clone)?;
-                let (mut elements, mut ordinals) = (Vec::new(), Vec::new());
-                for &row in rows {
-                    let run = &all_elements[starts[row as usize]..starts[row as usize + 1]];
-                    for &element in if run.is_empty() { &[0] } else { run }.iter().take(limit) {
-                        elements.push(element);
-                        ordinals.push(row);
+            KeyElements::Array { transposed: Some(transposed), .. } => {
+                let batch_size = (BATCH_PAIR_COUNT_MAX / rows.len().max(1)).clamp(1, limit);
+                let mut first_element = 0;
+                loop {
+                    let partitions = transposed.partition_rows(rows, first_element, batch_size);
+                    if !visit_partitions(&partitions, visit)? || partitions.len() < batch_size {
+                        return Ok(());
                     }
+                    first_element = partitions[batch_size - 1].0 + 1;
                 }
-                partition_pairs(&elements, &ordinals, limit)
             }
-        })
+            KeyElements::Array { row_count, non_empty, .. } => {
+                let non_empty = non_empty.get_or_init(|| {
+                    let mut rows = RowSet::create_empty(*row_count);
+                    self.dictionary.for_each_term(|term| rows.insert_postings(&term.postings))?;
+                    Ok(rows)
+                });
+                let non_empty = non_empty.as_ref().map_err(Clone::clone)?;
+                partition_by_postings(&self.dictionary, *row_count, non_empty, rows, visit)
+            }
+        }
     }
 }
 
-/// Like [`KeyColumn::partition_rows`], in one pass over all postings of an array attribute.
+impl RowElements {
+    /// Returns the partitions of the `limit` smallest elements of `rows` from `first_element` on.
+    fn partition_rows(&self, rows: &[u32], first_element: u32, limit: usize) -> Vec<Partition> {
+        let (mut elements, mut ordinals) = (Vec::new(), Vec::new());
+        for &row in rows {
+            let run = &self.elements[self.starts[row as usize]..self.starts[row as usize + 1]];
+            let run = if run.is_empty() { &[0] } else { run };
+            let start = run.partition_point(|&element| element < first_element);
+            for &element in run[start..].iter().take(limit) {
+                elements.push(element);
+                ordinals.push(row);
+            }
+        }
+        partition_pairs(&elements, &ordinals, limit)
+    }
+}
+
+/// Reports whether `visit` needs further partitions.
+fn visit_partitions(partitions: &[Partition], visit: &mut PartitionVisitor<'_>) -> Result<bool> {
+    for (element, rows) in partitions {
+        if !visit(*element, rows)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Visits the partitions of `rows` in one pass over the postings of an array attribute.
 fn partition_by_postings(
     dictionary: &Dictionary,
     row_count: u32,
+    non_empty: &RowSet,
     rows: &[u32],
-    limit: usize,
-) -> Result<Vec<Partition>> {
-    let [mut selected, mut non_empty] = [row_count; 2].map(RowSet::create_empty);
+    visit: &mut PartitionVisitor<'_>,
+) -> Result<()> {
+    let mut selected = RowSet::create_empty(row_count);
     selected.insert_rows(rows);
-    let mut partitions = Vec::new();
+    let mut members = Vec::from_iter(rows.iter().copied().filter(|&row| !non_empty.contains(row)));
+    let mut is_needed = members.is_empty() || visit(0, &members)?;
     dictionary.for_each_term(|term| {
-        let mut members = Vec::new();
-        term.postings.for_each_block(|ordinals| {
-            non_empty.insert_rows(ordinals);
-            if partitions.len() < limit {
+        if is_needed {
+            members.clear();
+            term.postings.for_each_block(|ordinals| {
                 members.extend(ordinals.iter().filter(|&&ordinal| selected.contains(ordinal)));
-            }
-        })?;
-        partitions.extend((!members.is_empty()).then_some((term.rank + 1, members)));
+            })?;
+            is_needed = members.is_empty() || visit(term.rank + 1, &members)?;
+        }
         Ok(())
-    })?;
-    let null_rows = non_empty.into_complement().into_intersection(&selected).list_rows();
-    if !null_rows.is_empty() {
-        partitions.insert(0, (0, null_rows));
-        partitions.truncate(limit);
-    }
-    Ok(partitions)
+    })
 }
 
 fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<RowElements> {

@@ -83,6 +83,25 @@ async fn group_keys_count_against_the_result_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn array_group_keys_do_not_list_the_rows_of_all_groups() {
+    let node = TestNode::start().await;
+    let (row_count, element_count) = (4000, 1000);
+    let ids = Vec::from_iter(0..row_count);
+    let create_tags = |id| Vec::from_iter((0..element_count).filter(|tag| tag / 4 != id));
+    let tags = Vec::from_iter(ids.iter().copied().map(create_tags));
+    let columns = json!({"id": ids, "kind": vec![1; ids.len()], "tags": tags});
+    node.write(json!({"upsert_columns": columns})).await;
+    let tag = json!({"tag": ["ForEachUnique", "tags"]});
+    for (group_by, peak_mib_max) in [(json!([tag, "kind"]), 8), (json!(["kind", tag]), 40)] {
+        let query = json!({"aggregate_by": {"count": ["Count"]}, "group_by": group_by});
+        let response = send_bounded_query(&node, &query, peak_mib_max).await.expect_json();
+        let create_group = |tag| json!({"tag": tag, "kind": 1, "count": row_count - 1});
+        let expected = Value::from_iter((0..element_count).map(create_group));
+        assert_eq!(response["aggregation_groups"], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn score_operands_share_their_columns_and_hits() {
     let node = start_node().await;
     for (operator, operand, count, expected_id) in [
