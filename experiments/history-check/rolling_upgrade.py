@@ -28,6 +28,7 @@ import time
 import traceback
 import uuid
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import orjson
@@ -81,9 +82,10 @@ directory = Path(tempfile.mkdtemp(prefix="coldtier-upgrade-"))
 counts, failures, violations = collections.Counter(), [], []
 started_at, phase, is_running, ready_nodes, nodes, slowest = time.time(), "start", True, set(), [], collections.Counter()
 are_failures_expected = args.kill or args.pause_nodes or args.interrupt_store or bool(args.store_faults)
+Row = dict[str, Any]
 
 
-def get_release(binary):
+def get_release(binary: str) -> str:
     return subprocess.run([binary, "--version"], capture_output=True, text=True).stdout.split()[-1]
 
 
@@ -92,22 +94,22 @@ has_release_01 = args.format_1 or any(get_release(binary).startswith("0.1") for 
 are_new_routes_usable = not has_release_01
 
 
-def log(message):
+def log(message: str) -> None:
     print(f"{time.time() - started_at:6.1f} {time.strftime('%H:%M:%S', time.gmtime())} [{phase}] {message}", flush=True)
 
 
-def report_violation(message):
+def report_violation(message: str) -> None:
     violations.append(message)
     if len(violations) < 30:
         log("VIOLATION " + message[:600])
 
 
 class Node:
-    def __init__(self, index):
+    def __init__(self, index: int) -> None:
         self.name, self.port, self.process = f"node-{index}", harness.allocate_port(), None
         self.url = f"{'https' if args.tls else 'http'}://127.0.0.1:{self.port}"
 
-    def start_process(self, stage):
+    def start_process(self, stage: tuple[str, str]) -> None:
         binary, max_version = stage
         self.label = Path(binary).name[-7:] + (f":{max_version}" if max_version else "")
         is_01 = get_release(binary).startswith("0.1")
@@ -151,7 +153,7 @@ class Node:
                 command, stdout=output, stderr=output, env=environment | (minio_support.CREDENTIALS if args.minio else {})
             )
 
-    async def stop_process(self, signal_number):
+    async def stop_process(self, signal_number: int) -> None:
         self.process.send_signal(signal_number)
         while self.process.poll() is None:
             await asyncio.sleep(0.05)
@@ -159,14 +161,14 @@ class Node:
             report_violation(f"{self.name} {self.label} exited with {self.process.returncode}")
         ready_nodes.discard(self)
 
-    async def wait_until_ready(self):
+    async def wait_until_ready(self) -> None:
         deadline = time.time() + 90
         while self not in ready_nodes:
             if time.time() > deadline or self.process.poll() is not None:
                 raise TimeoutError(f"{self.name} {self.label} is not ready")
             await asyncio.sleep(0.1)
 
-    async def probe_readiness(self):
+    async def probe_readiness(self) -> None:
         while True:
             try:
                 async with session.get(self.url + "/readyz", timeout=aiohttp.ClientTimeout(total=2)) as response:
@@ -177,7 +179,9 @@ class Node:
             await asyncio.sleep(0.25)
 
 
-async def send_request(kind, method, path, body=None, expected=(200,), is_write=False):
+async def send_request(
+    kind: str, method: str, path: str, body: Any = None, expected: tuple[int, ...] = (200,), is_write: bool = False
+) -> tuple[int, Any]:
     """Retries until there is a definite answer, and records each failed attempt."""
     headers = {"Authorization": f"Bearer {API_KEY}"}
     if is_write and not args.unkeyed:
@@ -210,7 +214,7 @@ async def send_request(kind, method, path, body=None, expected=(200,), is_write=
     raise AssertionError("no answer: " + message)
 
 
-def create_row(rng, row_id, pad_length):
+def create_row(rng: random.Random, row_id: int, pad_length: int) -> Row:
     return {
         "id": row_id,
         "n": rng.randrange(1000),
@@ -224,25 +228,25 @@ def create_row(rng, row_id, pad_length):
 class Worker:
     """The only writer of its namespaces, so that its model is exact."""
 
-    def __init__(self, index):
+    def __init__(self, index: int) -> None:
         self.rng, self.prefix = random.Random(args.seed * 1000 + index), f"w{index}-"
         self.models, self.versions, self.read_only, self.pins, self.name_count = {}, collections.Counter(), set(), [], 4
         self.index = index
         self.history = collections.deque(maxlen=12)
 
-    def check_version(self, name, response):
+    def check_version(self, name: str, response: Any) -> None:
         if response["snapshot_version"] < self.versions[name]:
             report_violation(f"{name}: version {response['snapshot_version']} after {self.versions[name]}")
         self.versions[name] = response["snapshot_version"]
 
-    async def send_write(self, kind, name, body, affected_count=None):
+    async def send_write(self, kind: str, name: str, body: Any, affected_count: int | None = None) -> None:
         self.history.append((kind, name, phase))
         _, response = await send_request(kind, "POST", f"/v2/namespaces/{name}", body, is_write=True)
         self.check_version(name, response)
         if affected_count is not None and response["rows_affected"] != affected_count:
             report_violation(f"{kind} {name}: {response}, expected {affected_count}")
 
-    def compare_rows(self, label, rows, model):
+    def compare_rows(self, label: str, rows: list[Row], model: dict[int, Row]) -> None:
         actual = {row["id"]: row for row in rows}
         if actual != model or len(rows) != len(model):
             ids = [i for i in actual.keys() | model.keys() if actual.get(i) != model.get(i)]
@@ -250,7 +254,7 @@ class Worker:
                 f"{label}: {len(ids)} rows differ ({len(rows)} read, {len(model)} expected), ids {ids[:5]}; {list(self.history)}"
             )
 
-    async def verify_namespace(self, name):
+    async def verify_namespace(self, name: str) -> None:
         query = {"rank_by": ["id", "asc"], "top_k": 5000, "include_attributes": True}
         status, response = await send_request("read_all", "POST", f"/v2/namespaces/{name}/query", query, (200, 404))
         if (status == 200) != (name in self.models):
@@ -259,17 +263,17 @@ class Worker:
             self.check_version(name, response)
             self.compare_rows(name, response["rows"], self.models[name])
 
-    async def verify_listing(self):
+    async def verify_listing(self) -> None:
         _, response = await send_request("list", "GET", f"/v1/namespaces?prefix={self.prefix}")
         if (listed := {entry["id"] for entry in response["namespaces"]}) != set(self.models):
             report_violation(f"listing {sorted(listed)}, expected {sorted(self.models)}; {list(self.history)}")
 
-    async def verify_all_namespaces(self):
+    async def verify_all_namespaces(self) -> None:
         for index in range(self.name_count):
             await self.verify_namespace(self.prefix + str(index))
         await self.verify_listing()
 
-    async def run_operation(self):
+    async def run_operation(self) -> None:
         rng = self.rng
         if rng.random() < 0.01 and self.name_count < 9:
             self.name_count += 1
@@ -388,7 +392,7 @@ class Worker:
         elif kind == "search":
             await search_namespace(rng, name, model)
 
-    async def run_operations(self):
+    async def run_operations(self) -> None:
         while is_running:
             try:
                 await self.run_operation()
@@ -398,7 +402,7 @@ class Worker:
             await asyncio.sleep(0.03)
 
 
-async def search_namespace(rng, name, model):
+async def search_namespace(rng: random.Random, name: str, model: dict[int, Row]) -> None:
     first, second, vector = rng.choice(WORDS), rng.choice(WORDS), [rng.randrange(-64, 64) / 8 for _ in range(8)]
     queries = [
         {"rank_by": ["text", "BM25", first], "top_k": 2000},
@@ -423,7 +427,7 @@ async def search_namespace(rng, name, model):
 counters = collections.Counter()
 
 
-async def increment_counter(row_id):
+async def increment_counter(row_id: int) -> None:
     """Writes its own row of the namespace `hot`, concurrently with others."""
     while is_running:
         row = create_row(random, row_id, 10) | {"n": counters[row_id] + 1}
@@ -432,7 +436,7 @@ async def increment_counter(row_id):
         await asyncio.sleep(0.05)
 
 
-async def read_counters():
+async def read_counters() -> None:
     while is_running:
         acknowledged = dict(counters)
         queries = [
@@ -448,7 +452,7 @@ async def read_counters():
         await asyncio.sleep(0.003)
 
 
-async def damage_caches():
+async def damage_caches() -> None:
     """Overwrites, misplaces, truncates or deletes the files of the cache directories."""
     while is_running and args.damage_caches:
         await asyncio.sleep(1)
@@ -473,7 +477,7 @@ async def damage_caches():
             pass
 
 
-async def interrupt_store():
+async def interrupt_store() -> None:
     """Kills or pauses the store every 10 to 20 s."""
     while args.interrupt_store:
         await asyncio.sleep(random.uniform(10, 20))
@@ -486,7 +490,7 @@ async def interrupt_store():
         counts["store_interruption"] += 1
 
 
-async def pause_nodes():
+async def pause_nodes() -> None:
     """Pauses a random node every 4 to 10 s. Use it only with stages that keep the format version."""
     while args.pause_nodes:
         await asyncio.sleep(random.uniform(4, 10))
@@ -499,7 +503,7 @@ async def pause_nodes():
         counts["node_pause"] += 1
 
 
-async def check_garbage(workers):
+async def check_garbage(workers: list[Worker]) -> None:
     for name in [name for worker in workers for name in worker.models] + ["hot"]:
         await send_request("read_only", "PATCH", f"/v1/namespaces/{name}/metadata", {"read_only": False})
         await send_request("drop", "DELETE", f"/v2/namespaces/{name}")
@@ -516,7 +520,7 @@ async def check_garbage(workers):
             return report_violation(f"{len(keys)} objects remain: {keys[:8]}") if keys else None
 
 
-async def run_stages():
+async def run_stages() -> None:
     global session, phase, is_running, are_new_routes_usable
     context = ssl.create_default_context(cafile=directory / "ca.pem") if args.tls else None
     if context:
@@ -584,7 +588,7 @@ async def run_stages():
     # More concurrent cold queries of 5,000 rows would exceed the nodes' query memory.
     permits = asyncio.Semaphore(6)
 
-    async def verify_worker(worker):
+    async def verify_worker(worker: Worker) -> None:
         async with permits:
             await worker.verify_all_namespaces()
 
