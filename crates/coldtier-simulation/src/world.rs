@@ -231,6 +231,6 @@ impl World {
                 .fail(format!("{head:?} precedes the upgrade"));
         }
         let contents = self.store_reader.read_contents(name)?;
-        self.checker.lock().check_head(namespace_index, head, contents)
+        self.checker.lock().check_head(namespace_index, head, contents, self.executor.get_time())
     }
 }

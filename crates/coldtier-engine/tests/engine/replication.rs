@@ -1,6 +1,13 @@
 //! Heads that pass between nodes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use coldtier_engine::{Consistency, HeadVersion};
+use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
+use coldtier_storage::DiskCacheConfig;
+use futures::future::{BoxFuture, FutureExt};
 
 use crate::harness::*;
 
@@ -97,4 +104,65 @@ async fn first_head_counts_as_loaded_while_newer_objects_are_missing() {
         assert_eq!(working_set.has_loaded_first_head(), is_loaded);
         sleep_seconds(1).await;
     }
+}
+
+/// Delays the next blocking function by one second whenever the flag is set.
+struct DelayingPlatform(VirtualPlatform, Arc<AtomicBool>);
+
+impl Platform for DelayingPlatform {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.0.get_unix_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
+        self.0.spawn(class, task);
+    }
+
+    fn spawn_blocking(&self, _: BlockingClass, function: Box<dyn FnOnce() + Send>) {
+        match self.1.swap(false, Ordering::Relaxed) {
+            true => self.spawn(TaskClass::Normal, sleep_seconds(1).map(|()| function()).boxed()),
+            false => function(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn working_set_that_follows_a_cache_loss_counts_no_dropped_block_as_loaded() {
+    let owner = TestNode::start_owner().await;
+    owner.write_rows(create_upsert(0..2000)).await.unwrap();
+    let (directory, is_delayed) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(false)));
+    let runtime = Runtime::new(DelayingPlatform(VirtualPlatform::new(1), is_delayed.clone()));
+    let disk = DiskCacheConfig { directory: directory.path().into(), capacity: 64 << 20 };
+    let replica = TestNode::start(owner.store.clone(), runtime, create_config(), Some(disk));
+    replica.engine.preload_namespace(&replica.name).await.unwrap();
+    sleep_seconds(1).await;
+
+    let earlier_set = replica.engine.create_working_set(&replica.name);
+    let reload_objects = async {
+        while !earlier_set.is_invalidated() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let mut working_set = replica.engine.create_working_set(&replica.name);
+        replica.engine.confirm_head(&replica.name).await.unwrap();
+        while working_set.load_head_objects(&[]) > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    is_delayed.store(true, Ordering::Relaxed);
+    tokio::join!(biased; replica.engine.drop_caches(), reload_objects);
+    owner.store.take_requests();
+    assert_eq!(replica.query_ids(EVENTUAL).await.unwrap().len(), 2000);
+    assert_eq!(owner.store.take_requests().len(), 0);
 }

@@ -4,6 +4,7 @@ use coldtier_engine::{HeadSummary, RowCounts};
 
 use super::writes::Commit;
 use super::{Checker, Snapshot};
+use crate::environment::executor::Time;
 use crate::model::{Contents, Write};
 use crate::violation::{Check, ViolationKind};
 
@@ -24,6 +25,7 @@ impl Checker {
         namespace_index: usize,
         head: HeadSummary,
         contents: Contents,
+        now: Time,
     ) -> Check {
         let history = &mut self.namespaces[namespace_index];
         let old_head = std::mem::replace(&mut history.head, head.clone());
@@ -59,6 +61,7 @@ impl Checker {
             self.check_commit(
                 index,
                 Commit { snapshot_version: head.snapshot_version, rows_affected },
+                now,
             )?;
         }
         if version_step == 1 {

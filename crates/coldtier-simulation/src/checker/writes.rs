@@ -17,6 +17,9 @@ const WRITE_LIFETIME: Duration = Duration::from_secs(30);
 /// An owner that holds a lease has seen every eviction older than this.
 const EVICTION_VISIBILITY_DELAY: Duration = Duration::from_millis(2100);
 
+/// The 400 ms within which an owner lets overlapping writes pass each other, on the slowest clock.
+const REORDERING_TOLERANCE: Duration = Duration::from_millis(420);
+
 /// Identifies one HTTP request of a write.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AttemptId {
@@ -64,6 +67,7 @@ struct EntryNode {
     incarnation: Incarnation,
     /// The epoch of its map at the arrival, if that map had it as a member.
     member_epoch: Option<u64>,
+    read_at: Time,
 }
 
 #[derive(Debug, Default)]
@@ -86,6 +90,16 @@ enum AttemptState {
     Answered(Time),
     /// The client timed out or lost its connection.
     Abandoned(Time),
+}
+
+impl Attempt {
+    /// Returns the time from which an abandoned attempt must not commit after an overlapping write
+    /// that is sent later, even if its connection stays open. Clocks that run 10% apart misjudge its age.
+    fn get_overlap_fence_time(&self, now: Time) -> Option<Time> {
+        let AttemptState::Abandoned(abandoned_at) = self.state else { return None };
+        let read_at = self.entry?.read_at;
+        Some(abandoned_at.max(read_at + REORDERING_TOLERANCE + (now - read_at) / 10))
+    }
 }
 
 impl WriteRecord {
@@ -138,9 +152,16 @@ impl Checker {
     }
 
     /// Records that node `entry`, whose map is `map`, has read the request.
-    pub(crate) fn record_arrival(&mut self, id: AttemptId, entry: Incarnation, map: &RoutingMap) {
+    pub(crate) fn record_arrival(
+        &mut self,
+        id: AttemptId,
+        entry: Incarnation,
+        map: &RoutingMap,
+        now: Time,
+    ) {
         let member_epoch = map.has_member(entry).then_some(map.get_epoch());
-        self.get_attempt(id).entry = Some(EntryNode { incarnation: entry, member_epoch });
+        self.get_attempt(id).entry =
+            Some(EntryNode { incarnation: entry, member_epoch, read_at: now });
     }
 
     /// Records a random `number` that the entry node generated while it handled the attempt.
@@ -209,7 +230,7 @@ impl Checker {
     }
 
     /// Checks that the write at `write_index` may commit now.
-    pub(super) fn check_commit(&mut self, write_index: usize, commit: Commit) -> Check {
+    pub(super) fn check_commit(&mut self, write_index: usize, commit: Commit, now: Time) -> Check {
         let record = &mut self.writes[write_index];
         record.commits.push(commit);
         if record.commits.len() > 1 && !std::mem::take(&mut record.is_repeatable) {
@@ -218,16 +239,39 @@ impl Checker {
         self.check_not_refused(write_index)?;
         let record = &self.writes[write_index];
         let newest_sent_at = self.namespaces[record.namespace_index].newest_write_sent_at;
-        let is_overtaken =
-            |attempt| self.get_fence_time(attempt).is_some_and(|t| t < newest_sent_at);
+        let overlapping_sent_at = self.find_newest_overlapping_write(write_index, commit);
+        let is_overtaken = |attempt: &Attempt| {
+            self.get_fence_time(attempt).is_some_and(|time| time < newest_sent_at)
+                || attempt
+                    .get_overlap_fence_time(now)
+                    .is_some_and(|time| time < overlapping_sent_at)
+        };
         if record.attempts.iter().all(is_overtaken) {
             return ViolationKind::ReplayedWrite.fail(format!(
-                "write-{write_index} follows a write that was sent at {newest_sent_at:?}: {record:?}"
+                "write-{write_index} follows a write that was sent at {newest_sent_at:?}, and an \
+                 overlapping one of {overlapping_sent_at:?}: {record:?}"
             ));
         }
         self.namespaces[record.namespace_index].newest_write_sent_at =
             newest_sent_at.max(record.get_first_send_time());
         Ok(())
+    }
+
+    /// Returns the latest first send time of the overlapping writes that are known to precede `commit`.
+    /// A head does not show how the keyed writes of one group interleave with the others.
+    fn find_newest_overlapping_write(&self, write_index: usize, commit: Commit) -> Time {
+        let record = &self.writes[write_index];
+        let precedes_commit = |other: &WriteRecord| {
+            other.commits.first().is_some_and(|first| {
+                first.snapshot_version < commit.snapshot_version || other.has_key == record.has_key
+            })
+        };
+        (self.writes.iter())
+            .filter(|other| other.namespace_index == record.namespace_index)
+            .filter(|other| precedes_commit(other) && other.write.overlaps_write(&record.write))
+            .map(WriteRecord::get_first_send_time)
+            .max()
+            .unwrap_or_default()
     }
 
     /// Counts the namespace's other commits, from the version of the write's latest commit on.
@@ -252,7 +296,7 @@ impl Checker {
     /// Returns the time of the eviction that fences the requests of `entry`. A node that misses both
     /// its admission and its eviction rejoins under the same incarnation, which lifts the fence.
     fn find_eviction_time(&self, entry: EntryNode) -> Option<Time> {
-        let EntryNode { incarnation, member_epoch } = entry;
+        let EntryNode { incarnation, member_epoch, .. } = entry;
         let epochs = (incarnation, member_epoch.unwrap_or(0))..(incarnation, u64::MAX);
         let mut times = self.eviction_times.range(epochs).map(|(_, &time)| time);
         match member_epoch {

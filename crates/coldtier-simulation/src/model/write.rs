@@ -39,6 +39,19 @@ pub(crate) struct RowWrite {
 }
 
 impl Write {
+    /// Reports whether the order of this write and `other` can decide the contents of a row.
+    pub(crate) fn overlaps_write(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Invalid(_), _) | (_, Self::Invalid(_)) => false,
+            (Self::Rows(first), Self::Rows(second)) => {
+                first.list_ids().any(|id| second.list_ids().any(|other_id| id == other_id))
+                    || first.filters_rows_of(second)
+                    || second.filters_rows_of(first)
+            }
+            _ => true,
+        }
+    }
+
     pub(crate) fn generate(random: &Random, scenario: &Scenario, value: u64) -> Self {
         if random.sample_bool(scenario.lifecycle_probability) {
             Self::DeleteNamespace
@@ -145,6 +158,17 @@ impl RowWrite {
                 json!({"filters": ["group", "Eq", group], "patch": {"value": self.value}});
         }
         body
+    }
+
+    fn list_ids(&self) -> impl Iterator<Item = u64> {
+        let upserted_ids = self.upserts.iter().map(|row| row.id);
+        upserted_ids.chain(self.patched_ids.iter().chain(&self.deleted_ids).copied())
+    }
+
+    /// Reports whether a filter of this write selects a group that `other` upserts or patches.
+    fn filters_rows_of(&self, other: &Self) -> bool {
+        let mut groups = other.upserts.iter().map(|row| row.row.group).chain(other.patched_group);
+        groups.any(|group| [self.deleted_group, self.patched_group].contains(&Some(group)))
     }
 
     pub(crate) fn has_tokenizer(&self) -> bool {

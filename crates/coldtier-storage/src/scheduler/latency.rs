@@ -74,3 +74,20 @@ impl LatencyBaseline {
             + 2 * self.part_interval
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loaded_samples_lower_a_congested_baseline_but_do_not_raise_it() {
+        let mut baseline = LatencyBaseline::default();
+        for (latency_ms, expected_ms) in [(1000, 1000), (80, 80), (1000, 80)] {
+            for _ in 0..4 * SAMPLE_COUNT {
+                baseline.record_sample(Duration::from_millis(latency_ms), false);
+            }
+            let tail = baseline.compute_duration_limit(0) - TOLERATED_DELAY;
+            assert_eq!(tail.as_millis(), expected_ms, "after samples of {latency_ms} ms");
+        }
+    }
+}

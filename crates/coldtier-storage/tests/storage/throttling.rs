@@ -12,7 +12,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY, ModelStore};
-use crate::support::{Client, Fixture, KEY, MIB};
+use crate::support::{Client, Fixture, KEY, MIB, wait_for_prefetch};
 
 const OVERLOAD_SECONDS: u32 = 60;
 const ROUND_REQUEST_COUNTS: [usize; 3] = [1, 3, 6];
@@ -159,4 +159,46 @@ async fn a_query_is_not_refused_for_its_own_backlog() {
     let (first_result, later_result) = tokio::join!(try_join_all(reads), later_query);
     first_result.unwrap();
     assert!(matches!(later_result, Err(StorageError::Overloaded { .. })), "{later_result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_queue_refuses_queries_only_while_the_store_throttles() {
+    for (quiet_ms, expects_refusal) in [(0, true), (1500, false)] {
+        let store = ModelStore::new();
+        let client = Client::new(store.clone());
+        let send_read = async |tenant| {
+            let context = client.create_context(RequestClass::Foreground);
+            client.storage.contains_object(KEY, &RequestContext { tenant, ..context }).await
+        };
+        // The throttling outlasts the period in which a longer queue absorbs a burst.
+        for _ in 0..7 {
+            sleep(Duration::from_secs(1)).await;
+            store.set_behaviors([Behavior::Fail(BackendError::Throttled)]);
+            send_read(0).await.unwrap();
+        }
+        sleep(Duration::from_millis(quiet_ms)).await;
+        let results = join_all((0..56).map(send_read)).await;
+        assert_eq!(results.iter().any(Result::is_err), expects_refusal, "after {quiet_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_refuses_no_read_of_a_resident_object() {
+    let fixture = Fixture::new(64 * MIB).await;
+    let [resident, other] = [(); 2].map(|()| fixture.open_uncached());
+    resident.prefetch(&[0..4096]);
+    wait_for_prefetch(&resident).await;
+    fixture.client.saturate_partition(&fixture.store, KEY).await;
+
+    let create_context = || fixture.client.create_context(RequestClass::Foreground);
+    let context = create_context();
+    let backlog = (0..400).map(|_| fixture.client.storage.contains_object(KEY, &context));
+    let fetch_rows = async |object: &CachedObject| {
+        sleep(LATENCY / 2).await;
+        object.fetch_ranges(&fixture.list_rows(1), &create_context()).await.map(drop)
+    };
+    let (_, resident_result, other_result) =
+        tokio::join!(join_all(backlog), fetch_rows(&resident), fetch_rows(&other));
+    assert!(matches!(other_result, Err(StorageError::Overloaded { .. })), "{other_result:?}");
+    assert_eq!(resident_result, Ok(()));
 }

@@ -1,5 +1,7 @@
 //! A namespace moves from its owner to another node and back, with a write in between.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use coldtier_bench::client::{Client, decode_rows, encode_write};
 use coldtier_bench::corpus::{Source, SyntheticSource};
 use coldtier_bench::model::{Query, Ranking, Write};
@@ -90,7 +92,8 @@ struct Namespace {
     client: Client,
     source: SyntheticSource,
     oracle: Oracle,
-    snapshot_version: u64,
+    /// The highest version of any response. A merge raises it too, since the rows have vectors.
+    snapshot_version: AtomicU64,
 }
 
 impl Namespace {
@@ -99,7 +102,7 @@ impl Namespace {
             client: Client::new(&cluster.get_node_urls(), None).unwrap(),
             source: SyntheticSource::new(1, ROW_COUNT),
             oracle: Oracle::new(Vec::new()),
-            snapshot_version: 0,
+            snapshot_version: AtomicU64::new(0),
         }
     }
 
@@ -112,13 +115,13 @@ impl Namespace {
             _ => self.source.generate_edit(self.source.get_file_rows(0), revision),
         };
         let body = encode_write(&write).unwrap();
-        let previous_version = self.snapshot_version;
+        let previous_version = *self.snapshot_version.get_mut();
         wait_until("the write is acknowledged", async || {
             let result = self.client.send_write(node_index, NAMESPACE, body.clone()).await;
-            result.map(|version| self.snapshot_version = version).is_ok()
+            result.map(|version| *self.snapshot_version.get_mut() = version).is_ok()
         })
         .await;
-        assert!(self.snapshot_version > previous_version);
+        assert!(*self.snapshot_version.get_mut() > previous_version);
         self.oracle.apply_write(write);
     }
 
@@ -126,8 +129,10 @@ impl Namespace {
     async fn verify_answer(&self, node_index: usize) -> u64 {
         let query =
             Query { ranking: Ranking::Id, filter: None, top_k: 2 * ROW_COUNT, ids_only: false };
+        let known_version = self.snapshot_version.load(Ordering::Relaxed);
         let response = self.client.send_query(node_index, NAMESPACE, &query).await.unwrap();
-        assert!(response.snapshot_version >= self.snapshot_version, "through node {node_index}");
+        assert!(response.snapshot_version >= known_version, "through node {node_index}");
+        self.snapshot_version.fetch_max(response.snapshot_version, Ordering::Relaxed);
         self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap();
         response.performance.storage_requests
     }

@@ -53,7 +53,11 @@ fn many_segments_share_their_candidates() {
             let count_blocks = |live: &LiveSegment| {
                 let DataLocation::Object(name) = live.segment.get_location() else { return 0 };
                 let rows_end = live.segment.get_prefetch_ranges()[1].end;
-                rounds[1].get(name).into_iter().flatten().filter(|r| r.start < rows_end).count()
+                let ranges = rounds[1].get(name).into_iter().flatten();
+                let (blocks, digests): (Vec<&std::ops::Range<u64>>, Vec<_>) =
+                    ranges.partition(|range| range.start < rows_end);
+                assert!(digests.len() <= 1, "{digests:?}");
+                blocks.len()
             };
             fixture.snapshot.segments.iter().map(count_blocks).sum::<usize>()
         };

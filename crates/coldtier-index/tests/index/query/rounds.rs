@@ -91,6 +91,18 @@ fn keyword_and_filter_queries_take_one_round_for_ids_and_two_for_attributes() {
 }
 
 #[test]
+fn vector_queries_with_tied_distances_take_three_rounds() {
+    let mut generator = create_generator(2);
+    for filter in list_filters() {
+        let nearest = Ranking::ApproximateNearest(generator.generate_vector_query());
+        let query = create_query(nearest, filter);
+        for query in [add_attributes(query.clone()), query] {
+            assert_round_count(&create_request(vec![query]), 3);
+        }
+    }
+}
+
+#[test]
 fn vector_and_hybrid_queries_take_two_rounds() {
     let mut generator = create_generator(2);
     for filter in list_filters() {

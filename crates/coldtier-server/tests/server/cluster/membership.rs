@@ -107,6 +107,19 @@ async fn one_broken_link_evicts_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn coordinator_that_reaches_both_sides_of_a_partition_evicts_nobody() {
+    let cluster = TestCluster::start(7).await;
+    let mut indexes = Vec::from_iter(0..7);
+    indexes.sort_by_key(|&index| cluster.get_cluster(index).get_incarnation());
+    for &left in &indexes[1..4] {
+        for &right in &indexes[4..] {
+            cluster.partition_nodes(left..left + 1, right..right + 1);
+        }
+    }
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_loses_storage_is_evicted_and_rejoins() {
     let cluster = TestCluster::start(3).await;
     cluster.set_storage_fault(0..1, Some(StorageFault::Refuse));

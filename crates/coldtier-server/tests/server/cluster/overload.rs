@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::StorageFault;
@@ -60,4 +61,20 @@ async fn confirmations_of_forwarded_writes_are_bounded_for_each_forwarder() {
     join_all((0..3200).map(|id| cluster.get_cluster(0).confirm_write(forwarder, id))).await;
     // 32 at a time take 100 round trips.
     assert!((200..400).contains(&started_at.elapsed().as_millis()), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_large_results_wait_for_memory() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.create_client(0, "documents");
+    client.write_value(0).await.unwrap();
+    cluster.set_storage_fault(0..1, Some(StorageFault::DelayData(Duration::from_secs(3))));
+    // A namespace's share of the memory holds two results of the largest size.
+    for (top_k, expected_count) in [(1000, 8), (10_000, 2)] {
+        cluster.get_node(0).get_engine().drop_caches().await;
+        let query = json!({"rank_by": ["id", "asc"], "top_k": top_k, "include_attributes": true});
+        let results = join_all((0..8).map(|_| client.send_query(query.clone()))).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert_eq!(errors, vec!["overloaded"; 8 - expected_count], "top_k {top_k}");
+    }
 }

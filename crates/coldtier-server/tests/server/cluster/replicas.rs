@@ -1,6 +1,7 @@
 //! A hot namespace is served by several nodes, exactly. All durations are virtual.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -91,11 +92,16 @@ async fn read_that_the_owner_forwards_needs_a_check_only_after_a_write() {
 
 /// Writes one object of over 6 MB, which is too large to accompany a head.
 async fn write_large_object(client: &Client) {
+    write_large_rows(client, 2..400).await;
+}
+
+/// Writes rows that take about 16 KB each in storage.
+async fn write_large_rows(client: &Client, ids: Range<u64>) {
     let create_text = |id: u64| {
         let hashes = (0..2000).map(|index| compute_hash((id, index)));
         hashes.map(|hash| format!("{hash:x}")).collect::<String>()
     };
-    let rows: Vec<_> = (2..400).map(|id| json!({"id": id, "text": create_text(id)})).collect();
+    let rows: Vec<_> = ids.map(|id| json!({"id": id, "text": create_text(id)})).collect();
     let schema = json!({"text": {"type": "string", "filterable": false}});
     client.send_write(json!({"upsert_rows": rows, "schema": schema})).await.unwrap();
 }
@@ -116,6 +122,43 @@ async fn replicas_load_a_large_object_before_its_commit() {
         assert_eq!(client.query_ids(query).await, [399]);
     }
     assert_eq!(cluster.take_requested_keys(), [""; 0]);
+}
+
+/// Returns the duration of [`write_large_object`] while no replica can read storage.
+async fn time_write_without_replica_loads(cluster: &TestCluster, owner: &Client) -> Duration {
+    cluster.set_storage_fault(1..NODE_COUNT, Some(StorageFault::Congest(Duration::from_secs(60))));
+    let started_at = Instant::now();
+    write_large_object(owner).await;
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_waits_for_replicas_that_load_10_megabytes_per_second() {
+    let (cluster, clients) = start_cluster().await;
+    make_hot(&clients).await;
+    let duration = time_write_without_replica_loads(&cluster, &clients[0]).await;
+    // The upload and the swap, a staging timeout of 500 ms, and the transfer of 6 MB.
+    assert!(duration > Duration::from_millis(100 + 500 + 600), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_commit_does_not_wait_for_replicas_that_reload_after_a_cache_loss() {
+    let (cluster, clients) = start_cluster().await;
+    for ids in [1000..2200, 2200..3400] {
+        write_large_rows(&clients[0], ids).await;
+    }
+    sleep(Duration::from_secs(200)).await;
+    make_hot(&clients).await;
+    cluster.run_for(Duration::from_secs(3)).await;
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+    cluster.set_storage_fault(1..NODE_COUNT, Some(StorageFault::Congest(Duration::from_secs(60))));
+    for index in 1..NODE_COUNT {
+        cluster.get_node(index).get_engine().drop_caches().await;
+    }
+    cluster.run_for(Duration::from_secs(1)).await;
+    let duration = time_write_without_replica_loads(&cluster, &clients[0]).await;
+    // The staging timeout alone is longer.
+    assert!(duration < Duration::from_millis(1100), "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

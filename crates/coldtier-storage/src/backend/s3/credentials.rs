@@ -143,7 +143,8 @@ mod tests {
         let source = Arc::new(MockProvider(Mutex::new(Behavior::Fail)));
         let provider = BackgroundProvider::start(source.clone());
         let error = convert_error(provider.get_credential().await.unwrap_err());
-        assert!(matches!(&error, BackendError::NotSent(cause) if !cause.contains("status 500")));
+        let expected = "cannot get instance credentials; the log has the cause";
+        assert!(matches!(&error, BackendError::NotSent(cause) if cause == expected), "{error}");
         for (behavior, expected_id) in [
             (Behavior::ReturnKey("first"), "first"),
             (Behavior::Fail, "first"),

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::monitor::run_monitored;
 use super::{list_queries, list_writes, mutate_bytes, select_cases};
-use crate::api::client::TestNode;
+use crate::api::client::{QUERY_PATH, TestNode};
 
 const CHECKSUM_BYTES: usize = 8;
 
@@ -92,6 +92,18 @@ async fn mutated_heads_cause_no_panic() {
 #[tokio::test(start_paused = true)]
 async fn mutated_segments_cause_no_panic() {
     fuzz_head(2500, 300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_with_a_nan_as_bm25_parameter_is_corrupt() {
+    let mut head = create_head(5).await;
+    let k1_offset = head.windows(8).position(|bytes| bytes == 1.2f64.to_le_bytes()).unwrap();
+    head[k1_offset..][..8].copy_from_slice(&f64::NAN.to_le_bytes());
+    repair_trailing_checksum(&mut head);
+    let node = TestNode::start().await;
+    node.get_objects().put_object(&get_head_key("documents"), head.into());
+    let reply = node.post(QUERY_PATH, json!({"rank_by": ["id", "asc"], "top_k": 1})).await;
+    reply.assert_error(500, "BM25 parameter NaN");
 }
 
 #[tokio::test(start_paused = true)]
