@@ -27,8 +27,7 @@ pub(crate) struct Checker {
     write_indexes: BTreeMap<u64, usize>,
     /// The members of the stored map.
     members: Vec<Incarnation>,
-    /// By member, and by the epoch of the map that removed it.
-    eviction_times: BTreeMap<(Incarnation, u64), Time>,
+    eviction_times: BTreeMap<Incarnation, Time>,
     /// Since when no request has reached the store.
     outage_start: Option<Time>,
     has_corrupt_reads: bool,

@@ -65,8 +65,6 @@ pub(super) struct Commit {
 #[derive(Clone, Copy, Debug)]
 struct EntryNode {
     incarnation: Incarnation,
-    /// The epoch of its map at the arrival, if that map had it as a member.
-    member_epoch: Option<u64>,
     read_at: Time,
 }
 
@@ -151,17 +149,9 @@ impl Checker {
         attempt.last_closed_at = now;
     }
 
-    /// Records that node `entry`, whose map is `map`, has read the request.
-    pub(crate) fn record_arrival(
-        &mut self,
-        id: AttemptId,
-        entry: Incarnation,
-        map: &RoutingMap,
-        now: Time,
-    ) {
-        let member_epoch = map.has_member(entry).then_some(map.get_epoch());
-        self.get_attempt(id).entry =
-            Some(EntryNode { incarnation: entry, member_epoch, read_at: now });
+    /// Records that the node `incarnation` has read the request.
+    pub(crate) fn record_arrival(&mut self, id: AttemptId, incarnation: Incarnation, now: Time) {
+        self.get_attempt(id).entry = Some(EntryNode { incarnation, read_at: now });
     }
 
     /// Records a random `number` that the entry node generated while it handled the attempt.
@@ -170,8 +160,9 @@ impl Checker {
     }
 
     pub(crate) fn record_map(&mut self, map: &RoutingMap, now: Time) {
-        let evicted = self.members.iter().filter(|&&member| !map.has_member(member));
-        self.eviction_times.extend(evicted.map(|&member| ((member, map.get_epoch()), now)));
+        for &member in self.members.iter().filter(|&&member| !map.has_member(member)) {
+            self.eviction_times.entry(member).or_insert(now);
+        }
         self.members = map.get_members().iter().map(|member| member.incarnation).collect();
     }
 
@@ -293,18 +284,6 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns the time of the eviction that fences the requests of `entry`. A node that misses both
-    /// its admission and its eviction rejoins under the same incarnation, which lifts the fence.
-    fn find_eviction_time(&self, entry: EntryNode) -> Option<Time> {
-        let EntryNode { incarnation, member_epoch, .. } = entry;
-        let epochs = (incarnation, member_epoch.unwrap_or(0))..(incarnation, u64::MAX);
-        let mut times = self.eviction_times.range(epochs).map(|(_, &time)| time);
-        match member_epoch {
-            Some(_) => times.next(),
-            None => times.next_back().filter(|_| !self.members.contains(&incarnation)),
-        }
-    }
-
     /// Returns the time from which `attempt` must not commit after any write that is sent later.
     ///
     /// For an abandoned request that is as soon as the cluster can know: when the close of its
@@ -317,9 +296,10 @@ impl Checker {
             AttemptState::Abandoned(abandoned_at) => {
                 let closed_at =
                     (attempt.open_connection_count == 0).then_some(attempt.last_closed_at);
-                let evicted_at = attempt.entry.and_then(|entry| self.find_eviction_time(entry));
+                let evicted_at =
+                    attempt.entry.and_then(|entry| self.eviction_times.get(&entry.incarnation));
                 let known_at = (closed_at.into_iter())
-                    .chain(evicted_at.map(|time| time + EVICTION_VISIBILITY_DELAY))
+                    .chain(evicted_at.map(|&time| time + EVICTION_VISIBILITY_DELAY))
                     .fold(attempt.sent_at + WRITE_LIFETIME, Time::min);
                 Some(abandoned_at.max(known_at))
             }

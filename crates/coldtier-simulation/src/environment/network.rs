@@ -179,7 +179,7 @@ impl Connection {
             let checker = &self.world.checker;
             let cluster = node.node.get_cluster();
             let now = self.world.executor.get_time();
-            checker.lock().record_arrival(id, cluster.get_incarnation(), &cluster.get_map(), now);
+            checker.lock().record_arrival(id, cluster.get_incarnation(), now);
             let record = |number| checker.lock().record_commit_id_candidate(id, number);
             node.platform.trace_random_numbers(call, record).await
         };
