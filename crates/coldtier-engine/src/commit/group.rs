@@ -15,7 +15,7 @@ use super::{
 use crate::engine::create_context;
 use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
@@ -227,6 +227,7 @@ async fn apply_within_limits(
     let scope = &CommitScope { context, ..*scope };
     let apply =
         run_with_ticket(ticket.as_ref(), apply_pending(scope, &**mutation, options, base, head));
+    let apply = engine.runtime.run_until(*deadline, apply);
     let wait_until_swap_is_due = async {
         let remaining = earliest_deadline? - engine.runtime.now();
         let delay = remaining.saturating_sub(SWAP_TIME_RESERVE).max(SWAP_TIME_RESERVE);
@@ -235,14 +236,12 @@ async fn apply_within_limits(
     };
     tokio::select! {
         biased;
-        result = engine.runtime.run_until(*deadline, apply) => {
-            Some(result.unwrap_or_else(|error| Err(error.into())))
-        }
+        result = engine.run_until_moved(&namespace.name, options, apply) => match result {
+            Ok(Ok(result)) => Some(result),
+            Ok(Err(error)) => Some(Err(error.into())),
+            Err(error) => Some(Err(error.into())),
+        },
         () = reply.closed() => Some(Err(EngineError::DeadlineExceeded.into())),
-        () = engine.wait_until_moved(namespace) => {
-            // `NotOwner` would invite the caller to resend an inadmissible write.
-            Some(Err(options.guard.check_write().err().unwrap_or(OwnershipError::NotOwner).into()))
-        }
         Some(()) = wait_until_swap_is_due => None,
     }
 }

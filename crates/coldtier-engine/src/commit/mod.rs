@@ -25,7 +25,9 @@ pub(crate) use self::queue::CommitQueue;
 pub(crate) use self::receipt::get_history_expiry_ms;
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
+use crate::{
+    Engine, EngineError, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome,
+};
 
 /// The time in which a mutation without a client must commit.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -166,7 +168,8 @@ impl Engine {
     ) -> CommitResult<Committed> {
         loop {
             if let Some(options) = &options {
-                self.wait_for_turn(options).await?;
+                self.run_until_moved(&namespace.name, options, self.wait_for_turn(options))
+                    .await??;
             }
             match self.submit_mutation(namespace, mutation.clone(), options.clone()).await {
                 Err(CommitError::Blocked) => {}
@@ -304,12 +307,9 @@ impl Engine {
             let head_changed = namespace.head_changed.notified();
             let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
             if matches!(result, Err(CommitError::Unprepared)) {
-                tokio::select! {
-                    biased;
-                    result = mutation.continue_preparation(self, namespace, options) => result?,
-                    // The next commit refuses the write.
-                    () = self.wait_until_moved(namespace) => {}
-                }
+                let (name, initial_options) = (&namespace.name, &options.clone());
+                let preparation = mutation.continue_preparation(self, namespace, options);
+                self.run_until_moved(name, initial_options, preparation).await??;
                 continue;
             }
             if !matches!(result, Err(CommitError::Backpressure)) {
@@ -326,10 +326,32 @@ impl Engine {
 
     /// Completes soon after this node's tenure of `namespace` has ended.
     pub(crate) async fn wait_until_moved(&self, namespace: &Namespace) {
+        self.wait_until_slot_moved(namespace.slot).await;
+    }
+
+    async fn wait_until_slot_moved(&self, slot: u16) {
         loop {
             self.runtime.sleep(TENURE_CHECK_INTERVAL).await;
-            if self.ownership.get_confirmed_period(namespace.slot).is_none() {
+            if self.ownership.get_confirmed_period(slot).is_none() {
                 return;
+            }
+        }
+    }
+
+    /// Runs a `step` of the write with `options` that commits nothing. It fails soon after namespace
+    /// `name` has moved, so that the write reaches the next owner before newer ones commit there.
+    pub async fn run_until_moved<F: Future>(
+        &self,
+        name: &NamespaceName,
+        options: &WriteOptions,
+        step: F,
+    ) -> Result<F::Output> {
+        tokio::select! {
+            biased;
+            output = step => Ok(output),
+            () = self.wait_until_slot_moved(name.compute_slot()) => {
+                // `NotOwner` would invite the caller to resend an inadmissible write.
+                Err(options.guard.check_write().err().unwrap_or(OwnershipError::NotOwner).into())
             }
         }
     }

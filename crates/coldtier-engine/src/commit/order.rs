@@ -14,6 +14,7 @@ use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::receipt::get_latest_write_time_ms;
 use super::{CommitError, CommitResult, CommitScope, Footprint};
 use crate::head::Head;
 use crate::{Engine, EngineError, NamespaceName, OwnershipError, Result, WriteArrival};
@@ -178,6 +179,11 @@ impl OrderRegistration {
     /// Returns the value for [`crate::WriteOptions::position`].
     pub fn get_position(&self) -> WritePosition {
         self.0.clone()
+    }
+
+    /// Returns [`WriteArrival::arrived_at`].
+    pub fn get_arrival_time(&self) -> Instant {
+        self.0.key.0
     }
 
     /// Records that the body of the write is late, unless it has arrived.
@@ -407,11 +413,11 @@ impl WritePosition {
 /// Converts the time of the last write of `head` to this node's monotonic clock. The wall clock of its
 /// owner may trail by `clock_lag`.
 fn estimate_write_time(engine: &Engine, head: &Head, clock_lag: Duration) -> Instant {
-    let time_ms = match &head.contents {
-        Some(contents) => Some(contents.updated_at_ms),
-        None => head.log.request_history.as_ref().and_then(|history| history.get_latest_time_ms()),
-    };
-    let age_ms = engine.runtime.get_unix_time_ms().saturating_sub(time_ms.unwrap_or(i64::MIN));
+    let now_ms = engine.runtime.get_unix_time_ms();
+    let age_ms = now_ms.saturating_sub(match &head.contents {
+        Some(contents) => contents.updated_at_ms,
+        None => get_latest_write_time_ms(&head.log, now_ms),
+    });
     engine.runtime.now() - Duration::from_millis(age_ms.max(0) as u64).saturating_sub(clock_lag)
 }
 

@@ -102,7 +102,6 @@ impl Engine {
 
     /// Returns the history that the receipts of a head of version 1 or 2 prove.
     fn derive_history(&self, log: &Log) -> RequestHistory {
-        let get_time_ms = |r: &Receipt| r.expires_at_ms - get_window_ms(r.request_hash);
         let mut history = RequestHistory::default();
         for receipt in log.list_receipts() {
             match receipt.request_hash {
@@ -117,6 +116,17 @@ impl Engine {
         }
         history
     }
+}
+
+/// Returns an upper bound on the time of the latest write of a tombstone with `log`.
+pub(super) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
+    let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
+    let time_ms = log.list_receipts().map(get_time_ms).max().max(history_time_ms);
+    time_ms.unwrap_or(now_ms - COMMIT_ID_WINDOW_MS)
+}
+
+fn get_time_ms(receipt: &Receipt) -> i64 {
+    receipt.expires_at_ms - get_window_ms(receipt.request_hash)
 }
 
 fn get_window_ms(request_hash: u64) -> i64 {

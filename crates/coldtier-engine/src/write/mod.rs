@@ -134,7 +134,8 @@ impl Engine {
             {
                 return Err(EngineError::AmbiguousRetry);
             }
-            self.prepare_write(namespace, &stored.head, input, reservation, context).await
+            let prepare = self.prepare_write(namespace, &stored.head, input, reservation, context);
+            self.run_until_moved(name, options, prepare).await?
         };
         match self.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.

@@ -88,7 +88,7 @@ async fn concurrent_schema_changes_commit_in_few_swaps() {
     let attribute_count = node.get_metadata().await.schema.attributes.len();
     let write = |id: u64| {
         let mut request = create_upsert(id..id + 1);
-        request.upserts[0].attributes.push((format!("attribute{id}"), Value::Int(1)));
+        request.upserts[0].attributes.push((format!("attribute{id}").into(), Value::Int(1)));
         node.write_rows(request)
     };
     try_join_all((200..400).map(write)).await.unwrap();

@@ -75,7 +75,7 @@ async fn version_1_stores_no_row_without_one_of_its_vectors() {
     let mut new_column = create_upsert(1..1);
     new_column.schema.insert("embedding".into(), new_column.schema["vector"].clone());
     let mut missing_vector = create_upsert(1..2);
-    missing_vector.upserts[0].attributes.retain(|(name, _)| name != "vector");
+    missing_vector.upserts[0].attributes.retain(|(name, _)| &**name != "vector");
     missing_vector.allow_missing_vectors = true;
     let mut one_of_two_vectors = new_column.clone();
     one_of_two_vectors.upserts = create_upsert(0..1).upserts;

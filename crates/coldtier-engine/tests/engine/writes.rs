@@ -24,8 +24,10 @@ async fn start_with_versions(rows: &[(u64, i64)]) -> TestNode {
 async fn assert_versions(node: &TestNode, expected: &[(u64, i64)]) {
     let query = create_query(create_id_ranking(), None, &["version"]);
     let (rows, _) = node.query_rows(query, Consistency::default()).await.unwrap();
-    let rows =
-        rows.into_iter().map(|row| UntypedRow { id: row.id.into(), attributes: row.attributes });
+    let rows = rows.into_iter().map(|row| UntypedRow {
+        id: row.id.into(),
+        attributes: row.attributes.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+    });
     assert_eq!(rows.collect::<Vec<_>>(), create_version_rows(expected));
 }
 

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::Deserialize;
 
@@ -56,8 +57,8 @@ pub struct WriteConditions {
 pub struct UntypedRow {
     /// The id.
     pub id: Value,
-    /// The other attributes.
-    pub attributes: NamedValues,
+    /// The other attributes. The rows of a write by columns share their names.
+    pub attributes: Vec<(Arc<str>, Value)>,
 }
 
 /// A declared type, before a vector's metric is known.

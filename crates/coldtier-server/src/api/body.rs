@@ -53,7 +53,7 @@ const INLINE_WORK_BYTES: usize = 128 << 10;
 pub(super) const COMPRESSED_BYTES_MIN: usize = 1 << 10;
 const RESOURCE_NAME: &str = "the memory of request bodies";
 const PAGE_BYTES_MIN: usize = 4 << 10;
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+pub(super) const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The longest wait of a large body for memory, after which it gets a 429. This wait paces a bulk
 /// load, so it is much longer than that of other requests.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -421,7 +421,7 @@ pub(super) async fn run_body_work<T: Send + 'static>(
     run_sized_work(runtime, body_bytes, function).await
 }
 
-fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {
+pub(super) fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {
     let mut decoder = GzDecoder::new(compressed).take(declared_size as u64 + 1);
     let mut output = Vec::with_capacity(declared_size);
     let reason = match decoder.read_to_end(&mut output) {
@@ -435,7 +435,7 @@ fn decompress_gzip(compressed: &[u8], declared_size: usize) -> Result<Bytes> {
 }
 
 /// The last four bytes of a gzip stream declare its decompressed size.
-fn get_declared_size(compressed: &[u8]) -> usize {
+pub(super) fn get_declared_size(compressed: &[u8]) -> usize {
     compressed.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize)
 }
 

@@ -38,6 +38,11 @@ const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// The [`WriteOptions::deadline`] of a client's write, which its owner may extend.
 type SharedDeadline = Arc<Mutex<Instant>>;
 
+/// A former owner that returns a write of this age delays the next tenure by [`REROUTING_TIME`], so
+/// that the write arrives there before newer ones commit. A younger one may follow them.
+const REROUTED_AGE_MIN: Duration = Duration::from_millis(200);
+const REROUTING_TIME: Duration = Duration::from_millis(400);
+
 /// The interval between attempts while the map does not change.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -247,7 +252,7 @@ impl Routing {
             registration.set_origin(Arc::new(EntryNode { routing, commit_id, forwarded }));
             options.position = Some(registration.get_position());
         }
-        let mut parts = request.parts.clone();
+        let (mut parts, deadline, mut permit) = (request.parts.clone(), options.deadline, None);
         parts.extensions.insert(options);
         let handler = self.serve_locally(&parts, &request.body, None);
         let handler = async {
@@ -256,10 +261,28 @@ impl Routing {
         let response = if request.is_operation(NamespaceOperation::Purge) {
             Box::pin(self.run_purge(request, forwarded.map(|write| write.forwarder), handler)).await
         } else {
-            handler.await
+            let hold_tenure = async {
+                permit = self.cluster.acquire_permit(request.key_slot, deadline).await.ok();
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                response = handler => response,
+                response = hold_tenure, if !request.has_extended_deadline() => response,
+            }
         };
-        (response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner))
-            .then_some(response)
+        if response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner) {
+            return Some(response);
+        }
+        let now = self.runtime.now();
+        if registration.is_some_and(|write| now - write.get_arrival_time() >= REROUTED_AGE_MIN) {
+            let runtime = self.runtime.clone();
+            self.runtime.spawn(async move {
+                runtime.sleep(REROUTING_TIME).await;
+                drop(permit);
+            });
+        }
+        None
     }
 
     pub(super) async fn serve_forwarded_write(
@@ -280,9 +303,9 @@ impl Routing {
             Err(error) => error,
         };
         let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
-        if let Some(ForwardedArrival { registration, arrived_at, .. }) = arrival {
+        if let Some(registration) = registration {
             let checked_time = match registration.check_handover() {
-                Ok(routed_at) => routed_at - *arrived_at,
+                Ok(routed_at) => routed_at - registration.get_arrival_time(),
                 Err(error) => return ApiError::from(error).into_response(),
             };
             (refusal.headers_mut())

@@ -66,7 +66,8 @@ async fn write_whose_columns_exceed_the_memory_is_refused_before_its_build() {
     let node = TestNode::start_owner().await;
     let create_sparse_row = |id| {
         let attribute_count = if id < 255 { 1024 } else { 0 };
-        let attributes = (0..attribute_count).map(|index| (format!("a{index}"), Value::Uint(id)));
+        let attributes =
+            (0..attribute_count).map(|index| (format!("a{index}").into(), Value::Uint(id)));
         UntypedRow { id: Value::Uint(id), attributes: attributes.collect() }
     };
     let upserts = (0..600_000).map(create_sparse_row).collect();

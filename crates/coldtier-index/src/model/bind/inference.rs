@@ -8,8 +8,8 @@ use super::{add_context, check_name};
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
 use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
-    Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, NamedValues, Result,
-    ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
+    Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, Result, ScalarType,
+    Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
 };
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
@@ -56,9 +56,10 @@ pub(super) fn update_inference_state(
     inference.integer_ids = integers.map(|(_, attribute)| attribute.id).collect();
 
     let names = &mut inference.untyped_names;
-    let rows = request.upserts.iter().chain(&request.patches).map(|row| &row.attributes);
-    let values = rows.chain(request.patch_by_filter.iter().map(|(_, patch)| patch)).flatten();
-    for name in values.map(|(name, _)| name).chain(request.schema.keys()) {
+    let values = request.upserts.iter().chain(&request.patches).flat_map(|row| &row.attributes);
+    let patch = request.patch_by_filter.iter().flat_map(|(_, patch)| patch).map(|(name, _)| name);
+    let other_names = patch.chain(request.schema.keys()).map(String::as_str);
+    for name in values.map(|(name, _)| &**name).chain(other_names) {
         let is_declared = request.schema.get(name).is_some_and(|change| !change.is_inferred);
         if !(attributes.contains_key(name)
             || names.contains(name)
@@ -88,9 +89,10 @@ fn add_inferred_types<'a>(
     types: &mut BTreeMap<&'a str, DeclaredType>,
     schema: &Schema,
     request: &WriteRequest,
-    values: &'a NamedValues,
+    values: &'a [(impl AsRef<str>, Value)],
 ) -> Result<()> {
     for (name, value) in values {
+        let name = name.as_ref();
         let is_declared = request.schema.get(name).is_some_and(declares_type);
         let current = schema.attributes.get(name);
         let keeps_type = |current: &Attribute| {
@@ -104,7 +106,7 @@ fn add_inferred_types<'a>(
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
         if let Some(inferred) = inferred {
             let initial = current.map_or(inferred, |current| current.value_type.into());
-            let first = types.entry(name.as_str()).or_insert(initial);
+            let first = types.entry(name).or_insert(initial);
             *first = widen_type(*first, inferred);
         }
     }

@@ -3,7 +3,7 @@ use crate::model::*;
 use crate::segment::FormatVersion;
 
 fn create_request(attributes: &[(&str, Value)]) -> WriteRequest {
-    let attributes = attributes.iter().map(|(name, value)| (name.to_string(), value.clone()));
+    let attributes = attributes.iter().map(|(name, value)| ((*name).into(), value.clone()));
     let row = UntypedRow { id: Value::Int(1), attributes: attributes.collect() };
     WriteRequest { upserts: vec![row], ..WriteRequest::default() }
 }

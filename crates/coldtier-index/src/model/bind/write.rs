@@ -138,9 +138,10 @@ impl WriteBinder<'_> {
     }
 
     /// Returns the coerced values, nulls included, in ascending order of attribute id.
-    fn bind_values(&self, values: &NamedValues) -> Result<Patch> {
+    fn bind_values(&self, values: &[(impl AsRef<str>, Value)]) -> Result<Patch> {
         let mut bound = Patch::with_capacity(values.len());
         for (name, value) in values {
+            let name = name.as_ref();
             if name == ID_ATTRIBUTE {
                 reject!("id cannot be set as an attribute");
             }

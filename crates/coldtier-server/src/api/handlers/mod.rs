@@ -1,5 +1,6 @@
 //! The handlers of the public routes.
 
+mod early_parse;
 mod namespace;
 mod node;
 mod query;
@@ -56,10 +57,33 @@ pub(crate) async fn handle_request(
     body: Bytes,
     confirmed_sequence: Option<u64>,
 ) -> Result<Response> {
+    let Route::Namespace(name, NamespaceOperation::Write) = get_extension(parts)? else {
+        return execute_request(api, parts, body, confirmed_sequence).await;
+    };
+    let parse_early = early_parse::parse_on_demand(api, name, parts, body.clone()).boxed();
+    tokio::select! {
+        biased;
+        result = execute_request(api, parts, body, confirmed_sequence).boxed() => result,
+        never = parse_early => match never {},
+    }
+}
+
+async fn execute_request(
+    api: &Api,
+    parts: &Parts,
+    body: Bytes,
+    confirmed_sequence: Option<u64>,
+) -> Result<Response> {
     let started_at = api.runtime.now();
     let route: &Route = get_extension(parts)?;
     let ticket: &Arc<Ticket> = get_extension(parts)?;
-    let body = api.bodies.decode_body(&parts.headers, body, route, ticket).await?;
+    let decode = api.bodies.decode_body(&parts.headers, body, route, ticket);
+    let body = match (route, parts.extensions.get()) {
+        (Route::Namespace(name, NamespaceOperation::Write), Some(options)) => {
+            api.engine.run_until_moved(name, options, decode).boxed().await??
+        }
+        _ => decode.await?,
+    };
     let scope = RequestScope {
         api,
         parts,

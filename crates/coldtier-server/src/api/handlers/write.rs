@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
-use crate::api::body::{BodyStage, SMALL_BODY_BYTES, run_body_work};
+use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
@@ -20,34 +20,13 @@ use crate::api::{AuditEntry, IDEMPOTENCY_KEY_HEADER};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
-/// The largest body that is parsed for its footprint, outside the budget of [`BodyStage::Parsed`].
-const EARLY_PARSE_BYTES_MAX: usize = 32 << 20;
-
 pub(super) async fn write_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let (options, body) = (get_extension::<WriteOptions>(scope.parts)?, scope.body.clone());
-    let may_parse_early = (SMALL_BODY_BYTES + 1..=EARLY_PARSE_BYTES_MAX).contains(&body.len());
-    let parse = move || match parse_write(&body) {
-        Ok(ParsedWrite::Rows(request, _)) => Some(*request),
-        _ => None,
-    };
-    let compute_footprint = async {
-        // An error only leaves the footprint unknown.
-        let _ = Box::pin(scope.api.engine.compute_footprint_on_demand(name, options, parse)).await;
-        std::future::pending().await
-    };
-    tokio::select! {
-        biased;
-        result = execute_write(scope, name) => result,
-        result = compute_footprint, if may_parse_early => result,
-    }
-}
-
-async fn execute_write(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<Vec<u8>> {
     let engine = &scope.api.engine;
-    let options = build_write_options(scope).await?;
+    let options = get_extension(scope.parts)?;
+    let options = engine.run_until_moved(name, options, build_write_options(scope)).await??;
     let mut preparation = Preparation::Concurrent;
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
@@ -56,7 +35,8 @@ async fn execute_write(scope: &RequestScope<'_>, name: &NamespaceName) -> Result
         let parse =
             async { Ok::<_, ApiError>((reserve.await?, scope.parse_body(parse_write).await?)) };
         let parse = scope.api.runtime.run_until(options.deadline, parse);
-        let (reservation, write) = parse.await.map_err(EngineError::from)??;
+        let parse = engine.run_until_moved(name, &options, parse).await?;
+        let (reservation, write) = parse.map_err(EngineError::from)??;
         match write {
             ParsedWrite::Rows(request, summary) => {
                 let attempt =

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use coldtier_index::model::limits::{ATTRIBUTE_COUNT_MAX, NAME_BYTES_MAX};
 use coldtier_index::model::{
@@ -105,7 +106,8 @@ pub(super) fn parse_rows(
 fn parse_row(mut row: Row) -> Result<UntypedRow> {
     let id = remove_id(&mut row.others)?.into_value().map_err(|error| error.add_context("id"))?;
     row.others.extend(row.vector.map(|vector| (VECTOR_ATTRIBUTE.to_owned(), vector.0)));
-    Ok(UntypedRow { id, attributes: parse_values(row.others)? })
+    let attributes = row.others.into_iter().map(|(name, value)| parse_value(name.into(), value));
+    Ok(UntypedRow { id, attributes: attributes.collect::<Result<_>>()? })
 }
 
 fn remove_id<T>(members: &mut Vec<(String, T)>) -> Result<T> {
@@ -119,10 +121,12 @@ pub(super) fn parse_values(members: Vec<(String, Json)>) -> Result<NamedValues> 
     members.into_iter().map(|(name, value)| parse_value(name, value)).collect()
 }
 
-fn parse_value(name: String, value: Json) -> Result<(String, Value)> {
+fn parse_value<N: AsRef<str>>(name: N, value: Json) -> Result<(N, Value)> {
     match value.into_value() {
         Ok(value) => Ok((name, value)),
-        Err(error) => Err(error.add_context(format_args!("attribute {}", quote_text(&name)))),
+        Err(error) => {
+            Err(error.add_context(format_args!("attribute {}", quote_text(name.as_ref()))))
+        }
     }
 }
 
@@ -139,6 +143,7 @@ fn transpose_columns(mut columns: Columns) -> Result<Vec<UntypedRow>> {
     });
     let mut rows: Vec<UntypedRow> = rows.collect::<Result<_>>()?;
     for (name, List(values)) in columns.others {
+        let name = Arc::<str>::from(name);
         for (row, value) in rows.iter_mut().zip(values) {
             row.attributes.push(parse_value(name.clone(), value)?);
         }
@@ -146,7 +151,6 @@ fn transpose_columns(mut columns: Columns) -> Result<Vec<UntypedRow>> {
     Ok(rows)
 }
 
-/// Runs before each row gets a copy of every name.
 fn check_columns(columns: &[(String, List<Json>)], row_count: usize) -> Result<()> {
     let reject = |message| Err(ApiError::reject_value(message));
     if columns.len() > ATTRIBUTE_COUNT_MAX {
@@ -165,4 +169,17 @@ fn check_columns(columns: &[(String, List<Json>)], row_count: usize) -> Result<(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::wire::parse_json;
+
+    #[test]
+    fn rows_share_the_name_of_their_column() {
+        let columns = parse_json(br#"{"id": [1, 2], "name": [3, 4]}"#).unwrap();
+        let rows = transpose_columns(columns).unwrap();
+        assert_eq!(rows[0].attributes[0].0.as_ptr(), rows[1].attributes[0].0.as_ptr());
+    }
 }

@@ -23,7 +23,6 @@ const TRANSFER_BYTES_PER_SECOND: f64 = 50e6;
 #[derive(Clone)]
 pub(super) struct ForwardedArrival {
     pub(super) registration: Arc<OrderRegistration>,
-    pub(super) arrived_at: Instant,
     pub(super) _pipeline: Option<Arc<PipelineGuard>>,
 }
 
@@ -93,7 +92,6 @@ impl Routing {
             runtime.sleep_until(stalls_at).await;
             weak_registration.upgrade().inspect(|registration| registration.mark_stalled());
         });
-        let arrived_at = arrival.arrived_at;
-        request.extensions_mut().insert(ForwardedArrival { registration, arrived_at, _pipeline });
+        request.extensions_mut().insert(ForwardedArrival { registration, _pipeline });
     }
 }

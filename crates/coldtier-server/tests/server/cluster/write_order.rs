@@ -1,9 +1,12 @@
 //! Overlapping writes commit in their order of arrival, although their connections stay open.
 
+use std::io::Write;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use futures::future::join_all;
 use futures::stream;
 use rand::distr::{Alphanumeric, SampleString};
@@ -299,4 +302,80 @@ async fn forwarder_waits_for_a_large_patch() {
     let patch = json!({"patch_by_filter": {"filters": ["id", "Gte", 0], "patch": {"value": 7}}});
     assert_eq!(clients[1].send_write(patch).await.unwrap()["rows_patched"], 200);
     assert_eq!(clients[2].read_value().await, Ok(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deploy_does_not_fail_the_writes_that_wait_behind_a_slow_one() {
+    let (cluster, clients) = start_cluster().await;
+    let slow_write = start_slow_write(&cluster, &clients[1], 6).await;
+    let writes = (0..100).map(async |index| {
+        sleep(Duration::from_millis(50 * index)).await;
+        clients[2].write_value(index).await.unwrap();
+    });
+    let drain = async {
+        sleep(Duration::from_secs(2)).await;
+        cluster.get_node(0).drain().await;
+    };
+    tokio::join!(join_all(writes), drain);
+    slow_write.await.unwrap().unwrap();
+    assert_eq!(clients[2].read_value().await, Ok(99));
+}
+
+/// Starts a compressed upsert whose `padding_bytes` spaces occupy memory until its commit.
+fn start_padded_write(client: &Client, namespace: &str, id: u64, padding_bytes: usize) {
+    let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(0), 40_000);
+    let body = json!({"upsert_rows": [{"id": id, "text": text}]}).to_string();
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all((body + &" ".repeat(padding_bytes)).as_bytes()).unwrap();
+    let request = Request::post(format!("/v2/namespaces/{namespace}"));
+    let request = request.header("content-encoding", "gzip").body(encoder.finish().unwrap().into());
+    let client = client.clone();
+    tokio::spawn(async move { client.send_request(request.unwrap()).await });
+}
+
+async fn assert_disjoint_write_passes_a_queued_body(body_bytes: usize) {
+    let (cluster, clients) = start_cluster().await;
+    let fault = StorageFault::DelayUploadsUntil(Instant::now() + Duration::from_secs(5));
+    cluster.set_storage_fault(0..1, Some(fault));
+    for (id, padding_bytes) in [(2, 96 << 20), (3, body_bytes)] {
+        start_padded_write(&clients[0], &cluster.find_namespace(0), id, padding_bytes);
+        sleep(Duration::from_millis(100)).await;
+    }
+    let started_at = Instant::now();
+    clients[0].write_value(1).await.unwrap();
+    assert!(started_at.elapsed() < Duration::from_secs(1), "the disjoint write waited");
+}
+
+#[tokio::test(start_paused = true)]
+async fn disjoint_write_does_not_wait_for_a_queued_compressed_body() {
+    assert_disjoint_write_passes_a_queued_body(1 << 20).await;
+}
+
+/// Parsing such a body ahead of its turn would exceed the memory bound.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the disjoint write waited")]
+async fn disjoint_write_does_not_wait_for_a_queued_body_above_32_mib() {
+    assert_disjoint_write_passes_a_queued_body(33 << 20).await;
+}
+
+/// A tombstone of format version 2 has the time of its deletion only in a receipt.
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_in_a_forwarder_does_not_recreate_a_namespace_after_a_failover() {
+    for version in [2, 3] {
+        let configure = move |config: &mut coldtier_server::NodeConfig| {
+            config.cluster.format_version_max = version;
+        };
+        let mut cluster = TestCluster::start_configured(3, configure).await;
+        let namespace = cluster.find_namespace(0);
+        let clients = [0, 1, 2].map(|index| cluster.create_client(index, &namespace));
+        clients[0].write_value(0).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        cluster.break_links(1..3, 0..1);
+        let older = start_write(&clients[1], build_file_save(1, "a"));
+        sleep(Duration::from_millis(700)).await;
+        clients[0].delete_namespace().await.unwrap();
+        cluster.kill_node(0);
+        assert_eq!(older.await.unwrap(), Err("overloaded".into()), "version {version}");
+        assert_eq!(clients[2].read_value().await, Err("not_found".into()));
+    }
 }
