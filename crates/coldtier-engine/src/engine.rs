@@ -6,6 +6,7 @@ use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 use crate::commit::WriteOrder;
 use crate::compaction::Compactor;
 use crate::fencing::SwapIdGenerator;
+use crate::lifecycle::copy_queue::CopyQueue;
 use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
 use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
@@ -20,6 +21,7 @@ pub struct Engine {
     pub(crate) ownership: Arc<dyn Ownership>,
     pub(crate) registry: Registry,
     pub(crate) compactor: Compactor,
+    pub(crate) copy_queue: CopyQueue,
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
     pub(crate) snapshot_pins: SnapshotPins,
@@ -41,6 +43,7 @@ impl Engine {
         let engine = Arc::new(Self {
             registry: Registry::new(config.head_cache_bytes),
             compactor: Compactor::new(config.compaction_concurrency),
+            copy_queue: CopyQueue::default(),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
             snapshot_pins: SnapshotPins::default(),

@@ -65,9 +65,9 @@ pub(crate) struct NewSegment {
 impl SegmentOutput {
     /// Finishes `builder` in memory. `caller` is from [`Engine::run_build`].
     pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
-        let mut data = Vec::with_capacity(builder.estimate_data_length());
-        let built = builder.finish(&mut CancellableWriter { inner: &mut data, caller })?;
-        Ok(Self { built, data: data.into() })
+        let inner = Vec::with_capacity(builder.estimate_data_length());
+        let (built, writer) = builder.finish_with_timeout(CancellableWriter { inner, caller })?;
+        Ok(Self { built, data: writer.inner.into() })
     }
 }
 
@@ -146,12 +146,13 @@ impl Engine {
         let name = self.select_layout(self.create_segment_name(namespace), estimated_length);
         let cleanup_token = Arc::new(());
         let build_token = cleanup_token.clone();
-        let (mut writer, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
+        let (inner, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
         let build = move |caller| {
             // A cancelled build keeps its scratch files until it returns.
             let _token = build_token;
-            let built = builder.finish(&mut CancellableWriter { inner: &mut writer, caller })?;
-            writer.finish()?;
+            let (built, writer) =
+                builder.finish_with_timeout(CancellableWriter { inner, caller })?;
+            writer.inner.finish()?;
             Ok::<_, IndexError>(built)
         };
         let upload = self.upload_segment(

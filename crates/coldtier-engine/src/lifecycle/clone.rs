@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::segment::FormatVersion;
+use coldtier_runtime::Permit;
 use coldtier_storage::{RequestClass, RequestContext};
 use tokio::sync::oneshot;
 
@@ -25,7 +26,7 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Engine {
     /// Gives the empty `destination` the current snapshot of `source`. The deadline of a copy is
-    /// extended by the size of `source`.
+    /// extended by the size of `source`, and by its wait for other copies.
     pub async fn clone_namespace(
         self: &Arc<Self>,
         source: &NamespaceName,
@@ -41,8 +42,8 @@ impl Engine {
         let (engine, source, destination) = (self.clone(), source.clone(), destination.clone());
         // A task of its own, so that it also cleans up after a caller that has left.
         self.runtime.spawn(async move {
-            let _head_memory = head_memory;
-            let _ = reply.send(engine.run_clone(&source, &destination, mode, options).await);
+            let _ = reply
+                .send(engine.run_clone(&source, &destination, mode, options, head_memory).await);
         });
         receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?
     }
@@ -53,15 +54,17 @@ impl Engine {
         destination: &NamespaceName,
         mode: CloneMode,
         options: WriteOptions,
+        head_memory: Option<Permit>,
     ) -> Result<WriteOutcome> {
-        let [source, destination] = [source, destination].map(|n| self.registry.open_namespace(n));
+        let destination = self.registry.open_namespace(destination);
         self.ownership.acquire_commit_permit(destination.slot, options.deadline).await?;
         // A node that reads only version 1 would collect shared segments.
         let can_share = self.ownership.get_write_version() >= FormatVersion::V2;
         let result = if mode == CloneMode::Branch && can_share {
-            self.branch_namespace(&source, &destination, options).await
+            self.branch_namespace(&self.registry.open_namespace(source), &destination, options)
+                .await
         } else {
-            self.copy_namespace(&source, &destination, options).await
+            self.copy_namespace(source, &destination, options, head_memory).await
         };
         let Err(error) = result else { return result };
         // In these cases the write may still apply, here or on the next owner.

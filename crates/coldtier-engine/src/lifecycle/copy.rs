@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::Segment;
+use coldtier_runtime::Permit;
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{FutureExt, join, join_all, try_join};
 
@@ -13,25 +14,41 @@ use crate::commit::{CommitError, CommitResult};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, OwnershipError, Result, WriteOptions, WriteOutcome};
+use crate::{Engine, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
 
 impl Engine {
     pub(super) async fn copy_namespace(
         self: &Arc<Self>,
-        source: &Namespace,
+        source_name: &NamespaceName,
         destination: &Arc<Namespace>,
         mut options: WriteOptions,
+        head_memory: Option<Permit>,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
         let destinations = &self.maintenance_timers.copy_destinations;
         destinations.lock().push(name.clone());
         scopeguard::defer!(drop(destinations.lock().extract_if(.., |other| other == name).next()));
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
-        let (source_head, _) =
-            try_join(self.read_head(source, context), self.load_current_head(destination, context))
-                .await?;
+        let mut source = self.registry.open_namespace(source_name);
+        let (mut source_head, _) = try_join(
+            self.read_head(&source, context),
+            self.load_current_head(destination, context),
+        )
+        .await?;
+        let objects = source_head.head.get_segments().iter().filter(|segment| !segment.is_inline());
+        let byte_count: u64 = objects.map(HeadSegment::get_stored_bytes).sum();
+        let _permit;
+        if byte_count > 0 {
+            // A waiting copy pins no source, and the queue bounds the heads of the running ones.
+            drop((source, source_head, head_memory));
+            _permit = self.admit_copy(byte_count, destination, &mut options).await?;
+            source = self.registry.open_namespace(source_name);
+            let context = &create_context(name, RequestClass::Foreground, options.deadline);
+            source_head = self.read_head(&source, context).await?;
+        }
+        let source = &source;
         options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |stored: Arc<StoredHead>| async move {

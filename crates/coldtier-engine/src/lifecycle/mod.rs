@@ -3,6 +3,7 @@
 mod branch;
 mod clone;
 mod copy;
+pub(crate) mod copy_queue;
 mod damaged_head;
 mod deletion;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineError};
-use coldtier_storage::backend::Operation;
+use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::{BackendError, keys};
 
 use crate::harness::*;
@@ -51,6 +51,26 @@ async fn deadline_of_a_copy_grows_with_its_source() {
     *copy.store.copy_duration.lock() = Duration::from_millis(10_200);
     copy.clone_namespace(&source, CloneMode::Copy).await.unwrap();
     copy.assert_ids(0..10_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_copies_beyond_the_bandwidth_wait_and_succeed() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    *source.store.copy_duration.lock() = Duration::from_millis(200);
+    let copy_source = async |index| {
+        let copy = source.select_namespace(&format!("copy-{index}"));
+        let run_copy = copy.clone_namespace(&source, CloneMode::Copy);
+        // Every fourth client leaves while its copy waits.
+        let is_abandoned = index >= 100 && index % 4 == 0;
+        let timeout = Duration::from_secs(if is_abandoned { 1 } else { 600 });
+        let result = tokio::time::timeout(timeout, run_copy).await;
+        assert_eq!(result.map(Result::unwrap).is_err(), is_abandoned);
+    };
+    futures::future::join_all((0..200).map(copy_source)).await;
+    let is_copy = |request: &&Request| matches!(request.operation, Operation::Copy { .. });
+    assert_eq!(source.store.take_requests().iter().filter(is_copy).count(), 175);
+    source.select_namespace("copy-199").assert_ids(0..300).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,6 +34,8 @@ pub(crate) struct TestStore {
     pub(crate) next_response_delay: Mutex<Duration>,
     /// The time that the store needs to copy an object.
     pub(crate) copy_duration: Mutex<Duration>,
+    /// Concurrent copies share the store's bandwidth.
+    copy_lock: tokio::sync::Mutex<()>,
     pub(crate) is_unreachable: Mutex<bool>,
     /// The keys with this first character are in a second bucket, which answers no request.
     pub(crate) hanging_partition: Mutex<Option<char>>,
@@ -103,6 +105,7 @@ impl Backend for TestStore {
         let broken_connection = Err(BackendError::Unknown("connection reset".into()));
         sleep(ONE_WAY_LATENCY).await;
         if let Operation::Copy { .. } = request.operation {
+            let _guard = self.copy_lock.lock().await;
             let duration = *self.copy_duration.lock();
             sleep(duration).await;
         }

@@ -3,8 +3,11 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
+
+use super::scratch_timeout::ReadCounters;
 
 /// A chunk is still in the processor's cache when it is hashed.
 const CHUNK_BYTES_MAX: usize = 256 << 10;
@@ -16,6 +19,7 @@ const PAGE_BYTES: usize = 4096;
 /// data under valid checksums.
 pub(super) struct ScratchFile {
     file: File,
+    pub(super) reads: Arc<ReadCounters>,
     /// The checksum of each complete page.
     checksums: Vec<u64>,
     /// A copy of the bytes after the complete pages.
@@ -25,7 +29,7 @@ pub(super) struct ScratchFile {
 impl ScratchFile {
     /// Wraps the empty `file`, which is open for reading and writing.
     pub(super) fn new(file: File) -> Self {
-        Self { file, checksums: Vec::new(), partial_page: Vec::new() }
+        Self { file, reads: Arc::default(), checksums: Vec::new(), partial_page: Vec::new() }
     }
 
     pub(super) fn get_length(&self) -> u64 {
@@ -39,7 +43,7 @@ impl ScratchFile {
         let mut chunk = Vec::new();
         for chunk_start in (start - start % PAGE_BYTES..end).step_by(CHUNK_BYTES_MAX) {
             chunk.resize(CHUNK_BYTES_MAX.min(end - chunk_start), 0);
-            self.file.read_exact_at(&mut chunk, chunk_start as u64)?;
+            self.reads.count_read(|| self.file.read_exact_at(&mut chunk, chunk_start as u64))?;
             let mut pages = (chunk_start / PAGE_BYTES..).zip(chunk.chunks(PAGE_BYTES));
             if let Some((index, _)) = pages.find(|&(index, page)| !self.is_valid_page(index, page))
             {

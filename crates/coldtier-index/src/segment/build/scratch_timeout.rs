@@ -1,12 +1,25 @@
 //! Keeps a hanging scratch disk from blocking the threads that build segments.
+//!
+//! Each write runs on a thread of its own. Reads are too many for that, so a whole build does, and
+//! is abandoned if one of its reads stalls.
 
-use std::io;
+use std::io::{self, Write};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+
+use super::spill::MEMORY_LIMIT;
+use super::threads::run_on_private_pool;
+use super::{BuiltSegment, SegmentBuilder};
+use crate::model::Result;
+
+pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A pause of the process uses up only one of these parts of a timeout.
 const WAIT_COUNT: u32 = 10;
@@ -34,13 +47,134 @@ pub(super) fn run_with_timeout<T: Send + 'static>(
             None => STALLED_OPERATIONS.lock().push((directory.into(), thread)),
         }
     }
-    let message = format!("a write to {} has been blocked for {timeout:?}", directory.display());
-    Err(io::Error::new(io::ErrorKind::TimedOut, message))
+    Err(create_timeout_error(directory, timeout))
+}
+
+fn create_timeout_error(directory: &Path, timeout: Duration) -> io::Error {
+    let message = format!("an access to {} has been blocked for {timeout:?}", directory.display());
+    io::Error::new(io::ErrorKind::TimedOut, message)
+}
+
+/// The reads of the open scratch files, and their directories.
+static MONITORED_READS: Mutex<Vec<(PathBuf, Weak<ReadCounters>)>> = Mutex::new(Vec::new());
+
+/// The reads of one scratch file.
+#[derive(Default)]
+pub(super) struct ReadCounters {
+    started_count: AtomicU64,
+    finished_count: AtomicU64,
+}
+
+impl ReadCounters {
+    pub(super) fn count_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.started_count.fetch_add(1, Ordering::SeqCst);
+        let result = read();
+        self.finished_count.fetch_add(1, Ordering::SeqCst);
+        result
+    }
+}
+
+/// Makes the builds in `directory` fail if one of `reads` stalls.
+pub(super) fn monitor_reads(directory: &Path, reads: &Arc<ReadCounters>) {
+    let mut monitored = MONITORED_READS.lock();
+    monitored.retain(|(_, reads)| reads.strong_count() > 0);
+    monitored.push((directory.into(), Arc::downgrade(reads)));
+}
+
+/// Returns each file in `directory` with a running read, and the number of its finished ones.
+fn list_running_reads(directory: &Path) -> Vec<(*const ReadCounters, u64)> {
+    let monitored = MONITORED_READS.lock();
+    let files = monitored.iter().filter(|(path, _)| path == directory);
+    Vec::from_iter(files.filter_map(|(_, reads)| {
+        let reads = reads.upgrade()?;
+        let finished_count = reads.finished_count.load(Ordering::SeqCst);
+        (reads.started_count.load(Ordering::SeqCst) > finished_count)
+            .then(|| (Arc::as_ptr(&reads), finished_count))
+    }))
+}
+
+/// Runs `build` on threads of its own. Fails if a read in `directory` stalls for `timeout`.
+fn run_with_read_timeout<T: Send + 'static>(
+    directory: &Path,
+    timeout: Duration,
+    build: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let ((sender, receiver), thread_count) = (mpsc::channel(), rayon::current_num_threads());
+    let thread = thread::Builder::new()
+        .spawn(move || drop(sender.send(run_on_private_pool(thread_count, build))))?;
+    let (mut stalled_reads, mut wait_count) = (Vec::new(), 0);
+    while wait_count < WAIT_COUNT {
+        match receiver.recv_timeout(timeout / WAIT_COUNT) {
+            Ok(result) => return result,
+            Err(RecvTimeoutError::Disconnected) => {
+                resume_unwind(thread.join().expect_err("a build ends with a result or a panic"))
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+        }
+        let running_reads = list_running_reads(directory);
+        stalled_reads.retain(|read| running_reads.contains(read));
+        wait_count += 1;
+        if stalled_reads.is_empty() {
+            (stalled_reads, wait_count) = (running_reads, 0);
+        }
+    }
+    STALLED_OPERATIONS.lock().push((directory.into(), thread));
+    Err(create_timeout_error(directory, timeout).into())
+}
+
+/// An output that its owner can take back from an abandoned build.
+struct RevocableWriter<W>(Arc<Mutex<Option<W>>>);
+
+impl<W: Write> Write for RevocableWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.flush()
+    }
+}
+
+impl SegmentBuilder {
+    /// Like [`Self::finish`], but fails if a read of a scratch file stalls. Also returns `output`.
+    pub fn finish_with_timeout<W: Write + Send + 'static>(
+        self,
+        mut output: W,
+    ) -> Result<(BuiltSegment, W)> {
+        let has_spilled = self.get_staged_size() > MEMORY_LIMIT as u64;
+        let Some(directory) = self.scratch_directory.clone().filter(|_| has_spilled) else {
+            return Ok((self.finish(&mut output)?, output));
+        };
+        let shared_output = Arc::new(Mutex::new(Some(output)));
+        let mut writer = RevocableWriter(shared_output.clone());
+        let result =
+            run_with_read_timeout(&directory, OPERATION_TIMEOUT, move || self.finish(&mut writer));
+        let output = shared_output.lock().take().expect("only this function takes the output");
+        Ok((result?, output))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stalled_read_fails_its_build_and_later_writes() {
+        let (directory, (sender, receiver)) = (Path::new("unreadable"), mpsc::channel::<()>());
+        let reads = Arc::default();
+        monitor_reads(directory, &reads);
+        let timeout = Duration::from_millis(10);
+        let slow_build = move || {
+            thread::sleep(timeout * 5);
+            Ok(())
+        };
+        run_with_read_timeout(directory, timeout, slow_build).unwrap();
+        let stalled_build = move || Ok(reads.count_read(|| receiver.recv()));
+        let error = run_with_read_timeout(directory, timeout, stalled_build).unwrap_err();
+        assert!(matches!(error, crate::model::IndexError::Io(_)), "{error}");
+        assert!(run_with_timeout(directory, Duration::from_secs(600), || Ok(())).is_err());
+        drop(sender);
+    }
 
     #[test]
     fn stalled_directory_fails_until_its_operation_ends() {

@@ -3,24 +3,23 @@
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use super::ScratchFile;
-use super::scratch_timeout::run_with_timeout;
+use super::scratch_timeout::{OPERATION_TIMEOUT, monitor_reads, run_with_timeout};
 use crate::vector::prefetch_bytes;
 
-const MEMORY_LIMIT: usize = 1 << 20;
+pub(super) const MEMORY_LIMIT: usize = 1 << 20;
 
 /// Ranges share a read across a gap that takes less time to copy than a system call.
 const READ_GAP_MAX: u64 = 6 << 10;
 const READ_LENGTH_MAX: u64 = 64 << 10;
 
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Also creates `directory`, which may have been deleted, or absent since the disk was full.
 fn create_file(directory: &Path) -> io::Result<ScratchFile> {
     std::fs::create_dir_all(directory)?;
-    tempfile::tempfile_in(directory).map(ScratchFile::new)
+    let file = ScratchFile::new(tempfile::tempfile_in(directory)?);
+    monitor_reads(directory, &file.reads);
+    Ok(file)
 }
 
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
@@ -45,7 +44,7 @@ impl SpillBuffer {
         {
             let (file, path) = (self.file.take(), directory.clone());
             let (memory, record) = (std::mem::take(&mut self.memory), record.to_vec());
-            (self.file, self.memory) = run_with_timeout(directory, WRITE_TIMEOUT, move || {
+            (self.file, self.memory) = run_with_timeout(directory, OPERATION_TIMEOUT, move || {
                 let mut file = file.map_or_else(|| create_file(&path), Ok)?;
                 file.write_all(&memory)?;
                 file.write_all(&record)?;
