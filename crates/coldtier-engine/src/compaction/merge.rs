@@ -41,24 +41,25 @@ pub(super) struct Merge {
 
 impl Engine {
     /// Builds and stores a segment of the live rows of `inputs`, of which there must be some. If the
-    /// scratch disk fails, it builds as many as are needed for each to fit in memory.
+    /// scratch disk fails, it builds as many as are needed for each to fit in memory, or merges only
+    /// the inputs that fit.
     pub(super) async fn merge_segments(
         &self,
         namespace: &Namespace,
         schema: Arc<Schema>,
-        inputs: Vec<HeadSegment>,
+        mut inputs: Vec<HeadSegment>,
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
         let live_bytes = count_live_bytes(&inputs);
         let scratch_directory =
             self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
-        let output_count = live_bytes.div_ceil(self.config.memory_merge_bytes_max);
+        let mut output_count = live_bytes.div_ceil(self.config.memory_merge_bytes_max);
         // Several outputs do not reduce the object count, so they must serve another purpose.
         let needs_rewrite = inputs.iter().any(|input| !input.live.segment.is_built_for(&schema))
             || inputs.iter().all(|input| !input.live.deleted.is_empty());
-        let may_fall_back = scratch_directory.is_some()
-            && output_count <= if needs_rewrite { OUTPUT_COUNT_MAX } else { 1 };
+        let output_count_max = if needs_rewrite { OUTPUT_COUNT_MAX } else { 1 };
+        let has_scratch_directory = scratch_directory.is_some();
         let merge = self.build_merged_segment(
             namespace,
             &schema,
@@ -69,7 +70,14 @@ impl Engine {
         );
         let mut outputs = Vec::new();
         match merge.await {
-            Err(error) if may_fall_back && is_scratch_failure(&error) => {
+            Err(error) if has_scratch_directory && is_scratch_failure(&error) => {
+                if output_count > output_count_max {
+                    inputs = select_smallest_inputs(inputs, self.config.memory_merge_bytes_max);
+                    output_count = 1;
+                    if inputs.len() < 2 || count_live_bytes(&inputs) == 0 {
+                        return Err(error);
+                    }
+                }
                 tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
                 for part in partition_rows(&inputs, output_count) {
                     let merge =
@@ -144,6 +152,15 @@ impl Engine {
         let ordinals = restore_input_order(&output.ordinals, &staging_order, &row_counts);
         Ok(NewSegment { ordinals, ..output })
     }
+}
+
+/// Returns the most `inputs` whose live rows have at most `bytes_max` bytes.
+fn select_smallest_inputs(mut inputs: Vec<HeadSegment>, bytes_max: u64) -> Vec<HeadSegment> {
+    inputs.sort_by_key(HeadSegment::estimate_live_bytes);
+    while count_live_bytes(&inputs) > bytes_max {
+        inputs.pop();
+    }
+    inputs
 }
 
 /// Splits the live rows of `inputs` into at most `part_count` consecutive parts of similar size.

@@ -167,16 +167,18 @@ async fn merges_without_storage_release_their_permits() {
     assert!(is_index_ready(&node, "path").await);
 }
 
-#[tokio::test(start_paused = true)]
-async fn large_rebuild_without_scratch_files_writes_several_segments() {
-    let file = tempfile::NamedTempFile::new().unwrap();
+/// Returns a node that cannot create scratch files, because their directory is `file`.
+async fn start_without_scratch_files(file: &tempfile::NamedTempFile) -> TestNode {
     let config = EngineConfig {
         scratch_directory: Some(file.path().into()),
         memory_merge_bytes_max: 12 << 20,
         ..create_config()
     };
-    let node = TestNode::start_owner().await.start_peer(config).activate().await;
-    let mut write = create_upsert(0..200);
+    TestNode::start_owner().await.start_peer(config).activate().await
+}
+
+async fn write_large_rows(node: &TestNode, ids: std::ops::Range<u64>) {
+    let mut write = create_upsert(ids);
     let payload = Value::String("A".repeat(120_000));
     write
         .upserts
@@ -185,6 +187,37 @@ async fn large_rebuild_without_scratch_files_writes_several_segments() {
     let declared_type = Some(DeclaredType::Bytes);
     write.schema.insert("payload".into(), AttributeChange { declared_type, ..Default::default() });
     node.write_rows(write).await.unwrap();
+}
+
+/// Returns the segment count at which `write_count` writes of 1.8 MB settle.
+async fn settle_without_scratch_files(write_count: u64) -> usize {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let node = start_without_scratch_files(&file).await;
+    for index in 0..write_count {
+        write_large_rows(&node, index * 20..index * 20 + 20).await;
+    }
+    sleep_seconds(60).await;
+    node.assert_ids(0..write_count * 20).await;
+    node.get_metadata().await.segments.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespace_above_the_memory_limit_settles_without_scratch_files() {
+    assert_eq!(settle_without_scratch_files(8).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a settled namespace has at most two segments")]
+async fn namespace_above_twice_the_memory_limit_settles_without_scratch_files() {
+    let segment_count = settle_without_scratch_files(16).await;
+    assert!(segment_count <= 2, "a settled namespace has at most two segments");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_rebuild_without_scratch_files_writes_several_segments() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let node = start_without_scratch_files(&file).await;
+    write_large_rows(&node, 0..200).await;
     set_full_text(&node, "path", true).await;
     node.write_rows(create_delete(0..2)).await.unwrap();
     node.write_rows(create_delete(198..200)).await.unwrap();
