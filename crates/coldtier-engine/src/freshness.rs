@@ -266,7 +266,7 @@ impl Engine {
             result = self.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
             never = evidence.clone().then(|_| pending()), if is_absence_likely && is_first_read => never,
         };
-        if stored.etag.is_none() && evidence.await? == HeadEvidence::Ambiguous {
+        if stored.etag.is_none() && matches!(evidence.await?, HeadEvidence::Ambiguous { .. }) {
             *namespace.is_name_used.lock() = Some(true);
         }
         if is_first_read {
@@ -287,13 +287,20 @@ impl Engine {
             let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
             let known = CachedHead::default();
             let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
-            if stored.etag.is_some()
-                || (evidence.await? == HeadEvidence::Absent
-                    && self.read_head_record(name, context).await?.is_none())
-            {
+            if stored.etag.is_some() {
                 return Ok(stored);
             }
-            Box::pin(self.replace_absent_head(name, context)).await?;
+            match evidence.await? {
+                HeadEvidence::Absent if self.read_head_record(name, context).await?.is_none() => {
+                    return Ok(stored);
+                }
+                // They may have acknowledged rows, so only a client may replace the head.
+                HeadEvidence::Ambiguous { has_segments: true } => {
+                    let key = keys::get_head_key(name.as_str());
+                    return Err(StorageError::NotFound { key }.into());
+                }
+                _ => Box::pin(self.replace_absent_head(name, context)).await?,
+            }
         }
     }
 

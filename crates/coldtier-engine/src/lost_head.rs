@@ -1,19 +1,30 @@
 //! Tells a lost head from one that never existed, by the listing markers and the head record.
 //!
-//! The *head record* says that a name has had a head. It is stored where no marker in the head's
-//! bucket says so: for a deleted namespace, and before a foreign marker is confirmed.
+//! The *head record* says that a name has had a head. It is stored where no first marker in the
+//! head's bucket says so: for a name that was deleted, and before a foreign marker is confirmed.
+
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_storage::{GetOutcome, RequestContext, keys};
+use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
 use futures::future::try_join;
 
 use crate::head::{Head, ObjectName};
-use crate::markers::MarkerState;
+use crate::maintenance::sweep::parse_segment_names;
+use crate::markers::{Marker, MarkerState};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName, Result};
+use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// Exceeds the swaps between two replacements of a head, so counters rise even if the clock is behind.
 const COUNTER_STEP_MIN: u64 = 1 << 36;
+
+/// Every release's daily sweep deletes the marker of a failed first write. So an empty marker of
+/// this age had a head during two of them.
+const UNCOMMITTED_MARKER_AGE_MAX: Duration = Duration::from_hours(48);
+
+/// The time after which a client's request tries to do without the listing of its markers.
+const MARKER_LISTING_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What the markers of a name say about its absent head.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,13 +33,54 @@ pub(crate) enum HeadEvidence {
     Absent,
     /// There is the empty first marker of an earlier release, whose write may have failed. The
     /// namespace counts as absent, but its versions must not restart.
-    Ambiguous,
+    Ambiguous { has_segments: bool },
     /// The store has lost the head.
     Lost,
 }
 
 impl Engine {
+    /// A store that fails only listings does not keep a client from using a new name.
     pub(crate) async fn read_head_evidence(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<HeadEvidence> {
+        let mut listing = pin!(self.list_head_evidence(name, context));
+        let timeout_at = self.runtime.now() + MARKER_LISTING_TIMEOUT;
+        let result = self.runtime.run_until(timeout_at, &mut listing).await;
+        let has_failed = matches!(
+            result,
+            Err(_) | Ok(Err(EngineError::Storage(StorageError::Unavailable { .. })))
+        );
+        if has_failed
+            && context.class == RequestClass::Foreground
+            && Box::pin(self.is_name_unconfirmed(name, context)).await?
+        {
+            return Ok(HeadEvidence::Absent);
+        }
+        match result {
+            Ok(result) => result,
+            Err(_) => listing.await,
+        }
+    }
+
+    /// Reports whether `name` has no head record, and its first marker is absent or pending.
+    async fn is_name_unconfirmed(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        let key = self.get_marker_prefixes(name).home + "0";
+        let read_marker = async { Ok(self.storage.get(&key, None, context).await?) };
+        Ok(match try_join(read_marker, self.read_head_record(name, context)).await? {
+            (GetOutcome::Found { bytes, .. }, None) => {
+                MarkerState::from_length(bytes.len() as u64) == MarkerState::Pending
+            }
+            (_, record) => record.is_none(),
+        })
+    }
+
+    async fn list_head_evidence(
         &self,
         name: &NamespaceName,
         context: &RequestContext,
@@ -39,12 +91,24 @@ impl Engine {
         {
             markers.extend(self.list_marker_prefix(&prefix, context).await?);
         }
-        Ok(if markers.iter().any(|m| m.incarnation > 0 || m.state == MarkerState::Confirmed) {
-            HeadEvidence::Lost
-        } else if markers.iter().any(|marker| marker.state == MarkerState::Empty) {
-            HeadEvidence::Ambiguous
-        } else {
-            HeadEvidence::Absent
+        let is_old = |ms| self.get_remaining_time(ms, UNCOMMITTED_MARKER_AGE_MAX).is_zero();
+        let implies_head = |marker: &Marker| match marker.state {
+            MarkerState::Confirmed => true,
+            MarkerState::Empty if marker.modified_at_ms.is_some_and(is_old) => true,
+            _ => marker.incarnation > 0,
+        };
+        if markers.iter().any(implies_head) {
+            return Ok(HeadEvidence::Lost);
+        }
+        if markers.iter().all(|marker| marker.state == MarkerState::Pending) {
+            return Ok(HeadEvidence::Absent);
+        }
+        let listing = Box::pin(self.list_stored_keys(name));
+        let stored_keys = self.runtime.run_until(context.deadline, listing).await??;
+        // Only a stored head has an upload generation above 0.
+        Ok(match parse_segment_names(&stored_keys).iter().map(|name| name.generation).max() {
+            Some(1..) => HeadEvidence::Lost,
+            generation => HeadEvidence::Ambiguous { has_segments: generation.is_some() },
         })
     }
 

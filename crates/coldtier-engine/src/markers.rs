@@ -53,6 +53,7 @@ impl MarkerState {
 pub(crate) struct Marker {
     pub(crate) incarnation: u64,
     pub(crate) state: MarkerState,
+    pub(crate) modified_at_ms: Option<i64>,
 }
 
 /// The prefixes of the markers of one name.
@@ -250,7 +251,8 @@ impl Engine {
         let entries = self.storage.list(prefix, None, LIST_PAGE_SIZE, context).await?;
         Ok(Vec::from_iter(entries.iter().filter_map(|entry| {
             let incarnation = keys::parse_marker_key(&entry.key)?.1.parse().ok()?;
-            Some(Marker { incarnation, state: MarkerState::from_length(entry.length) })
+            let state = MarkerState::from_length(entry.length);
+            Some(Marker { incarnation, state, modified_at_ms: entry.modified_at_ms })
         })))
     }
 

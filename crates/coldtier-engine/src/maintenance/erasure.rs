@@ -147,11 +147,11 @@ impl Engine {
     pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
         let (prefix, context) =
             (keys::get_object_key(name.as_str(), ""), self.create_sweep_context());
-        let (entries, striped_keys) = futures::try_join!(
-            self.storage.list(&prefix, None, usize::MAX, &context),
+        let (listed_keys, striped_keys) = futures::try_join!(
+            self.list_keys_with_head(name, None, &context),
             self.storage.list_striped_keys(&prefix, &context),
         )?;
-        Ok(entries.into_iter().map(|entry| entry.key).chain(striped_keys).collect())
+        Ok(listed_keys.into_iter().chain(striped_keys).collect())
     }
 
     /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It

@@ -111,7 +111,7 @@ impl Engine {
             if head.contents.is_some() && head.log.incarnation == 0 {
                 return Ok(());
             }
-            if head.contents.is_none() && head.log.snapshot_version > 0 {
+            if head.log.snapshot_version > 0 {
                 self.ensure_head_record(name, head.log.sequence, &context).await?;
             }
             let incarnations = self.list_markers(name, &context).await?;

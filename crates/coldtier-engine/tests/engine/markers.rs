@@ -215,7 +215,111 @@ async fn versions_rise_after_the_loss_of_an_unconfirmed_head() {
     }
 }
 
-/// The stored objects are those of a failed first write of the earlier release.
+async fn assert_head_is_lost(node: &TestNode) {
+    let result = node.query_ids(Consistency::default()).await;
+    assert!(matches!(result, Err(EngineError::Storage(_))), "{result:?}");
+    node.write_rows(create_upsert(0..1)).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_marker_that_has_outlasted_two_sweeps_shows_a_lost_head() {
+    let (node, version) = lose_head_of_earlier_release().await;
+    for age_hours in [47, 49] {
+        let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_hours * 3_600_000);
+        node.store.set_handler(move |objects, request| {
+            let mut response = objects.apply_request(request)?;
+            if let Response::Listing { entries, .. } = &mut response {
+                entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
+            }
+            Ok(response)
+        });
+        if age_hours == 47 {
+            assert_not_found(&node).await;
+        }
+    }
+    let node = restart_node(&node).await;
+    sleep_seconds(DAY_SECONDS).await;
+    assert_head_is_lost(&node).await;
+    assert!(node.delete_namespace().await.unwrap().snapshot_version > version);
+}
+
+/// Writes a segment, and deletes the head and its confirmation. Returns a new node and that head.
+async fn lose_unconfirmed_head_with_segment(node: TestNode) -> (TestNode, Bytes) {
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    let (objects, key) = (&node.store.objects, keys::get_head_key(node.name.as_str()));
+    objects.put_object(&keys::get_marker_key(node.name.as_str(), "0"), Bytes::new());
+    let head = objects.get_object(&key).unwrap();
+    delete_object(&node, key);
+    (restart_node(&node).await, head)
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_of_a_later_generation_shows_a_lost_head() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..1)).await.unwrap();
+    let branch = source.select_namespace("fork");
+    branch.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+    assert_head_is_lost(&lose_unconfirmed_head_with_segment(branch).await.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_of_an_unconfirmed_head_stay_until_it_is_restored_or_deleted() {
+    for is_restored in [true, false] {
+        let (node, head) = lose_unconfirmed_head_with_segment(TestNode::start_owner().await).await;
+        node.query_ids(Consistency::default()).await.unwrap_err();
+        sleep_seconds(DAY_SECONDS).await;
+        assert_eq!(node.store.list_segment_keys().len(), 1);
+        if is_restored {
+            node.store.objects.put_object(&keys::get_head_key(node.name.as_str()), head);
+            restart_node(&node).await.assert_ids(0..300).await;
+        } else {
+            node.delete_namespace().await.unwrap_err();
+            sleep_seconds(DAY_SECONDS).await;
+            assert_eq!(node.store.list_segment_keys(), [""; 0]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_listings_blocks_no_new_name_and_hides_no_lost_head() {
+    for is_hanging in [true, false] {
+        let node = TestNode::start_owner().await;
+        let recreated = node.select_namespace("recreated");
+        recreated.write_rows(create_upsert(0..1)).await.unwrap();
+        recreated.delete_namespace().await.unwrap();
+        for lost in [&node, &recreated] {
+            lost.write_rows(create_upsert(0..1)).await.unwrap();
+            delete_object(lost, keys::get_head_key(lost.name.as_str()));
+        }
+        let node = node.fail_over().await.select_namespace("new");
+        *node.store.are_listings_hanging.lock() = is_hanging;
+        node.store.set_handler(|objects, request| match request.operation {
+            Operation::List { .. } => Err(BackendError::Unknown("status 500".into())),
+            _ => objects.apply_request(request),
+        });
+        let started_at = tokio::time::Instant::now();
+        assert_not_found(&node).await;
+        assert!(started_at.elapsed().as_secs() < 2, "{:?}", started_at.elapsed());
+        assert_eq!(node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version, 1);
+        for name in ["repository", "recreated"] {
+            assert_head_is_lost(&node.select_namespace(name)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_if_its_listing_omits_the_head() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::List { .. } => Ok(Response::Listing { entries: vec![], next_page_token: None }),
+        _ => objects.apply_request(request),
+    });
+    let error = node.engine.purge_namespace(&node.name).await.unwrap_err();
+    assert!(error.is_transient(), "{error}");
+}
+
+/// The stored objects are those of a first write that has just failed on the earlier release.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the namespace looks absent")]
 async fn loss_of_an_unconfirmed_head_is_an_error() {

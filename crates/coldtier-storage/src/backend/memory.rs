@@ -148,7 +148,11 @@ impl State {
             .objects
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
-            .map(|(key, (bytes, _))| ObjectEntry { key: key.clone(), length: bytes.len() as u64 });
+            .map(|(key, (bytes, _))| ObjectEntry {
+                key: key.clone(),
+                length: bytes.len() as u64,
+                modified_at_ms: None,
+            });
         let entries: Vec<_> = matches.by_ref().take(limit).collect();
         let next_page_token = matches.next().and(entries.last()).map(|entry| entry.key.clone());
         Response::Listing { entries, next_page_token }

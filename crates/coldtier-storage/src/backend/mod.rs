@@ -202,6 +202,8 @@ pub struct ObjectEntry {
     pub key: String,
     /// The stored length in bytes.
     pub length: u64,
+    /// The Unix time of the last write, on the store's clock if it has one.
+    pub modified_at_ms: Option<i64>,
 }
 
 /// The failure of one attempt. A write may have applied after [`Self::Unknown`] or [`Self::Throttled`].

@@ -13,9 +13,10 @@ use crate::{BackendError, ETag, RequestClass, RequestContext, Storage, StorageEr
 
 /// The least time for aborting an upload, which may have failed because its deadline passed.
 const ABORT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
-/// The attempts to abort a dropped upload, and the time between their starts.
-const BACKGROUND_ABORT_COUNT: u32 = 30;
+/// The least time between the starts of two attempts to abort a dropped upload.
 const BACKGROUND_ABORT_INTERVAL: Duration = Duration::from_secs(10);
+/// That time grows by the duration of the failures divided by this.
+const ABORT_BACKOFF_DIVISOR: u32 = 64;
 
 pub(super) struct MultipartUpload<'a> {
     storage: &'a Storage,
@@ -146,12 +147,14 @@ impl Drop for MultipartUpload<'_> {
         let (storage, mut context, (key, upload_id)) =
             (self.storage.clone(), self.context.clone(), id);
         self.storage.get_runtime().spawn(async move {
-            for _ in 0..BACKGROUND_ABORT_COUNT {
+            let dropped_at = storage.get_runtime().now();
+            loop {
                 context.deadline = storage.get_runtime().now() + BACKGROUND_ABORT_INTERVAL;
                 if send_abort(&storage, &key, &upload_id, &context).await {
                     return;
                 }
-                storage.get_runtime().sleep_until(context.deadline).await;
+                let backoff = (context.deadline - dropped_at) / ABORT_BACKOFF_DIVISOR;
+                storage.get_runtime().sleep_until(context.deadline + backoff).await;
             }
         });
     }

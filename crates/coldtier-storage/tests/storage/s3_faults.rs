@@ -102,7 +102,8 @@ async fn listing_continues_after_empty_truncated_pages() {
         .storage
         .list("x0/", None, 10, &client.create_context(RequestClass::Foreground))
         .await;
-    assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0 }]));
+    let modified_at_ms = Some(1_577_836_800_000);
+    assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0, modified_at_ms }]));
 }
 
 async fn send_swap(endpoint: &str) -> Result<Response, BackendError> {

@@ -1,4 +1,5 @@
 use std::io::Write;
+use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
 use coldtier_storage::{
@@ -142,6 +143,26 @@ async fn cancelled_upload_is_aborted() {
     run_background_tasks().await;
     let operation = store.take_requests().pop().unwrap().operation;
     assert!(matches!(operation, Operation::AbortUpload { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_upload_is_aborted_after_an_outage_of_a_day() {
+    let (store, started_at) = (ModelStore::new(), tokio::time::Instant::now());
+    let (sender, mut aborts) = tokio::sync::mpsc::unbounded_channel();
+    store.set_script(move |request| match request.operation {
+        Operation::CreateUpload => Behavior::NORMAL,
+        Operation::AbortUpload { .. } if started_at.elapsed() > Duration::from_hours(24) => {
+            sender.send(()).unwrap();
+            Behavior::NORMAL
+        }
+        _ => Behavior::Fail(BackendError::NotSent("connection refused".into())),
+    });
+    let client = Client::new(store);
+    let (cache, context) =
+        (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap_err();
+    tokio::time::sleep(Duration::from_hours(25)).await;
+    assert_eq!((aborts.try_recv(), aborts.len()), (Ok(()), 0));
 }
 
 #[tokio::test(start_paused = true)]

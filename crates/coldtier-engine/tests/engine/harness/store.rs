@@ -37,6 +37,7 @@ pub(crate) struct TestStore {
     /// Concurrent copies share the store's bandwidth.
     copy_lock: tokio::sync::Mutex<()>,
     pub(crate) is_unreachable: Mutex<bool>,
+    pub(crate) are_listings_hanging: Mutex<bool>,
     /// The keys with this first character are in a second bucket, which answers no request.
     pub(crate) hanging_partition: Mutex<Option<char>>,
     /// Selects the bucket of a key, in the place of `hanging_partition`.
@@ -92,6 +93,10 @@ impl Backend for TestStore {
         self.requests.lock().push(request.clone());
         if self.select_bucket(&request.key) == 1
             && (self.router.is_none() || *self.is_second_bucket_hanging.lock())
+        {
+            return std::future::pending().await;
+        }
+        if *self.are_listings_hanging.lock() && matches!(request.operation, Operation::List { .. })
         {
             return std::future::pending().await;
         }

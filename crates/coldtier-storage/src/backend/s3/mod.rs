@@ -148,7 +148,9 @@ impl S3Backend {
                 return Err(BackendError::Unknown("a listed key lacks the prefix".into()));
             }
             let key = object.location.as_ref().strip_prefix(&self.prefix);
-            entries.extend(key.map(|key| ObjectEntry { key: key.to_owned(), length: object.size }));
+            let (length, modified_at_ms) =
+                (object.size, Some(object.last_modified.timestamp_millis()));
+            entries.extend(key.map(|key| ObjectEntry { key: key.into(), length, modified_at_ms }));
         }
         Ok(Response::Listing { entries, next_page_token: page.page_token })
     }
