@@ -4,13 +4,18 @@
 //! an index of its references, under compare-and-swap, and an entry leaves that only after a GET has
 //! shown that its reference is deleted. The listing adds the references of release 0.2.
 //! The index is never deleted, since a DELETE has no condition and may apply late.
+//!
+//! The index starts as one *root* object. Once that is large or contended, it gets a permanent flag,
+//! and new entries go to random *shards*.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coldtier_storage::{
     BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
 };
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,8 +25,12 @@ use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
-/// From its second lost swap on, a node also adds the listed references of other nodes.
-const LOST_SWAPS_PER_LISTING: u32 = 8;
+/// The first line of a root with shards.
+const SHARDED_LINE: &str = "sharded\n";
+const SHARD_COUNT: u64 = 64;
+/// An operation that exceeds either limit gives the root its flag.
+const ROOT_REFERENCE_COUNT_MAX: usize = 256;
+const ROOT_LOST_SWAP_COUNT_MAX: u32 = 1;
 /// An update that loses this many swaps is left to the next collection or sweep.
 const UPDATE_ATTEMPTS_MAX: u32 = 8;
 const REFERENCE_READ_CONCURRENCY: usize = 16;
@@ -34,40 +43,92 @@ pub(crate) struct BranchIndexQueue {
     /// The stored references of running operations that the index may lack.
     pending_references: Mutex<BTreeSet<BranchReference>>,
     swap_lock: tokio::sync::Mutex<()>,
+    /// Whether this node has read a root with shards.
+    is_sharded: AtomicBool,
 }
 
-/// The stored keys of a source's references.
+/// One object with stored keys of a source's references.
 #[derive(Default)]
 pub(crate) struct BranchIndex {
     pub(super) references: BTreeSet<BranchReference>,
+    /// `None` for the root.
+    shard: Option<u64>,
+    has_shards: bool,
     /// `None` if there is no index object.
     etag: Option<ETag>,
 }
 
-fn decode_references(bytes: &[u8]) -> Option<BTreeSet<BranchReference>> {
+fn get_index_key(source: &NamespaceName, shard: Option<u64>) -> String {
+    let suffix = shard.map(|shard| format!("-{shard}")).unwrap_or_default();
+    keys::get_branch_index_key(source.as_str()) + &suffix
+}
+
+/// Returns the references in `bytes`, and whether they follow [`SHARDED_LINE`].
+fn decode_references(bytes: &[u8]) -> Option<(BTreeSet<BranchReference>, bool)> {
     let (lines, checksum) = bytes.split_last_chunk()?;
     let text = str::from_utf8(lines).ok().filter(|_| xxh3_64(lines).to_le_bytes() == *checksum)?;
-    text.lines().map(BranchReference::parse_key).collect()
+    let keys = text.trim_start_matches(SHARDED_LINE).lines();
+    Some((
+        keys.map(BranchReference::parse_key).collect::<Option<_>>()?,
+        text.starts_with(SHARDED_LINE),
+    ))
+}
+
+fn collect_references(objects: &[BranchIndex]) -> BTreeSet<BranchReference> {
+    objects.iter().flat_map(|index| index.references.iter().cloned()).collect()
 }
 
 impl Engine {
-    /// Reads the index of `source`. One that is corrupt in two reads counts as empty, and is rebuilt.
-    pub(crate) async fn read_branch_index(
+    /// Reads one object of the index of `source`. One that is corrupt in two reads counts as empty,
+    /// and is rebuilt.
+    async fn read_branch_index(
+        &self,
+        source: &NamespaceName,
+        shard: Option<u64>,
+        context: &RequestContext,
+    ) -> Result<BranchIndex> {
+        let (key, mut corrupt_bytes) = (get_index_key(source, shard), None);
+        while let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, context).await? {
+            let decoded = decode_references(&bytes);
+            if decoded.is_some() || corrupt_bytes.replace(bytes.clone()) == Some(bytes) {
+                let (references, has_shards) =
+                    decoded.unwrap_or((BTreeSet::new(), shard.is_none()));
+                return Ok(BranchIndex { references, shard, has_shards, etag: Some(etag) });
+            }
+        }
+        Ok(BranchIndex { shard, ..BranchIndex::default() })
+    }
+
+    /// Reads all objects of the index of `source`.
+    async fn read_index_objects(
         &self,
         source: &NamespaceName,
         context: &RequestContext,
+    ) -> Result<Vec<BranchIndex>> {
+        let root = self.read_branch_index(source, None, context).await?;
+        let shards = 0..if root.has_shards { SHARD_COUNT } else { 0 };
+        let reads = shards.map(|shard| self.read_branch_index(source, Some(shard), context));
+        let mut objects = try_join_all(reads).await?;
+        objects.push(root);
+        Ok(objects)
+    }
+
+    /// Reads an object of the index of `source` that takes new entries.
+    async fn read_open_index_object(
+        &self,
+        source: &Namespace,
+        context: &RequestContext,
     ) -> Result<BranchIndex> {
-        let (key, mut corrupt_bytes) = (keys::get_branch_index_key(source.as_str()), None);
-        while let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, context).await? {
-            let references = decode_references(&bytes);
-            if references.is_some() || corrupt_bytes.replace(bytes.clone()) == Some(bytes) {
-                return Ok(BranchIndex {
-                    references: references.unwrap_or_default(),
-                    etag: Some(etag),
-                });
+        let is_sharded = &source.branch_index_queue.is_sharded;
+        if !is_sharded.load(Ordering::Relaxed) {
+            let root = self.read_branch_index(&source.name, None, context).await?;
+            if !root.has_shards {
+                return Ok(root);
             }
+            is_sharded.store(true, Ordering::Relaxed);
         }
-        Ok(BranchIndex::default())
+        let shard = self.runtime.generate_u64() % SHARD_COUNT;
+        self.read_branch_index(&source.name, Some(shard), context).await
     }
 
     async fn swap_branch_index(
@@ -76,10 +137,11 @@ impl Engine {
         index: &BranchIndex,
         context: &RequestContext,
     ) -> SwapOutcome {
-        let mut bytes =
-            String::from_iter(index.references.iter().map(|r| r.get_key() + "\n")).into_bytes();
+        let mut text = String::from(if index.has_shards { SHARDED_LINE } else { "" });
+        text.extend(index.references.iter().map(|reference| reference.get_key() + "\n"));
+        let mut bytes = text.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let key = keys::get_branch_index_key(source.as_str());
+        let key = get_index_key(source, index.shard);
         self.storage.swap(&key, bytes.into(), index.etag.as_ref(), context).await
     }
 
@@ -92,7 +154,7 @@ impl Engine {
         if !source.branch_index_queue.pending_references.lock().is_empty() {
             return Ok(None);
         }
-        self.read_branch_index(&source.name, context).await.map(Some)
+        self.read_open_index_object(source, context).await.map(Some)
     }
 
     /// Adds the stored `reference` to the index of `source`, which may still equal `prefetched_index`.
@@ -103,7 +165,7 @@ impl Engine {
         mut prefetched_index: Option<BranchIndex>,
         context: &RequestContext,
     ) -> Result<()> {
-        let BranchIndexQueue { pending_references, swap_lock } = &source.branch_index_queue;
+        let BranchIndexQueue { pending_references, swap_lock, .. } = &source.branch_index_queue;
         prefetched_index.take_if(|_| !pending_references.lock().is_empty());
         pending_references.lock().insert(reference.clone());
         scopeguard::defer!({
@@ -111,16 +173,18 @@ impl Engine {
         });
         let guard = self.runtime.run_until(context.deadline, swap_lock.lock()).await;
         let _guard = guard.map_err(|_| EngineError::DeadlineExceeded)?;
-        let (mut lost_swap_count, mut listed_references) = (0, Vec::new());
+        let mut lost_swap_count = 0;
         while pending_references.lock().contains(reference) {
             let mut index = match prefetched_index.take() {
                 Some(index) => index,
-                None => self.read_branch_index(&source.name, context).await?,
+                None => self.read_open_index_object(source, context).await?,
             };
             let was_indexed = index.references.contains(reference);
             if !was_indexed {
                 index.references.extend(pending_references.lock().iter().cloned());
-                index.references.extend(listed_references.iter().cloned());
+                index.has_shards = index.shard.is_none()
+                    && (index.references.len() > ROOT_REFERENCE_COUNT_MAX
+                        || lost_swap_count > ROOT_LOST_SWAP_COUNT_MAX);
             }
             if was_indexed || self.try_swap_branch_index(&source.name, &index, context).await? {
                 pending_references.lock().retain(|pending| !index.references.contains(pending));
@@ -128,15 +192,6 @@ impl Engine {
             }
             lost_swap_count += 1;
             self.runtime.sleep(self.runtime.add_jitter(RETRY_DELAY)).await;
-            // The listing precedes the read, since the ETag would not outlast its pages.
-            if lost_swap_count % LOST_SWAPS_PER_LISTING == 2 {
-                let prefix = keys::get_object_key(source.name.as_str(), REFERENCE_PREFIX);
-                let entries = self.storage.list(&prefix, None, usize::MAX, context).await?;
-                listed_references = entries
-                    .iter()
-                    .filter_map(|entry| BranchReference::parse_key(&entry.key))
-                    .collect();
-            }
         }
         Ok(())
     }
@@ -171,23 +226,26 @@ impl Engine {
         source: &NamespaceName,
         context: &RequestContext,
     ) -> Result<()> {
-        let (references, mut index) = self.find_references(source, context).await?;
+        let (references, objects) = self.find_references(source, context).await?;
         let context = &self.renew_deadline(context);
-        if references == index.references {
-            return Ok(());
-        }
-        let deleted = &index.references - &references;
-        for _ in 0..UPDATE_ATTEMPTS_MAX {
-            index.references = &(&index.references - &deleted) | &references;
-            if self.try_swap_branch_index(source, &index, context).await? {
-                break;
+        let indexed = collect_references(&objects);
+        let (deleted, missing) = (&(&indexed - &references), &(&references - &indexed));
+        let update_object = |mut index: BranchIndex| async move {
+            for _ in 0..UPDATE_ATTEMPTS_MAX {
+                let mut updated = &index.references - deleted;
+                if index.shard.is_none() {
+                    updated.extend(missing.iter().cloned());
+                }
+                if std::mem::replace(&mut index.references, updated) == index.references
+                    || self.try_swap_branch_index(source, &index, context).await?
+                {
+                    break;
+                }
+                index = self.read_branch_index(source, index.shard, context).await?;
             }
-            index = self.read_branch_index(source, context).await?;
-            if index.references.is_disjoint(&deleted) && index.references.is_superset(&references) {
-                break;
-            }
-        }
-        Ok(())
+            Ok(())
+        };
+        try_join_all(objects.into_iter().map(update_object)).await.map(drop)
     }
 
     /// Returns every reference of `source` that existed throughout this call, and the index.
@@ -195,11 +253,11 @@ impl Engine {
         &self,
         source: &NamespaceName,
         context: &RequestContext,
-    ) -> Result<(BTreeSet<BranchReference>, BranchIndex)> {
+    ) -> Result<(BTreeSet<BranchReference>, Vec<BranchIndex>)> {
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
         let (listed_keys, index) = futures::try_join!(
             self.list_keys_with_head(source, Some(&prefix), context),
-            self.read_branch_index(source, context),
+            self.read_index_objects(source, context),
         )?;
         let head_key = keys::get_head_key(source.as_str());
         let mut references = BTreeSet::new();
@@ -217,7 +275,7 @@ impl Engine {
                 self.storage.get(&reference.get_key(), None, &self.renew_deadline(context)).await;
             outcome.map(|outcome| (outcome != GetOutcome::NotFound).then_some(reference))
         };
-        let reads = stream::iter(&index.references - &references).map(read_reference);
+        let reads = stream::iter(&collect_references(&index) - &references).map(read_reference);
         let unlisted: Vec<_> = reads.buffered(REFERENCE_READ_CONCURRENCY).try_collect().await?;
         references.extend(unlisted.into_iter().flatten());
         Ok((references, index))

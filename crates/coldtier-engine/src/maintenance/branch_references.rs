@@ -152,7 +152,8 @@ impl Engine {
     ) -> Result<Option<BranchGraph>> {
         let (direct_references, index) =
             self.find_references(name, &self.create_sweep_context()).await?;
-        let has_references = !index.references.is_empty() || !direct_references.is_empty();
+        let has_references = index.iter().any(|object| !object.references.is_empty())
+            || !direct_references.is_empty();
         let mut unread = direct_references.clone();
         let mut states = BTreeMap::new();
         while !unread.is_empty() {

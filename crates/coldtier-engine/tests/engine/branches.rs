@@ -287,6 +287,29 @@ async fn concurrent_branches_on_many_nodes_are_all_found_without_a_listing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn branch_operations_neither_list_nor_store_all_references_of_their_source() {
+    let source = start_with_source().await;
+    let nodes = join_all((0..20).map(|_| source.start_peer(create_config()).activate())).await;
+    let names = Vec::from_iter((0..1000).map(|index| format!("fork-{index}")));
+    for names in names.chunks(100) {
+        let pairs = nodes.iter().cycle().zip(names);
+        join_all(pairs.map(|(node, name)| create_branch(node, name))).await;
+    }
+    for request in source.store.take_requests() {
+        assert!(!request.key.ends_with("/branch!"), "the references were listed");
+        if let (Operation::Put { body, .. }, true) =
+            (request.operation, request.key.contains("/!branches-"))
+        {
+            assert!(body.len() < 32 << 10, "a swap of {} bytes", body.len());
+        }
+    }
+    source.delete_namespace().await.unwrap();
+    omit_listed_keys(&source, "branch!");
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(outcome.retaining_branches.len(), names.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn index_with_many_deleted_references_is_collected() {
     let source = start_with_source().await;
     let names = Vec::from_iter((0..900).map(|index| format!("fork-{index}")));

@@ -316,7 +316,7 @@ async fn purge_fails_if_its_listing_omits_the_head() {
         _ => objects.apply_request(request),
     });
     let error = node.engine.purge_namespace(&node.name).await.unwrap_err();
-    assert!(error.is_transient(), "{error}");
+    assert!(error.to_string().contains("omits the head"), "{error}");
 }
 
 /// The stored objects are those of a first write that has just failed on the earlier release.
