@@ -8,8 +8,10 @@
 | Hanging, in a purge | The local erasure had no deadline | It has that of the other members | The fault test `purge_hangs_with_hanging_cache_disk` |
 | Emptied | The scratch directory was created once | It is created with each file | `creates_a_missing_directory` |
 | Full | No merge above 512 MiB ran in memory | A rebuild or an erasure writes up to 8 segments of that size, one at a time | `large_rebuild_without_scratch_files_writes_several_segments` |
+| Hanging after a merge has written its files | Scratch reads had no timeout, and are too many to pass to another thread | The whole build runs on threads of its own, and is abandoned if a read stalls for 10 s | `stalled_read_fails_its_build_and_later_writes`, `hanging_scratch_read_blocks_merge.py` |
+| Full, with an idle namespace above 512 MiB | Its only merge did not fit in memory | The smallest inputs that fit are merged | `namespace_above_the_memory_limit_settles_without_scratch_files` |
 
-**Cost.** A thread start for each MiB of scratch data.
+**Cost.** A thread start for each MiB of scratch data, and a thread pool for each build with scratch files. An abandoned build keeps its memory until its read returns.
 
-**What remains.** Scratch *reads* have no timeout: a merge makes about one for each row, too many to pass to another thread. So a disk that starts to hang
-after a merge has written its files blocks that merge. Without a disk, rewrites above 4 GiB fail, since their outputs would use up the object limit.
+**What remains.** Without a disk, no segment above 512 MiB can be built. So a namespace above about 1 GiB keeps more than two segments, for which
+`namespace_above_twice_the_memory_limit_settles_without_scratch_files` is the expected failure. Rewrites above 4 GiB fail, since their outputs would use up the object limit.

@@ -40,6 +40,22 @@ first write that failed on 0.2.0, the versions of that name start near 1.8e15.
 
 **Tests.** `versions_rise_after_the_loss_of_a_tombstone`, `versions_rise_after_the_loss_of_an_unconfirmed_head`.
 
-**What remains.** An unconfirmed head that is lost is a 404, not a 500, and the sweep deletes its segments. No node can know better: after
+## Evidence that 0.2.0 left
+
+**Symptom.** A lost head with an empty marker was still a 404, and the sweep deleted its segments.
+
+**Fix.** Two facts show that such a name had a head, and make it a 500.
+
+- The marker is over 48 hours old, by the listing's `LastModified`. Both earlier releases delete the marker of a failed first write in their daily sweep.
+- A segment has an upload generation above 0, which only a stored head gives out.
+
+Without either, the sweep leaves a name with segments as it is, so the head can be put back. A client's write or deletion still replaces the head.
+
+**Cost.** A first write that failed on an earlier release makes its name a 500 until a `DELETE`, if no client repeats it for 48 hours, and it left a segment or no sweep ran.
+
+**Tests.** `unconfirmed_marker_that_has_outlasted_two_sweeps_shows_a_lost_head`, `segment_of_a_later_generation_shows_a_lost_head`,
+`segments_of_an_unconfirmed_head_stay_until_it_is_restored_or_deleted`.
+
+**What remains.** With a younger marker, which includes those of a new copy of the bucket, the lost head is a 404. No node can know better: after
 0.2.0 commits a first write and the head is lost, the store has the same keys and bytes as after a crash before that swap. A 500 for both would
 block a name after an ordinary crash, or a handover during the upgrade. The expected failure is `loss_of_an_unconfirmed_head_is_an_error`.

@@ -31,6 +31,14 @@ Releases 0.1.0 and 0.2.0 parse no key of that form, so they neither read nor del
 
 **Test.** `late_deletions_do_not_hide_a_later_branch`.
 
+## A purge accepted an empty listing
+
+**Found by.** A review of the fix.
+
+**Cause.** Only the listing of references had to show the head, not that of a purge's orphans.
+
+**Fix and test.** Both use one function. `purge_fails_if_its_listing_omits_the_head`.
+
 ## What no node can detect
 
 A listing is the only request that reveals an unknown key, and a valid one that omits a key equals that of a store without the key.
