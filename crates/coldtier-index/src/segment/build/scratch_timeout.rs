@@ -89,7 +89,7 @@ fn list_running_reads(directory: &Path) -> Vec<(*const ReadCounters, u64)> {
         let reads = reads.upgrade()?;
         let finished_count = reads.finished_count.load(Ordering::SeqCst);
         (reads.started_count.load(Ordering::SeqCst) > finished_count)
-            .then(|| (Arc::as_ptr(&reads), finished_count))
+            .then_some((Arc::as_ptr(&reads), finished_count))
     }))
 }
 
