@@ -1,7 +1,6 @@
 """Promise: a hanging cache disk costs only time, and an enabled index gets built.
 
 Trigger: writes of scratch files succeed, but their reads block. In the control, the writes block too.
-Cause: coldtier-index/src/segment/build/scratch_file.rs `read_at` has no timeout, so the merge never falls back to memory.
 """
 
 import storage_faults

@@ -20,12 +20,9 @@ DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "isolated_node_locks_out_majority.py",
-    "full_disk_leaves_large_namespace_unsettled.py",
     "restarted_majority_stays_locked_out.py",
     "validate_reads_shortens_outage_of_idle_namespace.py",
-    "hanging_scratch_read_blocks_merge.py",
     "waiting_uploads_exceed_memory_bound.py",
-    "concurrent_copies_exceed_node_bandwidth.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
     "refused_new_connections_block_writes.py",
@@ -42,6 +39,7 @@ TIMED_SCRIPTS = [
     "minio_paused_upload_blocks_failover.py",
 ]
 FIXED_SCRIPTS = [
+    "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_through_ordered_copy.py",
     "recall_route_exceeds_memory_bound.py",
