@@ -96,9 +96,14 @@ impl Socket {
     }
 }
 
+/// Returns how often the oldest unacknowledged packet of `stream` has been sent again.
+pub(crate) fn count_retransmissions(stream: &TcpStream) -> u8 {
+    read_tcp_state(stream).map_or(0, |state| state.retransmission_count)
+}
+
 impl Connection for Socket {
     fn connected(&self) -> Connected {
-        Connected::new()
+        Connected::new().extra(self.get_weak_stream())
     }
 }
 

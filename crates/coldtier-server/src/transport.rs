@@ -3,6 +3,7 @@
 mod control_pool;
 #[cfg(test)]
 mod control_pool_tests;
+mod forwarding_pool;
 
 use std::error::Error;
 use std::sync::{Arc, OnceLock};
@@ -14,12 +15,11 @@ use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, TransportError
 use coldtier_runtime::{ConnectionBudget, hedge_connect};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -27,10 +27,10 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::api::BODY_BYTES_MAX;
-use crate::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 use control_pool::ControlPool;
+use forwarding_pool::ForwardingPool;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -39,13 +39,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
-/// Shorter than the listener's timeout for a first request, since the pool also keeps connections
-/// that it opened and did not need.
-const FORWARDING_POOL_IDLE_TIMEOUT: Duration =
-    AUTHENTICATION_TIMEOUT.saturating_sub(Duration::from_secs(2));
-
 type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
-type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
 
 /// The production [`PeerTransport`].
 pub(crate) struct HttpTransport {
@@ -56,11 +50,10 @@ pub(crate) struct HttpTransport {
     control_tls: Option<TlsConnector>,
     /// Replaces `control_tls` for requests with a [`ControlToken`], which never changes.
     token_tls: OnceLock<TlsConnector>,
-    /// Uses TLS only for `https` URIs, and retries only requests of which it has written no byte.
-    forwarding_client: PeerClient,
-    /// Bounds the requests in flight of `forwarding_client`.
+    forwarding_pool: Arc<ForwardingPool>,
+    /// Bounds the requests in flight of `forwarding_pool`.
     budget: ConnectionBudget,
-    /// The connections of `forwarding_client`. From `pool_size` on, they close after one request.
+    /// The connections of `forwarding_pool`. From `pool_size` on, they close after one request.
     counter: Arc<ConnectionCounter>,
     pool_size: usize,
 }
@@ -71,15 +64,15 @@ impl HttpTransport {
         let forwarding_tls =
             tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
         let counter = Arc::<ConnectionCounter>::default();
+        let connector = HttpsConnector::from((create_connector(counter.clone()), forwarding_tls));
+        let forwarding_pool = Arc::new(ForwardingPool::new(connector));
+        let pool = forwarding_pool.clone();
+        let handle_loss = Arc::new(move |address: &str| pool.close_idle_connections(address));
         Self {
-            control_pool: ControlPool::new(create_connector(Arc::default())),
+            control_pool: ControlPool::new(create_connector(Arc::default()), handle_loss),
             control_tls: tls.map(|tls| create_control_tls(tls, None)),
             token_tls: OnceLock::new(),
-            forwarding_client: Client::builder(TokioExecutor::new())
-                .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(FORWARDING_POOL_IDLE_TIMEOUT)
-                .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
-                .build(HttpsConnector::from((create_connector(counter.clone()), forwarding_tls))),
+            forwarding_pool,
             budget: ConnectionBudget::new(connection_count / 2),
             counter,
             pool_size: connection_count / 2,
@@ -150,13 +143,7 @@ impl PeerTransport for HttpTransport {
             .path_and_query(path)
             .build()
             .map_err(|error| TransportError::NotSent(describe_error(&error)))?;
-        match self.forwarding_client.request(request.map(Full::new)).await {
-            Ok(response) => read_response(response).await,
-            Err(error) if error.is_connect() => {
-                Err(TransportError::NotSent(describe_error(&error)))
-            }
-            Err(error) => Err(TransportError::OutcomeUnknown(describe_error(&error))),
-        }
+        self.forwarding_pool.send_request(address, request).await
     }
 
     fn close_control_connections(&self, address: &str) {
@@ -198,6 +185,7 @@ fn describe_error(mut error: &dyn Error) -> String {
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
+    use std::sync::atomic::{AtomicBool, Ordering};
 
     use futures::future::try_join_all;
     use hyper::server::conn::http1;
@@ -250,5 +238,41 @@ mod tests {
         };
         let result = tokio::time::timeout(Duration::from_millis(200), stream.read_u8()).await;
         assert!(result.is_err(), "the connection ended with {result:?}");
+    }
+
+    #[tokio::test]
+    async fn lost_connection_of_a_heartbeat_closes_the_idle_forwarding_connections() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            for index in 0.. {
+                let stream = TokioIo::new(listener.accept().await.unwrap().0);
+                // The first two connections are lost after one request.
+                let is_lost = Arc::new(AtomicBool::new(false));
+                let service = hyper::service::service_fn(move |_| {
+                    let is_lost = is_lost.swap(index < 2, Ordering::Relaxed);
+                    async move {
+                        if is_lost {
+                            std::future::pending::<()>().await;
+                        }
+                        Ok::<_, Infallible>(Response::new(String::new()))
+                    }
+                });
+                tokio::spawn(http1::Builder::new().serve_connection(stream, service));
+            }
+        });
+        let transport = HttpTransport::new(None, 8);
+        let send_request = async |path, timeout| {
+            let request = Request::post(path).body(Bytes::new()).unwrap();
+            matches!(
+                tokio::time::timeout(timeout, transport.send(&address, request)).await,
+                Ok(Ok(_))
+            )
+        };
+        let timeout = Duration::from_secs(30);
+        assert!(send_request("/", timeout).await && send_request(CONTROL_PATH, timeout).await);
+        assert!(!send_request(CONTROL_PATH, Duration::from_millis(100)).await);
+        assert!(send_request(CONTROL_PATH, timeout).await);
+        assert!(send_request("/", timeout).await);
     }
 }

@@ -12,6 +12,8 @@ pub(super) struct TcpState {
     pub(super) time_since_send: Duration,
     pub(super) time_since_receive: Duration,
     pub(super) has_retransmitted: bool,
+    /// The timeouts since the last acknowledgement of new data.
+    pub(super) retransmission_count: u8,
     pub(super) has_unacknowledged_bytes: bool,
 }
 
@@ -38,6 +40,7 @@ pub(super) fn read_tcp_state(stream: &TcpStream) -> io::Result<TcpState> {
         time_since_send: Duration::from_millis(info.tcpi_last_data_sent.into()),
         time_since_receive: Duration::from_millis(info.tcpi_last_data_recv.into()),
         has_retransmitted: info.tcpi_total_retrans > 0,
+        retransmission_count: info.tcpi_retransmits,
         has_unacknowledged_bytes: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
     })
 }

@@ -47,6 +47,9 @@ const OPENING_DELAY_MAX: Duration = Duration::from_secs(1);
 /// returns sooner than a new one answers. It is below the interval of a probe's attempts.
 const RETURN_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// Is called with an address to which the established connections seem to be lost.
+pub(super) type LossHandler = Arc<dyn Fn(&str) + Send + Sync>;
+
 type Sender = SendRequest<Full<Bytes>>;
 
 /// The connections to one address, for either direct or relayed messages. A relayed message waits
@@ -57,9 +60,37 @@ struct Group {
     idle: Mutex<Vec<(Sender, Instant)>>,
     /// When a request last took one of `idle`.
     taken_at: Mutex<Option<Instant>>,
+    /// The requests that have taken one of `idle` since the last response: the time of the first,
+    /// and their count.
+    silence: Mutex<Option<(Instant, usize)>>,
     /// The connections that await their first response, by opening number.
     unanswered: Mutex<BTreeMap<u64, ConnectionCounter>>,
     changed: Notify,
+}
+
+impl Group {
+    /// Returns an idle connection, unless they all seem to be lost.
+    fn take_connection(&self, is_repeatable: bool) -> Option<Sender> {
+        let (mut silence, now) = (self.silence.lock(), Instant::now());
+        let (since, request_count) = silence.unwrap_or((now, 0));
+        if is_repeatable && request_count >= 2 && now - since >= 2 * RETURN_TIMEOUT {
+            return None;
+        }
+        let (sender, _) = self.idle.lock().pop()?;
+        (*silence, *self.taken_at.lock()) = (Some((since, request_count + 1)), Some(now));
+        Some(sender)
+    }
+
+    /// Records a response. Returns whether its connection, if new, has overtaken an established one.
+    /// The others are then likely to be lost too, as when a firewall has lost its state.
+    fn record_response(&self, opened_at: Option<Instant>) -> bool {
+        let is_lost = (self.silence.lock().take().zip(opened_at))
+            .is_some_and(|((since, _), opened_at)| opened_at >= since + RETURN_TIMEOUT);
+        if is_lost {
+            self.idle.lock().clear();
+        }
+        is_lost
+    }
 }
 
 /// The opening of a connection for a repeatable message. It ends with the first response.
@@ -110,6 +141,7 @@ struct State {
 
 pub(super) struct ControlPool<S> {
     connector: BoxCloneSyncService<Uri, TokioIo<S>, BoxError>,
+    handle_loss: LossHandler,
     state: Mutex<State>,
     /// Counts [`Group::unanswered`] over all groups.
     unanswered_counter: Arc<ConnectionCounter>,
@@ -117,12 +149,16 @@ pub(super) struct ControlPool<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> ControlPool<S> {
-    pub(super) fn new(connector: BoxCloneSyncService<Uri, TokioIo<S>, BoxError>) -> Self {
+    pub(super) fn new(
+        connector: BoxCloneSyncService<Uri, TokioIo<S>, BoxError>,
+        handle_loss: LossHandler,
+    ) -> Self {
         let now = Instant::now();
         let state =
             State { groups: HashMap::new(), opening_count: 0, opened_at: now, expired_at: now };
         Self {
             connector,
+            handle_loss,
             state: Mutex::new(state),
             unanswered_counter: Arc::default(),
             abandoned_message_permits: Arc::new(Semaphore::new(ABANDONED_MESSAGE_COUNT_MAX)),
@@ -140,13 +176,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> ControlPool<S> {
         let host = host.map_err(|error| TransportError::NotSent(error.to_string()))?;
         request.headers_mut().insert(header::HOST, host);
         let options: ControlOptions = request.extensions().get().copied().unwrap_or_default();
-        let group = self.get_group(address, options.is_relayed);
         loop {
+            let group = self.get_group(address, options.is_relayed);
             let checkout = self.wait_for_checkout(address, &group, options).await;
             let is_new = matches!(checkout, Checkout::New(_));
             let (connector, address, tls) =
                 (self.connector.clone(), address.to_owned(), tls.cloned());
-            let (group, request) = (group.clone(), request.clone().map(Full::new));
+            let request = request.clone().map(Full::new);
+            let (opened_at, handle_loss) = (is_new.then(Instant::now), self.handle_loss.clone());
             let exchange = async move {
                 let (mut sender, opening) = match checkout {
                     Checkout::Idle(sender) => (sender, None),
@@ -157,6 +194,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> ControlPool<S> {
                     }
                 };
                 let response = sender.try_send_request(request).await.map_err(|error| {
+                    // A close is no sign of a lost connection.
+                    *group.silence.lock() = None;
                     let description = describe_error(error.error());
                     match error.message() {
                         Some(_) => TransportError::NotSent(description),
@@ -164,6 +203,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> ControlPool<S> {
                     }
                 })?;
                 let response = read_response(response).await?;
+                if group.record_response(opened_at) && !options.is_relayed {
+                    handle_loss(&address);
+                }
                 if !options.requires_new_connection && sender.ready().await.is_ok() {
                     group.idle.lock().push((sender, Instant::now()));
                 }
@@ -211,9 +253,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> ControlPool<S> {
         loop {
             let changed = group.changed.notified();
             if !options.requires_new_connection
-                && let Some((sender, _)) = group.idle.lock().pop()
+                && let Some(sender) = group.take_connection(options.is_repeatable)
             {
-                *group.taken_at.lock() = Some(Instant::now());
                 return Checkout::Idle(sender);
             }
             if !options.is_repeatable {

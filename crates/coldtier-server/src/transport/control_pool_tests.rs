@@ -24,21 +24,29 @@ struct Acceptor {
     /// The connections that are opened meanwhile never carry data.
     is_losing_connections: AtomicBool,
     connection_count: AtomicUsize,
+    /// This many of the first connections no longer carry data.
+    lost_count: AtomicUsize,
+    reported_loss_count: AtomicUsize,
     turn: Mutex<()>,
 }
 
 impl Acceptor {
     fn create_pool(self: &Arc<Self>) -> ControlPool<DuplexStream> {
         let acceptor = self.clone();
-        ControlPool::new(BoxCloneSyncService::new(service_fn(move |_: Uri| {
+        let connector = BoxCloneSyncService::new(service_fn(move |_: Uri| {
             let (client, server) = duplex(1 << 16);
             tokio::spawn(acceptor.clone().serve_connection(server));
             std::future::ready(Ok(TokioIo::new(client)))
-        })))
+        }));
+        let acceptor = self.clone();
+        let count_loss = move |_: &str| {
+            acceptor.reported_loss_count.fetch_add(1, Ordering::Relaxed);
+        };
+        ControlPool::new(connector, Arc::new(count_loss))
     }
 
     async fn serve_connection(self: Arc<Self>, stream: DuplexStream) {
-        self.connection_count.fetch_add(1, Ordering::Relaxed);
+        let index = self.connection_count.fetch_add(1, Ordering::Relaxed);
         if self.is_losing_connections.load(Ordering::Relaxed) {
             return std::future::pending().await;
         }
@@ -46,6 +54,9 @@ impl Acceptor {
         sleep(self.accept_duration).await;
         drop(turn);
         let service = hyper::service::service_fn(|_| async {
+            if index < self.lost_count.load(Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
             sleep(self.response_delay).await;
             Ok::<_, Infallible>(Response::new(String::new()))
         });
@@ -120,6 +131,7 @@ async fn slow_link_gets_the_connections_that_it_needs() {
     assert!(!send_heartbeats(&pool, 0, 10).await[30..].contains(&false));
     let confirmations = (0..500).map(|_| send_message(&pool, 0, ControlOptions::default()));
     assert!(!join_all(confirmations).await.contains(&false));
+    assert_eq!(acceptor.reported_loss_count.load(Ordering::Relaxed), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,4 +164,15 @@ async fn simultaneous_heartbeats_take_turns_on_one_connection() {
         );
     }
     assert_eq!(acceptor.count_connections(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_all_established_connections_costs_two_heartbeats() {
+    let response_delay = Duration::from_millis(5);
+    let acceptor = Arc::new(Acceptor { response_delay, ..Acceptor::default() });
+    let pool = acceptor.create_pool();
+    join_all((0..32).map(|_| send_message(&pool, 0, ControlOptions::default()))).await;
+    acceptor.lost_count.store(32, Ordering::Relaxed);
+    assert!(!send_heartbeats(&pool, 0, 5).await[2..].contains(&false));
+    assert_eq!(acceptor.reported_loss_count.load(Ordering::Relaxed), 1);
 }
