@@ -8,5 +8,15 @@
 - **Cost:** one LIST, and a GET for each waiting node, with each takeover request of an evicted node.
 - **Test:** `connected_majority_reverses_the_takeover_of_an_isolated_node`.
 
-**Not confirmed on real processes.** In eight runs at `cd60005`, `isolated_node_locks_out_majority.py` held once, failed in its set-up five times, and
-was broken twice, once of them in its control. The set-up also fails on 0.2.0. Its proxies had over 400 threads in one failed run.
+On real processes the fix at first held in only one of eight runs. The cause was a [storm of connections](heartbeat-connection-storm.md).
+
+## A majority that has restarted
+
+- **Found by** the independent review of this fix.
+- **Symptom:** two restarted nodes of three stayed locked out after the third had taken over.
+- **Cause:** only a process that had seen its own eviction could reverse a takeover.
+- **Fix:** a takeover stores the empty object `map/takeover-<former member count>`. While the cluster has at most half of that count, any process may reverse it.
+  The hourly sweep deletes the record of a cluster that has recovered. The simulation's garbage check permits exactly the records that are in use.
+- **Rejected:** letting any larger group take over. New nodes behind a wrong firewall rule would then evict a healthy cluster.
+- **Failed:** one object with the count as its content. The simulation found that this overwrites an immutable object.
+- **Tests:** `restarted_majority_reverses_the_takeover_of_a_minority`, `unreachable_new_nodes_do_not_replace_a_cluster_that_has_recovered`.

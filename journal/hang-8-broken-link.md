@@ -6,3 +6,6 @@
 - **Fix:** the check of a link also tries four other members as relays. All requests to that peer then take the route that answered first: probes, reports, confirmations and forwarded requests.
 - **Cost:** a relayed request has one more hop. Up to five heartbeats a second go to a peer that does not answer.
 - **Test:** `writes_pass_around_a_broken_link`, `dead_node_is_evicted_despite_a_broken_link_of_the_coordinator`, `node_joins_although_one_member_cannot_reach_it`.
+
+**Open.** A relay is one hop, so two nodes without a common neighbor stay members and cannot forward writes to each other. The independent check of request histories found this.
+No fix was tried. `writes_pass_between_nodes_without_a_common_neighbor` is the expected failure.

@@ -7,5 +7,16 @@
   the map, or as the object `map/proof-<incarnation>`, which a node stores until it has joined. A rejected node finds all members silent, and takes over its own map.
 - **Rejected:** a hash of `--store`, since one store can have two names.
 - **Cost:** a join takes one PUT, one DELETE, and one GET by each member that the node contacts before it; up to two more storage round trips in all.
-  A cluster is protected once it has no 0.2.0 node, and against such a node on a copy once it has format version 3.
 - **Test:** `node_on_a_copy_of_the_store_forms_a_cluster_of_its_own`.
+
+## Nodes of older releases
+
+- **Found by** the independent test of the operator's procedures.
+- **Symptom:** a new node on a copy joined an original of 0.2.0, and a 0.2.0 node on a copy joined a new original under format version 2. Half of the acknowledged writes went into the copy.
+- **Cause:** an older release neither stores a proof nor checks one.
+- **Fix:** the new node raises the epoch of its own map by 16, and requires the older one to report that epoch. Until then it withholds the secret from such members, and admits no such joiner.
+- **Failed:** a step of one epoch. In one of four runs against 0.1.0 the node on the copy passed, probably because the original made an edit of its own meanwhile.
+- **Cost:** one more swap of the map for each join between releases.
+- **Open:** below format version 3, a 0.2.0 node on a copy can still query the original, and join through its 0.2.0 members. Its requests do not name their sender,
+  so they equal those of a real member.
+- **Tests:** `edits_of_an_older_original_do_not_admit_a_node_on_a_copy`, `joiner_of_an_older_release_is_admitted_only_if_it_uses_the_store`. The expected failure is `older_node_on_a_copy_cannot_query_the_original`.

@@ -11,3 +11,6 @@ node that the client called repeats the request for 5 s.
 
 **Tests.** `pin_outlasts_a_short_pause_of_its_owner`, `pin_expires_only_once_its_namespace_has_moved`. The first one at first passed without the fix,
 because both of its requests fell back to the same node.
+
+**Mixed releases.** The independent review of this fix noted that a successor of 0.2.0 still answers 410. A request that needs a pin now skips such a successor
+(`successor_of_an_older_release_is_not_asked_for_a_pin`). A 0.2.0 node that the client calls behaves as before.

@@ -18,10 +18,11 @@ use serde::{Deserialize, Serialize};
 use crate::Cluster;
 use crate::connection_check::FailedRequests;
 use crate::map::{Incarnation, Member, RoutingMap};
-use crate::peer::{CONTROL_PATH, encode_secret, select_control_options};
+use crate::peer::{CONTROL_PATH, Message, encode_secret, select_control_options};
 use crate::signature::{
     Record, SIGNATURE_HEADER, Tag, compute_checksum, compute_tag, sign_message, verify_headers,
 };
+use crate::store_challenge::{ChallengeRequest, UnverifiedMembers};
 use crate::timing::LINK_CHECK_TIMEOUT;
 use crate::transport::{PeerTransport, TransportError};
 use crate::wire::SECRET_HEADER;
@@ -114,6 +115,7 @@ impl RoutingMap {
 pub(crate) struct SigningClient {
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) failed_requests: FailedRequests,
+    pub(crate) unverified_members: UnverifiedMembers,
     /// This process's latest incarnation that has been a member, or has stored a proof.
     pub(crate) proven_incarnation: RwLock<Option<Incarnation>>,
     request_count: AtomicU64,
@@ -127,10 +129,15 @@ impl SigningClient {
         Self {
             transport,
             failed_requests: FailedRequests::new(runtime),
+            unverified_members: UnverifiedMembers::default(),
             proven_incarnation: RwLock::default(),
             request_count: AtomicU64::new(0),
             signing_peers: RwLock::default(),
         }
+    }
+
+    pub(crate) fn expects_signature(&self, map: &RoutingMap, peer: &Member) -> bool {
+        map.requires_signature(peer) || self.signing_peers.read().contains(&peer.incarnation)
     }
 
     pub(crate) async fn send_request(
@@ -150,11 +157,13 @@ impl SigningClient {
             .sign_request(request_id, recipient.incarnation, relay_target, &mut parts, &body)
             .await;
         let signature = parts.headers[SIGNATURE_HEADER].clone();
-        let requires_signature = map.requires_signature(recipient)
-            || self.signing_peers.read().contains(&recipient.incarnation);
-        if !requires_signature {
+        let requires_signature = self.expects_signature(map, recipient);
+        let is_unverified = !requires_signature
+            && self.unverified_members.contains_member(recipient.incarnation)
+            && parts.extensions.get::<ChallengeRequest>().is_none();
+        if !requires_signature && !is_unverified {
             parts.headers.insert(SECRET_HEADER, encode_secret(map));
-        } else if parts.uri == CONTROL_PATH {
+        } else if requires_signature && parts.uri == CONTROL_PATH {
             parts.extensions.insert(map.compute_control_token());
         }
 
@@ -176,7 +185,11 @@ impl SigningClient {
             return Err(TransportError::NotSent(format!("{address} rejected it: {reason}")));
         }
         let is_signed = response.headers().contains_key(SIGNATURE_HEADER);
-        if (requires_signature || is_signed)
+        if is_unverified && !is_signed && response.status() == StatusCode::FORBIDDEN {
+            self.unverified_members.request_challenge(recipient.incarnation);
+            return Err(TransportError::NotSent(format!("{address} may use another store")));
+        }
+        if (requires_signature || is_signed || is_unverified)
             && !is_valid_response(map.secret, &tag, &response).await
         {
             return Err(TransportError::OutcomeUnknown(format!(
@@ -206,11 +219,17 @@ pub struct PeerRequest {
     secret: u128,
     /// `None` for a request with [`SECRET_HEADER`] alone.
     signature: Option<(Tag, Record<RequestClaims>)>,
+    /// The sender's release cannot read the map any more. Its heartbeats are still answered, or it
+    /// would assume a storage outage of all nodes, and keep reporting that it is ready for reads.
+    is_excluded: bool,
 }
 
 impl PeerRequest {
-    /// Fails if `body` differs from the one that was sent.
+    /// Fails if `body` differs from the one that was sent, or the sender may not send it.
     pub async fn verify_body(&self, body: &[u8]) -> Result<(), PeerRejection> {
+        if self.is_excluded && !matches!(postcard::from_bytes(body), Ok(Message::Heartbeat)) {
+            return Err(PeerRejection::Unauthenticated);
+        }
         if let Some((_, record)) = &self.signature
             && record.body_checksum != compute_checksum(body).await
         {
@@ -280,11 +299,13 @@ impl Cluster {
     pub fn authenticate_request(&self, request: &Parts) -> Result<PeerRequest, PeerRejection> {
         let (map, headers) = (self.get_map(), &request.headers);
         let secret = map.secret;
-        if !headers.contains_key(SIGNATURE_HEADER) && map.format_version < SIGNED_FORMAT_VERSION {
+        let is_excluded = map.format_version >= SIGNED_FORMAT_VERSION;
+        if !headers.contains_key(SIGNATURE_HEADER) && (!is_excluded || request.uri == CONTROL_PATH)
+        {
             let parse = |value: &HeaderValue| u128::from_str_radix(value.to_str().ok()?, 16).ok();
             // Unlike a string comparison, an integer comparison does not reveal a matching prefix.
             if headers.get(SECRET_HEADER).and_then(parse) == Some(secret) {
-                return Ok(PeerRequest { secret, signature: None });
+                return Ok(PeerRequest { secret, signature: None, is_excluded });
             }
         }
         let (tag, record) =
@@ -293,7 +314,7 @@ impl Cluster {
         if record.claims.recipient != self.get_incarnation() {
             return Err(PeerRejection::WrongRecipient(record.claims.recipient));
         }
-        Ok(PeerRequest { secret, signature: Some((tag, record)) })
+        Ok(PeerRequest { secret, signature: Some((tag, record)), is_excluded: false })
     }
 
     /// Fails unless the sender of `request` uses this node's store, as opposed to a copy of it.

@@ -22,7 +22,10 @@ use crate::state::{Phase, State, WriteRefusal};
 use crate::tasks::spawn_tasks;
 use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
-use crate::wire::{UnknownMessage, decode_message, encode_message};
+use crate::wire::{PADDED_BYTES, UnknownMessage, decode_message, encode_message, pad_message};
+
+/// The members that a joiner contacts first, in case they run an older release.
+const VERIFIED_MEMBER_COUNT: usize = 8;
 
 /// The identity of a node.
 #[derive(Clone, Debug)]
@@ -112,7 +115,19 @@ impl Cluster {
                 .then(|| (state.map.clone(), state.identity.clone()))
         });
         let (map, identity) = read_map.await;
-        map.predict_join(&identity)
+        let transfers = map.predict_join(&identity);
+        let owners = transfers.iter().map(|transfer| &transfer.peer);
+        let others = map.members.iter().filter(|member| member.name != identity.name);
+        self.context
+            .verify_members(&map, owners.chain(others).take(VERIFIED_MEMBER_COUNT).collect())
+            .await;
+        transfers
+    }
+
+    /// Returns how long the latest write of this node's proof took. A member needs about as long to
+    /// read it, before it answers this node for the first time.
+    pub fn get_proof_latency(&self) -> Duration {
+        self.context.state.read().proof_latency
     }
 
     /// Starts to join, or create, the cluster, unless the node is shutting down. Joining completes
@@ -269,7 +284,7 @@ impl Cluster {
 
     /// Processes a `request` for [`CONTROL_PATH`](crate::CONTROL_PATH) that passed
     /// [`Self::verify_sender`]. Returns the response's body, or `None` if it asks for the
-    /// confirmation of an abandoned write.
+    /// confirmation of an abandoned write, or of a bucket that this node cannot write to.
     pub async fn handle_message(
         &self,
         request: Request<Bytes>,
@@ -280,9 +295,15 @@ impl Cluster {
             {
                 return Ok(None);
             }
+            Message::TestBucket { bucket_index }
+                if self.context.test_bucket(bucket_index).await.is_err() =>
+            {
+                return Ok(None);
+            }
             message => self.context.process_message(message).await,
         }
-        Ok(Some(encode_message(&self.context.get_status())))
+        let reply = encode_message(&self.context.get_status());
+        Ok(Some(if request.body().len() == PADDED_BYTES { pad_message(&reply) } else { reply }))
     }
 
     /// Hands this node's slots to the other members, and waits until those no longer forward to it.

@@ -4,6 +4,8 @@
 //! or late request starts a *check* of its peer. If that confirms the fault, this node closes its
 //! connections to the peer, and the rules for a broken link apply. A fault that all nodes share, as of
 //! name resolution, closes none: it would evict every node but one.
+//!
+//! The test messages are large, so the check also covers a link that loses only large packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -104,7 +106,11 @@ impl Context {
         let is_confirmed = !can_connect().await;
         // A draining node closes its port, and finishes its requests on the established connections.
         self.get_map().find_member(peer).filter(|member| is_confirmed && !member.is_draining)?;
-        tracing::warn!(member.name, member.address, "cannot open a connection to a member");
+        tracing::warn!(
+            member.name,
+            member.address,
+            "new connections or large messages to a member fail"
+        );
         self.peers.links.close_connections(map, member);
         Some(())
     }

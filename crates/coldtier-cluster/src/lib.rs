@@ -25,6 +25,7 @@ mod readiness;
 mod signature;
 mod slot_pin;
 mod state;
+mod store_challenge;
 mod store_proof;
 mod successor;
 mod tasks;

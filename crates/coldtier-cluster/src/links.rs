@@ -16,14 +16,14 @@ use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 
 use crate::authentication::SigningClient;
-use crate::map::{Incarnation, Member, RoutingMap};
+use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message};
 use crate::timing::{
     LINK_CHECK_INTERVAL, LINK_CHECK_TIMEOUT, LINK_RETENTION, RELAY_DELAY, SUSPICION_TIMEOUT,
     VETO_TIMEOUT,
 };
 use crate::transport::TransportError;
-use crate::wire::create_peer_request;
+use crate::wire::{create_peer_request, decode_message, pad_message};
 
 /// A request on a new TLS connection takes this many round trips.
 const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
@@ -63,8 +63,14 @@ impl Links {
         self.table.lock().get(&member.incarnation).map(|link| link.route).unwrap_or_default()
     }
 
-    fn is_closed(&self, member: &Member) -> bool {
-        self.table.lock().get(&member.incarnation).is_some_and(|link| link.closed_at.is_some())
+    /// Returns whether new connections to `member` have failed, or it may have been evicted for that.
+    fn is_doubtful(&self, map: &RoutingMap, member: &Member) -> bool {
+        !map.has_member(member.incarnation)
+            || self
+                .table
+                .lock()
+                .get(&member.incarnation)
+                .is_some_and(|link| link.closed_at.is_some())
     }
 
     pub(crate) fn get_round_trip(&self, member: &Member) -> Duration {
@@ -88,9 +94,26 @@ impl Links {
             self.start_check(map, member);
         }
         let relay = route.relay.and_then(|relay| map.find_member(relay));
+        let request = self.pad_request(map, member, request);
         self.client
             .send_request(map, relay.filter(|relay| !relay.is_draining), member, request)
             .await
+    }
+
+    /// Enlarges a membership message that decides whether a link, or a joiner, is fit for writes.
+    fn pad_request(
+        &self,
+        map: &RoutingMap,
+        member: &Member,
+        request: Request<Bytes>,
+    ) -> Request<Bytes> {
+        let is_test = request.uri() == CONTROL_PATH
+            && match decode_message(&request) {
+                Ok(Message::TestConnection | Message::Submit(Change::Join(_))) => true,
+                Ok(Message::Heartbeat) => self.is_doubtful(map, member),
+                _ => false,
+            };
+        if is_test { request.map(|body| pad_message(&body)) } else { request }
     }
 
     /// Checks the link to `member` in the background, unless a check is running or recent.
@@ -155,9 +178,7 @@ impl Links {
         if relay.is_some() {
             self.runtime.sleep(RELAY_DELAY).await;
         }
-        // A joiner may have been evicted for refusing connections.
-        let is_doubtful = !map.has_member(member.incarnation) || self.is_closed(member);
-        let message = match relay.is_some() && is_doubtful {
+        let message = match relay.is_some() && self.is_doubtful(map, member) {
             true => Message::TestConnection,
             false => Message::Heartbeat,
         };
@@ -179,7 +200,7 @@ impl Links {
         member: &Member,
         message: &Message,
     ) -> bool {
-        let request = create_peer_request(CONTROL_PATH, message);
+        let request = self.pad_request(map, member, create_peer_request(CONTROL_PATH, message));
         let response = self.client.send_request(map, relay, member, request).await;
         // An older release does not know every message.
         response.is_ok_and(|response| {

@@ -123,6 +123,7 @@ impl Context {
         if map.format_version > self.format_version_max {
             return Err(MapDecodeError::Version(map.format_version).into());
         }
+        self.wait_for_successors(&map).await;
         self.accept_map(map, etag, sent_at);
         Ok(())
     }
@@ -185,12 +186,7 @@ impl Context {
         affected.remove(&incarnation);
         let members = affected.into_iter().filter_map(|member| map.find_member(member)).collect();
         let adopt_map = async {
-            // Reads of a slot wait from when its owner sees the map until the next owner does. So
-            // this node stays the owner for as long as a read of the map takes.
-            if !old_map.list_lost_slots(incarnation, map).is_empty() {
-                let deadline = self.runtime.now() + ADOPTION_DELAY_MAX;
-                let _ = self.runtime.run_until(deadline, self.read_map()).await;
-            }
+            self.wait_for_successors(map).await;
             self.accept_map(RoutingMap::clone(map), etag, sent_at);
         };
         tracing::debug!(
@@ -200,6 +196,21 @@ impl Context {
         );
         let message = Message::Refresh { epoch: map.epoch };
         futures::join!(adopt_map, self.peers.send_to_all(map, members, &message, VETO_TIMEOUT));
+    }
+
+    /// Precedes the adoption of `map`. Reads of a slot wait from when its owner sees the map until the
+    /// next owner does, so an editor that gives up slots lets their next owners go first.
+    async fn wait_for_successors(&self, map: &RoutingMap) {
+        let (old_map, incarnation) = (self.get_map(), self.get_incarnation());
+        if map.editor != Some(incarnation) || map.epoch != old_map.epoch + 1 {
+            return;
+        }
+        let transfers = old_map.list_lost_slots(incarnation, map);
+        let successors = transfers.iter().map(|transfer| &transfer.peer).collect();
+        // Unlike that of a refresh, the reply to a release waits for the map.
+        let message = Message::Release { epoch: map.epoch, tenures: Vec::new() };
+        let replies = self.peers.send_to_all(&old_map, successors, &message, ADOPTION_DELAY_MAX);
+        let _ = self.runtime.run_until(self.runtime.now() + ADOPTION_DELAY_MAX, replies).await;
     }
 
     fn get_map_version(&self) -> (Arc<RoutingMap>, Option<ETag>) {
@@ -216,6 +227,10 @@ impl Context {
             if epoch > state.map.epoch {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
+                if state.map.epoch == 0 {
+                    let unverified_members = &self.peers.client.unverified_members;
+                    unverified_members.record_first_map(&map, state.identity.incarnation);
+                }
                 let was_member = state.is_member();
                 state.install_map(map, spare_incarnation, now);
                 if was_member && !state.is_member() {

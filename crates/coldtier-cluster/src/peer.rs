@@ -126,7 +126,7 @@ pub(crate) struct ProcessStart {
 }
 
 impl Status {
-    fn decode(reply: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(reply: &[u8]) -> Option<Self> {
         // The replies of older releases lack the last fields, whose defaults are zero bytes.
         let status: Self = postcard::from_bytes(&[reply, &[0; 16]].concat()).ok()?;
         Some(Self { format_version: status.format_version.max(FIRST_FORMAT_VERSION), ..status })

@@ -53,7 +53,11 @@ impl State {
             _ if self.requires_proof() && self.proof_error.is_some()
                 || self.write_check.get_failure_duration(now) >= WRITE_FAULT_TIMEOUT =>
             {
-                StoreUnwritable(self.proof_error.clone().unwrap_or_default())
+                let bucket_error =
+                    self.write_check.bucket_faults.values().next().map(|fault| &fault.error);
+                StoreUnwritable(
+                    self.proof_error.as_ref().or(bucket_error).cloned().unwrap_or_default(),
+                )
             }
             Phase::Starting => Preloading,
             Phase::Serving if self.is_established(now) => return Ok(()),

@@ -57,6 +57,8 @@ pub(crate) struct State {
     pub(crate) read_error: Option<String>,
     /// The failure of the latest write of this node's proof.
     pub(crate) proof_error: Option<String>,
+    /// The duration of the latest write of this node's proof.
+    pub(crate) proof_latency: Duration,
     pub(crate) proven_peers: ProvenPeers,
     pub(crate) write_check: WriteCheck,
     pub(crate) process_start: Option<ProcessStart>,
@@ -68,6 +70,8 @@ pub(crate) struct State {
     pub(crate) peers_healthy_since: Option<Instant>,
     /// When a peer last opened a connection to this node as a test.
     pub(crate) connection_tested_at: Instant,
+    /// When the only other member, which cannot reach this node, last connected to its own address.
+    pub(crate) peer_connected_at: Option<Instant>,
     /// The latest attempt to join found no member that answers.
     pub(crate) is_isolated: bool,
     pub(crate) was_evicted: bool,
@@ -102,10 +106,12 @@ impl State {
             process_start: None,
             poll_missed_at: None,
             proof_error: None,
+            proof_latency: Duration::ZERO,
             proven_peers: ProvenPeers::default(),
             shared_fault_seen_at: None,
             peers_healthy_since: None,
             connection_tested_at: now,
+            peer_connected_at: None,
             is_isolated: false,
             was_evicted: false,
             was_fully_active: false,

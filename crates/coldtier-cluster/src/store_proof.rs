@@ -19,7 +19,7 @@ use crate::state::{Phase, State};
 use crate::timing::{
     LEASE_DURATION, POLL_INTERVAL, PROOF_GRACE_PERIOD, PROOF_RENEWAL_INTERVAL, PROOF_SWEEP_INTERVAL,
 };
-use crate::wire::encode_message;
+use crate::wire::{encode_message, pad_message};
 
 /// The first component places the proofs in the map's bucket.
 const PROOF_PREFIX: &str = "map/proof-";
@@ -101,13 +101,15 @@ impl Context {
         });
     }
 
-    fn create_proof_context(&self) -> RequestContext {
+    pub(crate) fn create_proof_context(&self) -> RequestContext {
         create_request_context(self.runtime.now() + LEASE_DURATION)
     }
 
     pub(crate) async fn store_proof(&self, identity: &Member) -> Result<(), StorageError> {
         let key = format_proof_key(identity.incarnation);
-        self.storage.put(&key, encode_message(identity), &self.create_proof_context()).await
+        self.storage
+            .put(&key, pad_message(&encode_message(identity)), &self.create_proof_context())
+            .await
     }
 
     /// The sweep covers a failure.
@@ -124,19 +126,25 @@ impl Context {
                 _ => None,
             }
         };
-        let keys = stream::iter(self.list_proof_keys().await.unwrap_or_default());
+        let keys = stream::iter(self.list_keys(PROOF_PREFIX).await.unwrap_or_default());
         let owners = keys.map(read_owner).buffered(PROOF_READ_CONCURRENCY);
         owners.filter_map(std::future::ready).collect().await
     }
 
-    async fn list_proof_keys(&self) -> Result<Vec<String>, StorageError> {
+    pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, StorageError> {
         let request_context = self.create_proof_context();
-        let entries = self.storage.list(PROOF_PREFIX, None, usize::MAX, &request_context).await?;
+        let entries = self.storage.list(prefix, None, usize::MAX, &request_context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
 
     async fn sweep_proofs(&self) -> Result<(), StorageError> {
-        let keys = self.list_proof_keys().await?;
+        let mut keys = self.list_keys(PROOF_PREFIX).await?;
+        keys.extend(self.list_obsolete_takeover_records().await?);
+        for bucket_index in self.list_other_buckets() {
+            // The outage of one bucket must not stop the sweep of the others.
+            let prefix = self.find_test_prefix(bucket_index);
+            keys.extend(self.list_keys(&prefix).await.unwrap_or_default());
+        }
         if !keys.is_empty() {
             self.runtime.sleep(PROOF_GRACE_PERIOD).await;
         }
@@ -148,7 +156,7 @@ impl Context {
 }
 
 impl Cluster {
-    /// Deletes the proofs that failed nodes have left. The first member does so periodically.
+    /// Deletes the proofs and other records that failed nodes have left. The first member does so periodically.
     pub async fn sweep_proofs(&self) -> Result<(), StorageError> {
         self.context.sweep_proofs().await
     }
@@ -163,10 +171,12 @@ pub(crate) async fn maintain_proof(context: Arc<Context>) {
             .await;
         let incarnation = identity.incarnation;
         loop {
+            let started_at = runtime.now();
             let result = context.store_proof(&identity).await;
             let interval = if result.is_ok() { PROOF_RENEWAL_INTERVAL } else { POLL_INTERVAL };
-            context.update_state(|state, _| {
+            context.update_state(|state, now| {
                 if result.is_ok() {
+                    state.proof_latency = now - started_at;
                     *context.peers.client.proven_incarnation.write() = Some(incarnation);
                 }
                 state.proof_error = result.err().map(|error| error.to_string());

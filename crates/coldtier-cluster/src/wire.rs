@@ -16,6 +16,9 @@ pub const SECRET_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-s
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-version");
 
+/// Exceeds a jumbo frame. A link with a wrong MTU loses only packets of the full size.
+pub(crate) const PADDED_BYTES: usize = 10 << 10;
+
 /// The failure of [`decode_message`]. Its response has status 501.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("unknown message of protocol version {0}; this node has version {PROTOCOL_VERSION}")]
@@ -24,6 +27,13 @@ pub struct UnknownMessage(u16);
 /// Returns the body of a request or a reply.
 pub fn encode_message(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("serializing into a vector does not fail").into()
+}
+
+/// Appends zeros to `message` up to [`PADDED_BYTES`], for a test of a link.
+pub(crate) fn pad_message(message: &[u8]) -> Bytes {
+    let mut bytes = message.to_vec();
+    bytes.resize(message.len().max(PADDED_BYTES), 0);
+    bytes.into()
 }
 
 /// Returns the request that carries `message` to the route `path` of a peer.

@@ -109,6 +109,11 @@ async fn wait_for_collection(world: &World) -> Check {
 fn list_unused_keys(world: &World) -> BTreeSet<String> {
     let mut keys: BTreeSet<_> = world.store.list_keys().into_iter().collect();
     keys.remove(MAP_KEY);
+    // The record of a takeover is in use while at most half of its members remain.
+    let member_count = world.read_map().map_or(0, |map| map.get_members().len());
+    for former_count in member_count * 2..=world.hosts.len() {
+        keys.remove(&format!("map/takeover-{former_count}"));
+    }
     let checker = world.checker.lock();
     for (index, name) in world.scenario.namespaces.iter().enumerate() {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));

@@ -62,7 +62,15 @@ pub(crate) async fn receive_change(context: &Context, mut change: Change) {
             return;
         };
         member.format_version = Some(status.format_version);
+        // The request of an older release carries no proof.
+        if !context.peers.client.expects_signature(&context.get_map(), member) {
+            return context.peers.client.unverified_members.request_admission(member.clone());
+        }
     }
+    queue_change(context, change);
+}
+
+pub(crate) fn queue_change(context: &Context, change: Change) {
     context.inbox.lock().changes.push(change);
     context.inbox_changed.notify_one();
 }

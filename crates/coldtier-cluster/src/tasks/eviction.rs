@@ -72,6 +72,14 @@ impl EvictionPolicy {
         for (&suspect, _) in statuses.iter().filter(|(_, status)| status.is_operational()) {
             self.context.peers.client.failed_requests.request_check(suspect);
         }
+        // If the only other member can open connections, then this node may accept none from clients.
+        if let ([suspect], 2) = (suspects.as_slice(), map.members.len())
+            && statuses.values().any(|status| status.is_cut_off && status.is_healthy())
+            && self.is_recent(self.context.state.read().peer_connected_at, LEASE_DURATION)
+        {
+            tracing::warn!(suspect.name, "the other member cannot reach this node; leaving");
+            return vec![Change::Remove(incarnation)];
+        }
         let lease_age_max = match statuses.values().all(Status::is_healthy) {
             true => LEASE_DURATION,
             false => self.select_lease_age_max(map).await,

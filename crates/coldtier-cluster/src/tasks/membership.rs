@@ -46,10 +46,11 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
 }
 
 /// Returns the required change if it can be submitted now. Only active tenures can be released,
-/// so a drain waits for their activation.
+/// so a drain waits for their activation. A node with a faulty bucket would be evicted again.
 fn select_change(state: &State, now: Instant) -> Option<Change> {
     let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
-    state.get_required_change().filter(|_| state.leases.is_valid(now) && !is_early)
+    let is_unfit = state.phase == Phase::Serving && !state.write_check.bucket_faults.is_empty();
+    state.get_required_change().filter(|_| state.leases.is_valid(now) && !is_early && !is_unfit)
 }
 
 /// Returns false if this node found no way to join.

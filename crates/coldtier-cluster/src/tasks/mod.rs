@@ -1,12 +1,13 @@
 //! The background tasks of a node. All but the stall detector run on the control thread.
 
+pub(crate) mod bucket_check;
 pub(crate) mod coordinator;
 mod detector;
 mod eviction;
 mod membership;
 mod messages;
 mod renewal;
-mod takeover;
+pub(crate) mod takeover;
 pub(crate) mod write_check;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use futures::stream::FuturesUnordered;
 use crate::connection_check::check_connections;
 use crate::context::Context;
 use crate::readiness::log_unreadiness;
+use crate::store_challenge::{challenge_joiners, run_challenges};
 use crate::store_proof::{maintain_proof, sweep_proofs_periodically};
 use crate::timing::STALL_TICK_INTERVAL;
 
@@ -34,6 +36,9 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         coordinator::coordinate(context.clone()).boxed(),
         write_check::check_writes(context.clone()).boxed(),
         check_connections(context.clone()).boxed(),
+        bucket_check::check_buckets(context.clone()).boxed(),
+        challenge_joiners(context.clone()).boxed(),
+        run_challenges(context.clone()).boxed(),
         maintain_proof(context.clone()).boxed(),
         sweep_proofs_periodically(context.clone()).boxed(),
         log_unreadiness(context.clone()).boxed(),

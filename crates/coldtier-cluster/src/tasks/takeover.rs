@@ -2,17 +2,47 @@
 //!
 //! A node cannot tell whether the others are gone or whether it is cut off from them. It asks
 //! through the store: a member that has a majority clears the request. Evicted nodes that reach
-//! each other and outnumber the members take over regardless.
+//! each other and outnumber the members take over regardless. A new process cannot know whether it
+//! replaces an evicted one. It counts as evicted while the cluster has at most half of the members
+//! that it had before a takeover.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use bytes::Bytes;
+use coldtier_storage::StorageError;
+use futures::future::{join, join_all};
 
 use crate::context::Context;
 use crate::map::{Change, Member, RoutingMap};
+use crate::map_access::create_request_context;
 use crate::peer::Message;
-use crate::timing::{LEASE_DURATION, LINK_CHECK_TIMEOUT, PROBE_TIMEOUT, TAKEOVER_DELAY};
+use crate::timing::{
+    LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, PROBE_TIMEOUT, TAKEOVER_DELAY,
+};
+
+/// An empty object records a takeover. Its name ends with the number of members before it.
+const RECORD_PREFIX: &str = "map/takeover-";
+
+impl Context {
+    /// Returns whether the cluster has more than half of the members that the record `key` states.
+    fn has_recovered_from(&self, key: &str) -> bool {
+        let member_count = key.strip_prefix(RECORD_PREFIX).and_then(|count| count.parse().ok());
+        self.get_map().members.len() * 2 > member_count.unwrap_or(0)
+    }
+
+    async fn is_minority_of_former_cluster(&self) -> bool {
+        let keys = self.list_keys(RECORD_PREFIX).await.unwrap_or_default();
+        keys.iter().any(|key| !self.has_recovered_from(key))
+    }
+
+    /// A cluster that has recovered may shrink for other reasons later.
+    pub(crate) async fn list_obsolete_takeover_records(&self) -> Result<Vec<String>, StorageError> {
+        let mut keys = self.list_keys(RECORD_PREFIX).await?;
+        keys.retain(|key| self.has_recovered_from(key));
+        Ok(keys)
+    }
+}
 
 /// Takes the next step of a takeover, if one is due. Called repeatedly while no majority answers.
 /// Returns whether that step stored a request of this node.
@@ -44,9 +74,11 @@ pub(super) async fn advance_takeover(context: &Context) -> bool {
 /// Completes a takeover at once if this node was evicted, and its group of isolated nodes is larger
 /// than the cluster. A minority may have taken over while that group lacked storage.
 pub(super) async fn replace_smaller_cluster(context: &Context) {
+    let was_evicted = context.state.read().was_evicted;
+    let was_evicted = was_evicted || context.is_minority_of_former_cluster().await;
     let (map, identity) = {
         let state = context.state.read();
-        if !state.was_evicted || state.is_superseded() {
+        if !was_evicted || state.is_superseded() {
             return;
         }
         (&state.map.clone(), &state.identity.clone())
@@ -94,8 +126,14 @@ async fn complete_takeover(
     let incarnation = identity.incarnation;
     let others: Vec<_> =
         map.members.iter().filter(|member| member.incarnation != incarnation).collect();
-    let statuses =
-        context.peers.collect_statuses(map, others.clone(), usize::MAX, PROBE_TIMEOUT).await;
+    // Without the record, only the evicted processes themselves can reverse this takeover.
+    let request_context = create_request_context(context.runtime.now() + POLL_INTERVAL * 2);
+    let key = format!("{RECORD_PREFIX}{}", map.members.len());
+    let (statuses, _) = join(
+        context.peers.collect_statuses(map, others.clone(), usize::MAX, PROBE_TIMEOUT),
+        context.storage.put(&key, Bytes::new(), &request_context),
+    )
+    .await;
     let mut changes = vec![Change::ClearTakeover, Change::Join(identity.clone())];
     let silent = others.iter().filter(|member| !statuses.contains_key(&member.incarnation));
     changes.extend(silent.map(|member| Change::Remove(member.incarnation)));

@@ -1,11 +1,13 @@
 //! Tests whether this node can write to the store. Its lease shows only that it can read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use coldtier_storage::OperationMetrics;
 
+use super::bucket_check::BucketFault;
 use crate::context::Context;
 use crate::timing::{LEASE_DURATION, POLL_INTERVAL};
 
@@ -15,6 +17,8 @@ pub(crate) struct WriteCheck {
     /// Whether the latest test succeeded, and since when consecutive tests have had that result.
     result: Option<(bool, Instant)>,
     requested_until: Instant,
+    /// By bucket index. The other fields concern the bucket of the map.
+    pub(crate) bucket_faults: BTreeMap<usize, BucketFault>,
 }
 
 impl WriteCheck {
@@ -28,7 +32,8 @@ impl WriteCheck {
     }
 
     pub(crate) fn get_failure_duration(&self, now: Instant) -> Duration {
-        self.get_duration(false, now)
+        let durations = self.bucket_faults.values().map(|fault| now - fault.since);
+        durations.fold(self.get_duration(false, now), Duration::max)
     }
 
     fn get_duration(&self, expected: bool, now: Instant) -> Duration {
@@ -38,7 +43,7 @@ impl WriteCheck {
 }
 
 /// Throttling is usual under load, so it counts only if it affects most attempts.
-fn has_new_failure(old: &OperationMetrics, new: &OperationMetrics) -> bool {
+pub(super) fn has_new_failure(old: &OperationMetrics, new: &OperationMetrics) -> bool {
     let throttle_count = new.throttle_count - old.throttle_count;
     new.failure_count > old.failure_count
         || throttle_count * 2 > new.request_count - old.request_count

@@ -76,10 +76,13 @@ impl Routing {
     }
 
     async fn collect_namespaces(&self, transfers: Vec<SlotTransfer>) -> Vec<ActiveNamespace> {
-        let deadline = self.runtime.now() + LIST_TIMEOUT;
+        // An owner first reads this node's proof, and until then it answers no probe either.
+        let deadline = self.runtime.now() + LIST_TIMEOUT + self.cluster.get_proof_latency() * 3;
         let request_list = async |SlotTransfer { peer, slot_indexes }| {
             let message = PeerMessage::ListNamespaces { slot_indexes };
-            self.send_message::<Vec<_>>(&peer, &message, deadline).await.unwrap_or_default()
+            let reply =
+                self.runtime.run_until(deadline, self.fetch_reply::<Vec<_>>(&peer, &message));
+            reply.await.ok().flatten().unwrap_or_default()
         };
         join_all(transfers.into_iter().map(request_list)).await.concat()
     }

@@ -119,15 +119,24 @@ impl Routing {
         message: &PeerMessage,
         deadline: Instant,
     ) -> Option<T> {
-        let request = create_peer_request(PEER_PATH, message);
         let exchange = async {
             tokio::select! {
                 biased;
-                response = self.cluster.send_request(peer, request) => response.ok(),
+                reply = self.fetch_reply(peer, message) => reply,
                 () = self.wait_until_unavailable(peer) => None,
             }
         };
-        let response = self.runtime.run_until(deadline, exchange).await.ok()??;
+        self.runtime.run_until(deadline, exchange).await.ok()?
+    }
+
+    /// Like [`Self::send_message`], but also waits for a peer that answers no probe.
+    pub(crate) async fn fetch_reply<T: DeserializeOwned>(
+        &self,
+        peer: &Member,
+        message: &PeerMessage,
+    ) -> Option<T> {
+        let request = create_peer_request(PEER_PATH, message);
+        let response = self.cluster.send_request(peer, request).await.ok()?;
         postcard::from_bytes(&extract_reply(&peer.address, response)?).ok()
     }
 }

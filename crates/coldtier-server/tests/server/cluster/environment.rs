@@ -11,7 +11,7 @@ use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, ControlOptions, PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
-use coldtier_storage::keys::MAP_KEY;
+use coldtier_storage::keys::{MAP_KEY, compute_slot};
 use coldtier_storage::{Backend, BackendError, MemoryBackend, RequestClass, backend};
 use futures::future::{BoxFuture, FutureExt, pending};
 use http::{Request, Response};
@@ -23,6 +23,7 @@ use tower::ServiceExt;
 pub(crate) const NETWORK_DELAY: Duration = Duration::from_millis(1);
 /// The mean of half a storage round trip.
 const STORAGE_DELAY: Duration = Duration::from_millis(40);
+pub(crate) const PACKET_BYTES: usize = 9000;
 const HEADER_BYTES: usize = 300;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +42,12 @@ pub(crate) enum StorageFault {
     Refuse,
     /// PUTs get a 403.
     RefuseWrites,
+    /// PUTs above [`PACKET_BYTES`] get no response.
+    LoseLargeWrites,
+    /// PUTs get a 403 in the bucket without the map.
+    RefuseOtherBucket,
+    /// Requests to that bucket get no response.
+    HangOtherBucket,
     /// This percentage of the PUTs gets 503 SlowDown.
     ThrottleWrites { percent: u64 },
     /// Requests get no response.
@@ -133,6 +140,8 @@ pub(crate) struct ControlTraffic {
 #[derive(Default)]
 pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
+    /// Whether nodes that start see two buckets, both of which `store` holds.
+    pub(crate) has_other_bucket: Mutex<bool>,
     /// The keys of the storage requests other than those for the routing map.
     pub(crate) requested_keys: Mutex<Vec<String>>,
     pub(crate) control_traffic: Mutex<ControlTraffic>,
@@ -147,6 +156,8 @@ pub(crate) struct Environment {
     pub(crate) refusing_links: Mutex<BTreeMap<(String, String), bool>>,
     /// New connections on `refusing_links` get no response, instead of a refusal.
     pub(crate) is_refusal_silent: Mutex<bool>,
+    /// The pairs of addresses that lose the requests above [`PACKET_BYTES`].
+    pub(crate) narrow_links: Mutex<BTreeSet<(String, String)>>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
     /// For a source and a target address, the number of membership messages that will be lost.
@@ -213,7 +224,10 @@ impl PeerTransport for Endpoint {
                 (link.clone(), self.environment.control_traffic.lock());
             *traffic.message_counts.entry(source).or_default().entry(target).or_default() += 1;
         }
-        if self.environment.broken_links.lock().contains(&link) {
+        if self.environment.broken_links.lock().contains(&link)
+            || request.body().len() > PACKET_BYTES
+                && self.environment.narrow_links.lock().contains(&link)
+        {
             return pending().await;
         }
         let options = request.extensions().get::<ControlOptions>();
@@ -244,6 +258,18 @@ impl PeerTransport for Endpoint {
 
 #[async_trait]
 impl Backend for Endpoint {
+    fn count_buckets(&self) -> usize {
+        1 + usize::from(*self.environment.has_other_bucket.lock())
+    }
+
+    /// The other bucket has the keys whose first component has an odd hash, except for the map's.
+    fn select_bucket(&self, key: &str) -> usize {
+        match key.split('/').next().unwrap() {
+            "map" => 0,
+            component => usize::from(compute_slot(component)) % self.count_buckets(),
+        }
+    }
+
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         if request.class != RequestClass::Lease {
@@ -256,6 +282,18 @@ impl Backend for Endpoint {
                 if matches!(request.operation, backend::Operation::Put { .. }) =>
             {
                 return Err(BackendError::Refused("access denied".into()));
+            }
+            Some(StorageFault::LoseLargeWrites) if matches!(&request.operation, backend::Operation::Put { body, .. } if body.len() > PACKET_BYTES) => {
+                pending().await
+            }
+            Some(StorageFault::RefuseOtherBucket)
+                if matches!(request.operation, backend::Operation::Put { .. })
+                    && self.select_bucket(&request.key) == 1 =>
+            {
+                return Err(BackendError::Refused("access denied".into()));
+            }
+            Some(StorageFault::HangOtherBucket) if self.select_bucket(&request.key) == 1 => {
+                pending().await
             }
             Some(StorageFault::ThrottleWrites { percent })
                 if matches!(request.operation, backend::Operation::Put { .. })

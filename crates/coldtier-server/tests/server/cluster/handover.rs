@@ -173,10 +173,22 @@ async fn measure_lease_gap(seed: u64) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
-    // One gap is the difference of two random latencies.
-    let gaps = futures::future::join_all((0..32).map(measure_lease_gap)).await;
-    let mean_gap = gaps.iter().sum::<usize>() / gaps.len();
-    assert!(mean_gap < 26, "the mean of {gaps:?} ms is not below a third of a storage round trip");
+    let gaps = futures::future::join_all((0..64).map(measure_lease_gap)).await;
+    assert!(
+        gaps.iter().all(|&gap| gap < 40),
+        "{gaps:?} ms are not below half of a storage round trip"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn joiner_preloads_although_its_proof_is_slow_to_read() {
+    let mut cluster = TestCluster::start(2).await;
+    create_active_namespaces(&cluster).await;
+    cluster.start_nodes(2..3);
+    cluster.set_storage_fault(0..3, Some(StorageFault::DelayData(Duration::from_millis(600))));
+    cluster.take_requested_keys();
+    cluster.wait_until(|| cluster.list_members().len() == 3).await;
+    assert!(cluster.take_requested_keys().iter().any(|key| key.ends_with("/head")));
 }
 
 #[tokio::test(start_paused = true)]

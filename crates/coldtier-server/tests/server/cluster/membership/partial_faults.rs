@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::Next;
+use coldtier_runtime::{Platform, VirtualPlatform};
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::OBSERVATION_PERIOD;
-use crate::cluster::environment::{ProcessState, StorageFault};
+use crate::cluster::environment::{PACKET_BYTES, ProcessState, StorageFault};
 use crate::cluster::harness::{TestCluster, format_address};
 use crate::cluster::routing::peer_authentication::add_proxy;
 
@@ -308,5 +310,151 @@ async fn failure_of_all_new_connections_evicts_nobody() {
             assert!(links.values().all(|&is_established| is_established));
             cluster.assert_stable(Duration::from_secs(10)).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_nodes_that_accepts_no_connection_is_the_one_that_leaves() {
+    for index in 0..2 {
+        let cluster = TestCluster::start(2).await;
+        cluster.break_links(0..2, index..index + 1);
+        let elapsed = cluster.wait_for_members(vec![1 - index]).await;
+        assert!(elapsed < Duration::from_secs(9), "{elapsed:?}");
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        assert_all_writes_succeed(&cluster, &[1 - index]).await;
+        cluster.repair_links();
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_majority_reverses_the_takeover_of_a_minority() {
+    for (node_count, minority_count) in [(3, 1), (5, 1), (5, 2)] {
+        let mut cluster = TestCluster::start(node_count).await;
+        let (minority, majority) = (0..minority_count, minority_count..node_count);
+        cluster.partition_nodes(minority.clone(), majority.clone());
+        majority.clone().for_each(|index| cluster.kill_node(index));
+        cluster.wait_for_members(minority.collect()).await;
+        cluster.get_cluster(0).sweep_proofs().await.unwrap();
+        cluster.start_nodes(majority.clone());
+        cluster.wait_for_members(majority.collect()).await;
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_new_nodes_do_not_replace_a_cluster_that_has_recovered() {
+    let mut cluster = TestCluster::start(2).await;
+    cluster.kill_node(1);
+    cluster.wait_until_converged().await;
+    cluster.start_nodes(1..2);
+    cluster.wait_until_converged().await;
+    cluster.partition_nodes(0..2, 2..5);
+    cluster.start_nodes(2..5);
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+}
+
+/// Starts nodes with two buckets, and injects `fault` for the first `affected_count`.
+async fn start_with_bucket_fault(
+    node_count: usize,
+    affected_count: usize,
+    fault: StorageFault,
+) -> TestCluster {
+    let mut cluster = TestCluster::new(0);
+    *cluster.environment.has_other_bucket.lock() = true;
+    cluster.start_nodes(0..node_count);
+    cluster.wait_until_converged().await;
+    cluster.set_storage_fault(0..affected_count, Some(fault));
+    cluster
+}
+
+/// Returns whether a write to each of 64 namespaces succeeds through node `entry`.
+async fn write_all_namespaces(cluster: &TestCluster, entry: usize) -> bool {
+    let clients = (0..64).map(|index| cluster.create_client(entry, &format!("repository-{index}")));
+    let results = join_all(clients.map(async |client| client.write_value(1).await)).await;
+    results.iter().all(Result::is_ok)
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_alone_cannot_write_to_another_bucket_is_evicted_until_it_can() {
+    use StorageFault::{HangOtherBucket, RefuseOtherBucket};
+    for (node_count, fault, limit_seconds) in
+        [(3, RefuseOtherBucket, 12), (8, RefuseOtherBucket, 12), (3, HangOtherBucket, 22)]
+    {
+        let cluster = start_with_bucket_fault(node_count, 1, fault).await;
+        let eviction = cluster.wait_for_members((1..node_count).collect());
+        let (has_succeeded, elapsed) = tokio::join!(write_all_namespaces(&cluster, 1), eviction);
+        assert!(!has_succeeded && elapsed < Duration::from_secs(limit_seconds), "{elapsed:?}");
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        let reason = cluster.get_cluster(0).check_readiness().unwrap_err().to_string();
+        assert!(reason.contains("cannot write to the store"), "{reason}");
+        assert!(write_all_namespaces(&cluster, 1).await);
+        cluster.set_storage_fault(0..1, None);
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_fault_of_another_bucket_leaves_all_nodes_ready() {
+    for (node_count, affected_count) in [(2, 1), (5, 3), (5, 5), (20, 11)] {
+        for fault in [StorageFault::RefuseOtherBucket, StorageFault::HangOtherBucket] {
+            let cluster = start_with_bucket_fault(node_count, affected_count, fault).await;
+            let map = cluster.read_map();
+            assert!(!write_all_namespaces(&cluster, 0).await);
+            for step in 0..150 {
+                // Nodes never recover at the same instant.
+                cluster.set_storage_fault(0..step.max(100) - 100, None);
+                cluster.run_for(Duration::from_millis(200)).await;
+                assert!((0..node_count).all(|index| cluster.get_cluster(index).is_ready()));
+            }
+            assert_eq!(cluster.read_map().get_members(), map.get_members());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_large_packets_is_treated_as_the_loss_of_all() {
+    // Node 1 writes to node 0. Without a link, the packets from node 0 to the store are lost.
+    let cases: [(&[_], &[_]); 4] = [
+        (&[], &[1, 2]),
+        (&[(1, 0)], &[0, 1, 2]),
+        (&[(1, 0), (2, 0)], &[1, 2]),
+        (&[(1, 0), (1, 2)], &[0, 2]),
+    ];
+    for (links, members) in cases {
+        let cluster = TestCluster::start(3).await;
+        cluster.set_storage_fault(0..1, links.is_empty().then_some(StorageFault::LoseLargeWrites));
+        let links =
+            links.iter().map(|&(source, target)| (format_address(source), format_address(target)));
+        cluster.environment.narrow_links.lock().extend(links);
+        // Random digits do not compress.
+        let generator = VirtualPlatform::new(0);
+        let text = String::from_iter(
+            (0..PACKET_BYTES / 4).map(|_| generator.generate_random().to_string()),
+        );
+        let body = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": {"text": {"type": "string", "filterable": false}}});
+        let namespace = cluster.find_namespace(0);
+        let send_write =
+            async |entry| cluster.create_client(entry, &namespace).send_write(body.clone()).await;
+        let _ =
+            timeout(Duration::from_secs(20), async { while send_write(1).await.is_err() {} }).await;
+        cluster.wait_for_members(members.to_vec()).await;
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        for &entry in members {
+            send_write(entry).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two ready nodes do not reach each other")]
+async fn writes_pass_between_nodes_without_a_common_neighbor() {
+    let cluster = TestCluster::start(4).await;
+    cluster.partition_nodes(0..1, 2..4);
+    cluster.partition_nodes(1..2, 3..4);
+    cluster.run_for(OBSERVATION_PERIOD).await;
+    if cluster.list_members().len() == 4 {
+        let result = cluster.create_client(0, &cluster.find_namespace(3)).write_value(1).await;
+        assert!(result.is_ok(), "two ready nodes do not reach each other");
     }
 }

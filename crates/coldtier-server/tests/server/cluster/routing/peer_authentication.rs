@@ -10,8 +10,8 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use bytes::Bytes;
-use coldtier_cluster::SECRET_HEADER;
-use http::HeaderMap;
+use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER, SIGNATURE_HEADER};
+use http::{HeaderMap, HeaderValue};
 use parking_lot::Mutex;
 
 use crate::cluster::harness::{TestCluster, format_address};
@@ -41,6 +41,33 @@ fn share_listeners(source: &TestCluster, target: &TestCluster) {
     target.environment.listeners.lock().extend(source.environment.listeners.lock().clone());
 }
 
+/// Returns a cluster whose nodes ignore the signatures of the nodes that start later, as 0.2.0 does.
+pub(crate) async fn start_older_release(node_count: usize) -> TestCluster {
+    let mut cluster =
+        TestCluster::start_configured(node_count, |config| config.cluster.format_version_max = 2)
+            .await;
+    cluster.configure_node = Box::new(|_| ());
+    // Each node learns that the others sign, and then sends them no secret.
+    cluster.run_for(Duration::from_secs(1)).await;
+    let senders =
+        Vec::from_iter((0..node_count).map(|index| cluster.get_cluster(index).get_incarnation()));
+    for index in 0..node_count {
+        let senders = senders.clone();
+        add_proxy(&cluster, index, move |mut request: Request, next: Next| {
+            if let Some(signature) = request.headers().get(SIGNATURE_HEADER) {
+                // A tag precedes the checksum, the names of the headers and the sender.
+                let record = &hex::decode(signature).unwrap()[32..];
+                let (_, _, sender) = postcard::from_bytes::<(u64, Vec<String>, _)>(record).unwrap();
+                if !senders.contains(&sender) {
+                    request.headers_mut().remove(SIGNATURE_HEADER);
+                }
+            }
+            next.run(request)
+        });
+    }
+    cluster
+}
+
 /// Changes the first 1000 in `body` to 1001, if `is_armed`.
 async fn flip_bit(body: Body, is_armed: &AtomicBool) -> Body {
     let mut bytes = to_bytes(body, usize::MAX).await.unwrap().to_vec();
@@ -54,8 +81,11 @@ async fn flip_bit(body: Body, is_armed: &AtomicBool) -> Body {
 
 #[tokio::test(start_paused = true)]
 async fn node_on_a_copy_of_the_store_forms_a_cluster_of_its_own() {
-    for name_index in [0, 3] {
-        let original = TestCluster::start(3).await;
+    for (name_index, is_older_release) in [(0, false), (3, false), (0, true), (3, true)] {
+        let original = match is_older_release {
+            true => start_older_release(3).await,
+            false => TestCluster::start(3).await,
+        };
         let namespace = original.find_namespace(1);
         let client = original.create_client(2, &namespace);
         client.write_value(1).await.unwrap();
@@ -74,6 +104,36 @@ async fn node_on_a_copy_of_the_store_forms_a_cluster_of_its_own() {
         assert_eq!(original.read_map(), map);
         assert_eq!(client.read_value().await, Ok(2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edits_of_an_older_original_do_not_admit_a_node_on_a_copy() {
+    let original = start_older_release(4).await;
+    let mut copy = copy_store(&original);
+    copy.start_nodes(4..5);
+    share_listeners(&copy, &original);
+    copy.run_for(Duration::from_secs(1)).await;
+    original.get_node(3).drain().await;
+    original.get_node(3).leave().await;
+    copy.wait_until_converged().await;
+    assert_eq!(original.read_map().get_members().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_preloads_and_joins_through_members_of_an_older_release() {
+    let mut cluster = start_older_release(3).await;
+    let names = Vec::from_iter((0..24).map(|index| format!("repository-{index}")));
+    for name in &names {
+        cluster.create_client(0, name).write_value(1).await.unwrap();
+        cluster.create_client(0, name).read_value().await.unwrap();
+    }
+    cluster.take_requested_keys();
+    cluster.start_nodes(3..4);
+    let elapsed = cluster.wait_until(|| cluster.list_members().len() == 4).await;
+    assert!(elapsed < Duration::from_secs(2), "{elapsed:?}");
+    assert!(cluster.take_requested_keys().iter().any(|key| key.ends_with("/head")));
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.create_client(3, &cluster.find_namespace(0)).write_value(2).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -181,5 +241,101 @@ async fn response_to_an_earlier_request_is_not_relayed() {
             .header("x-request-id", "repeated")
             .body(query.into());
         assert_eq!(client.send_request(request.unwrap()).await.1["rows"][0]["value"], value);
+    }
+}
+
+/// Returns three nodes, of which the first two permit only format version 2, and their secret.
+async fn start_and_record_secret() -> (TestCluster, HeaderValue) {
+    let mut cluster =
+        TestCluster::start_configured(2, |config| config.cluster.format_version_max = 2).await;
+    let secret = Arc::new(Mutex::new(None));
+    cluster.configure_node = Box::new(|_| ());
+    cluster.start_nodes(2..3);
+    for index in 0..3 {
+        let secret = secret.clone();
+        add_proxy(&cluster, index, move |request: Request, next: Next| {
+            if let Some(value) = request.headers().get(SECRET_HEADER) {
+                *secret.lock() = Some(value.clone());
+            }
+            next.run(request)
+        });
+    }
+    cluster.wait_until_converged().await;
+    let secret = secret.lock().clone().unwrap();
+    (cluster, secret)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the original answered a node without a proof")]
+async fn older_node_on_a_copy_cannot_query_the_original() {
+    let (cluster, secret) = start_and_record_secret().await;
+    let client = cluster.create_client(0, &cluster.find_namespace(2));
+    client.write_value(1).await.unwrap();
+    let is_answered = Arc::new(AtomicBool::new(false));
+    let proxy_flag = is_answered.clone();
+    // The query of a 0.2.0 node has only the secret, which a copy of the store also holds.
+    add_proxy(&cluster, 2, move |mut request: Request, next: Next| {
+        let (is_query, is_answered) =
+            (request.uri().path().ends_with("/query"), proxy_flag.clone());
+        if is_query {
+            request.headers_mut().remove(SIGNATURE_HEADER);
+            request.headers_mut().insert(SECRET_HEADER, secret.clone());
+        }
+        async move {
+            let response = next.run(request).await;
+            is_answered.fetch_or(is_query && response.status().is_success(), Ordering::Relaxed);
+            response
+        }
+    });
+    client.read_value().await.unwrap();
+    assert!(!is_answered.load(Ordering::Relaxed), "the original answered a node without a proof");
+}
+
+#[tokio::test(start_paused = true)]
+async fn secret_alone_authenticates_only_a_heartbeat_under_format_version_3() {
+    let (mut cluster, secret) = start_and_record_secret().await;
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    cluster.wait_until(|| cluster.get_cluster(2).get_map().get_format_version() == 3).await;
+
+    let (heartbeat, refresh) = (&[0][..], &[1, 1][..]);
+    for (path, body, expected_status) in [
+        (CONTROL_PATH, heartbeat, 200),
+        (CONTROL_PATH, refresh, 403),
+        ("/internal/namespaces", heartbeat, 403),
+    ] {
+        let request = Request::post(path).header(SECRET_HEADER, &secret).body(Bytes::from(body));
+        let response = cluster.environment.send_request(&format_address(2), request.unwrap()).await;
+        assert_eq!(response.unwrap().status(), expected_status, "{path} {body:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn joiner_of_an_older_release_is_admitted_only_if_it_uses_the_store() {
+    for is_on_copy in [false, true] {
+        let mut original =
+            TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
+        let mut copy = copy_store(&original);
+        let cluster = if is_on_copy { &mut copy } else { &mut original };
+        cluster.configure_node = Box::new(|config| config.cluster.format_version_max = 2);
+        cluster.start_nodes(3..4);
+        add_proxy(cluster, 3, |mut request: Request, next: Next| {
+            if request.headers().contains_key(SECRET_HEADER) {
+                request.headers_mut().remove(SIGNATURE_HEADER);
+            }
+            next.run(request)
+        });
+        if is_on_copy {
+            share_listeners(&copy, &original);
+        }
+        for _ in 0..200 {
+            // The requests of an older release are accepted without a proof.
+            let store = &copy.environment.store;
+            for key in store.list_keys().iter().filter(|key| key.starts_with("map/proof-")) {
+                original.environment.store.put_object(key, store.get_object(key).unwrap());
+            }
+            original.run_for(Duration::from_millis(50)).await;
+        }
+        assert_eq!(original.read_map().get_members().len(), if is_on_copy { 3 } else { 4 });
     }
 }

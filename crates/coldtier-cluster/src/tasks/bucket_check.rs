@@ -1,0 +1,135 @@
+//! Tests whether this node alone cannot write to a bucket that does not hold the map.
+//!
+//! The outage of such a bucket must leave every node ready for the other buckets. So a failure counts
+//! as a [write fault](super::write_check) only while a majority of the members succeeds.
+
+use std::sync::Arc;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::keys::MAP_KEY;
+use coldtier_storage::{StorageError, StorageMetrics};
+use futures::future::join_all;
+
+use super::write_check::has_new_failure;
+use crate::context::Context;
+use crate::map::{Member, RoutingMap};
+use crate::peer::{CONTROL_PATH, Message};
+use crate::timing::{BUCKET_CHECK_INTERVAL, LEASE_DURATION, POLL_INTERVAL, WRITE_FAULT_TIMEOUT};
+use crate::wire::{create_peer_request, pad_message};
+
+/// A verdict changes after this many consecutive comparisons, and after [`WRITE_FAULT_TIMEOUT`].
+const COMPARISON_COUNT_MIN: usize = 3;
+
+/// A bucket that refuses the writes of this node, but not those of a majority.
+pub(crate) struct BucketFault {
+    pub(crate) since: Instant,
+    pub(crate) error: String,
+}
+
+/// Tests each bucket after a request of this node has failed.
+pub(super) async fn check_buckets(context: Arc<Context>) {
+    let context = &context;
+    let check_bucket = |bucket_index| async move {
+        let mut totals = StorageMetrics::default();
+        loop {
+            context.runtime.sleep(POLL_INTERVAL).await;
+            let old_totals = std::mem::replace(&mut totals, context.storage.get_metrics());
+            // A write does not get to its PUT if the read of its head fails.
+            if has_new_failure(&old_totals.put, &totals.put)
+                || has_new_failure(&old_totals.get, &totals.get)
+            {
+                context.observe_bucket(bucket_index).await;
+                context.runtime.sleep(BUCKET_CHECK_INTERVAL).await;
+            }
+        }
+    };
+    join_all(context.list_other_buckets().map(check_bucket)).await;
+    std::future::pending().await
+}
+
+impl Context {
+    pub(crate) fn list_other_buckets(&self) -> impl Iterator<Item = usize> + use<> {
+        let map_index = self.storage.select_bucket(MAP_KEY);
+        (0..self.storage.count_buckets()).filter(move |&index| index != map_index)
+    }
+
+    /// Returns the prefix of the test objects in a bucket. A key's first component selects its bucket.
+    pub(crate) fn find_test_prefix(&self, bucket_index: usize) -> String {
+        let bucket_index = bucket_index % self.storage.count_buckets();
+        let mut prefixes = (0..).map(|number: u32| format!("write-test-{number}/"));
+        prefixes
+            .find(|prefix| self.storage.select_bucket(prefix) == bucket_index)
+            .expect("the range is endless")
+    }
+
+    pub(crate) async fn test_bucket(&self, bucket_index: usize) -> Result<(), StorageError> {
+        // Concurrent tests must not wait for each other's lock on one key.
+        let key =
+            format!("{}{:016x}", self.find_test_prefix(bucket_index), self.runtime.generate_u64());
+        self.storage.put(&key, pad_message(&[]), &self.create_proof_context()).await?;
+        let _ = self.storage.delete(&key, &self.create_proof_context()).await;
+        Ok(())
+    }
+
+    /// Maintains the bucket's [`BucketFault`] until a test write succeeds or is throttled.
+    async fn observe_bucket(&self, bucket_index: usize) {
+        let (mut has_fault, mut contrary_count) = (false, 0);
+        let mut confirmed_at = self.runtime.now();
+        while let Err(error @ StorageError::Unavailable { .. }) =
+            self.test_bucket(bucket_index).await
+        {
+            // The latest comparison now lies between two failures of this node.
+            let now = self.runtime.now();
+            if contrary_count >= COMPARISON_COUNT_MIN && now - confirmed_at >= WRITE_FAULT_TIMEOUT {
+                let fault = BucketFault { since: confirmed_at, error: error.to_string() };
+                (has_fault, contrary_count, confirmed_at) = (!has_fault, 0, now);
+                self.set_bucket_fault(bucket_index, has_fault.then_some(fault));
+            }
+            if self.can_majority_write(bucket_index).await == has_fault {
+                (contrary_count, confirmed_at) = (0, self.runtime.now());
+                self.runtime.sleep(BUCKET_CHECK_INTERVAL).await;
+            } else {
+                contrary_count += 1;
+                self.runtime.sleep(POLL_INTERVAL).await;
+            }
+        }
+        self.set_bucket_fault(bucket_index, None);
+    }
+
+    fn set_bucket_fault(&self, bucket_index: usize, fault: Option<BucketFault>) {
+        self.update_state(|state, _| {
+            state.write_check.bucket_faults.remove(&bucket_index);
+            state.write_check.bucket_faults.extend(fault.map(|fault| (bucket_index, fault)));
+        });
+    }
+
+    /// Asks the successors first, so that an outage does not cost a test by every voter for each node.
+    async fn can_majority_write(&self, bucket_index: usize) -> bool {
+        let (map, incarnation) = (self.get_map(), self.get_incarnation());
+        let successors = Vec::from_iter(map.get_ring_successors(incarnation));
+        let sample_size = successors.len() + usize::from(map.has_member(incarnation));
+        if self.count_writers(&map, successors, bucket_index).await * 2 <= sample_size {
+            return false;
+        }
+        let voters = map.get_voters();
+        let others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
+        sample_size >= map.members.len()
+            || self.count_writers(&map, others, bucket_index).await * 2 > voters.len()
+    }
+
+    async fn count_writers(
+        &self,
+        map: &Arc<RoutingMap>,
+        members: Vec<&Member>,
+        bucket_index: usize,
+    ) -> usize {
+        let deadline = self.runtime.now() + LEASE_DURATION * 2;
+        let can_write = |member| async move {
+            let request = create_peer_request(CONTROL_PATH, &Message::TestBucket { bucket_index });
+            let exchange = self.peers.links.send_request(map, member, request);
+            let result = self.runtime.run_until(deadline, exchange).await;
+            matches!(result, Ok(Ok(response)) if response.status().is_success())
+        };
+        join_all(members.into_iter().map(can_write)).await.into_iter().map(usize::from).sum()
+    }
+}
