@@ -64,8 +64,11 @@ impl Context {
             return self.read_prefix(None, LEASE_DURATION, true).await;
         }
         let mut byte_count = Some(POLL_BYTES);
+        // A read that has waited for the lock starts with the prefix. Otherwise two waiters would pass
+        // the lock to each other forever.
+        let mut skips_prefix = has_changed && may_skip_prefix;
         let (mut result, _guard) = loop {
-            let result = match has_changed && may_skip_prefix {
+            let result = match std::mem::take(&mut skips_prefix) {
                 true => Err(InsufficientPrefix::default().into()),
                 false => self.read_prefix(byte_count, LEASE_DURATION, has_lease).await,
             };
@@ -252,4 +255,58 @@ impl Context {
 
 pub(crate) fn create_request_context(deadline: Instant) -> RequestContext {
     RequestContext::new(RequestClass::Lease, 0, deadline)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU16;
+
+    use bytes::Bytes;
+    use coldtier_runtime::{Runtime, VirtualPlatform};
+    use coldtier_storage::{MemoryBackend, Storage};
+    use http::{Request, Response};
+
+    use super::*;
+    use crate::{Cluster, ClusterConfig, PeerTransport, TransportError};
+
+    struct DisconnectedTransport;
+
+    #[async_trait::async_trait]
+    impl PeerTransport for DisconnectedTransport {
+        async fn send(
+            &self,
+            _: &str,
+            _: Request<Bytes>,
+        ) -> Result<Response<Bytes>, TransportError> {
+            std::future::pending().await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_reads_complete_after_waiting_for_one_download() {
+        let runtime = Runtime::new(VirtualPlatform::new(0));
+        let storage =
+            Storage::new(Arc::new(MemoryBackend::default()), runtime.clone(), Default::default());
+        let config = ClusterConfig {
+            name: "node".into(),
+            address: "node:1".into(),
+            slot_count: NonZeroU16::MAX,
+            format_version_max: 3,
+        };
+        let cluster = Cluster::start(config, runtime, storage, Arc::new(DisconnectedTransport));
+        let context = &cluster.context;
+        context.wait_until(|state, now| state.leases.is_valid(now)).await;
+        let download = context.download_lock.lock().await;
+        let mut reads =
+            std::pin::pin!(futures::future::join(context.read_map(), context.read_map()));
+        assert!(futures::poll!(&mut reads).is_pending());
+        drop(download);
+        for _ in 0..100 {
+            if futures::poll!(&mut reads).is_ready() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        panic!("the reads only pass the lock to each other");
+    }
 }
