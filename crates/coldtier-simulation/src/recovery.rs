@@ -123,9 +123,7 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }
-    if (0..world.scenario.namespaces.len()).any(|index| checker.get_head(index).shares_segments) {
-        keys.retain(|key| !key.contains("/branch!"));
-    }
+    checker.remove_used_references(&mut keys, &world.scenario.namespaces);
     keys
 }
 

@@ -19,6 +19,9 @@ pub struct HeadSummary {
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
+    /// For each such segment, the low 32 bits of the id of each branch reference that it has passed
+    /// through, if the head has them.
+    pub branch_paths: Vec<Option<Vec<u32>>>,
     /// The keys of the objects that await deletion.
     pub garbage_keys: Vec<String>,
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
@@ -45,12 +48,15 @@ impl HeadSummary {
             let length = segment.map_or(0, |segment| segment.live.segment.get_data_length());
             keys::list_stored_keys(&object.get_key(name), length)
         };
+        let branch_paths = (head.get_segments().iter().filter(|segment| segment.origin.is_some()))
+            .map(|segment| head.contents.as_ref()?.branch_paths.get(&segment.id).cloned());
         Ok(Self {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
             live_keys: head.list_live_objects().flat_map(list_stored_keys).collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
+            branch_paths: branch_paths.collect(),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
             receipt_keys: log.receipts.iter().map(|receipt| receipt.key).collect(),

@@ -5,6 +5,7 @@
 
 mod heads;
 mod reads;
+mod references;
 mod writes;
 
 use std::collections::BTreeMap;
