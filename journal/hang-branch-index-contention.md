@@ -16,7 +16,7 @@
 
 **Found by.** The independent test of operations.
 
-**Symptom.** Of 10,000 operations from 1,000 clients on 12 nodes, the slowest took 6.6 s of its 10. With 0.2.0 it took 1.1 s.
+**Symptom.** Of 10,000 operations from 1,000 clients on 12 nodes, the slowest took 3.8 and 6.6 s of its 10 in two runs on a loaded machine. With 0.2.0 it took 1.1 s.
 
 **Cause.** All nodes competed for one object, each swap stored every reference, and a loser listed them.
 
@@ -24,5 +24,6 @@
 Shards from the start were rejected: a collection reads the index of every branch, and most have none.
 
 **Cost.** A collection of such a source takes 128 more GETs, and its name keeps up to 64 more objects of 8 bytes.
+The gain in time is not measured on a release build. In one run of a debug build, all succeeded and the slowest took 4.4 s.
 
 **Test.** `branch_operations_neither_list_nor_store_all_references_of_their_source`.
