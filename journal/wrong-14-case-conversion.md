@@ -4,8 +4,6 @@
 - **Symptom.** The prefix `ΠΡΟΣ` missed `ΠΡΟΣΟΧΗ`. With `language: turkish`, `istek` missed `İstek`, and `ısı` missed `Isı`.
 - **Cause.** `str::to_lowercase` gives `ς` at the end of any string, and knows no language.
 - **Fix.** A prefix has both forms of sigma. The revision `turkish_v2` converts `I` to `ı` and `İ` to `i`.
-- **Rejected.** Trying both spellings in Turkish queries: a stored `sik` may come from `SIK` or `sik`, which are different words, so BM25 would stay
-  wrong.
 - **Cost.** `turkish_v2` needs format version 3. An existing index keeps its tokens until its `language` is set to that name.
 - **Test.** `prefix_matches_both_forms_of_sigma` in `crates/coldtier-index/tests/index/query/text_matching.rs`. The API test
   `turkish_capital_letters_follow_the_revision_of_the_index`.
@@ -14,3 +12,7 @@
 
 An automatic rebuild would change the results of a correct program. In `turkish_v1`, `id` finds `ID` and `api` finds `API`. In `turkish_v2` they must not, since those are `ıd` and `apı`.
 A `delete_by_filter` with a negated token filter would then delete more rows, from a time that no client chose. No index can give both results, so the owner of the data names the revision.
+
+A query of a `turkish_v1` index instead adds the rows that the index misses. It looks up the tokens of each word's capitalized and uppercase forms, and tokenizes those rows again.
+The tokens alone would be wrong, since a stored `sik` may come from `SIK` or `sik`. That costs a round for the rows. Earlier matches remain.
+A capital `I` in the middle of a lowercase word, and highlights, still need the rebuild. The test is `first_turkish_revision_ignores_case`.

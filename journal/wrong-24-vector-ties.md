@@ -15,6 +15,9 @@ Digests that repeat within the segment have their own table, which is all that a
 **Cost of the tables.** 8 bytes for each row. With several segments, a cold query reads them in the round of the rows: one GET for each, and 400 KB at 50,000 rows.
 Above 500,000 rows, a neighbor in another segment takes a further round instead.
 
-**Still open** in a segment of version 1 or 2, until its upgrade. There it would take every query a scan of all codes.
+**Segments of versions 1 and 2** have no digests. But a code determines its row's exact distance from its centroid. A search reads up to 32 MB of the nearest codes in the round of the rows,
+and scores each row within six standard errors that is as far from its centroid as a neighbor. Until the segment's upgrade, each query pays for that read and scan.
 
-**Tests.** `equal_vectors_in_any_cluster_or_segment_are_ordered_by_id`, `isolated_pairs_of_equal_vectors_are_ordered_by_id`. The latter's variant for version 2 is the expected failure.
+**Still open** for a copy beyond those 32 MB. No stored bound excludes a cluster, so an exact answer would read all codes in each query: about 1 GB at 10M rows.
+
+**Tests.** `equal_vectors_in_any_cluster_or_segment_are_ordered_by_id`, and `isolated_pairs_of_equal_vectors_are_ordered_by_id` with its variants for versions 1 and 2.

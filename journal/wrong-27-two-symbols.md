@@ -13,3 +13,6 @@
 
 The manual of 0.2.0 promises that `code` keeps the revision of an existing index. A rebuild adds tokens, which changes the mean length and so every BM25 score.
 A client that repeats `code_v2` in each write would also revert it. So the owner of the data names the revision.
+
+BM25 on `code_v2` instead counts `i++` in the text of the rows that have `$i`, `@i` or `#i`, which costs their read.
+The test is `second_code_revision_ranks_by_a_trailing_symbol_after_a_leading_one`.

@@ -1,4 +1,5 @@
-//! Aggregates and grouping, computed from dictionaries and columns in one round.
+//! Aggregates and grouping, computed from dictionaries and columns. Only large dictionaries take more
+//! than one round.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,9 @@ const BATCH_ROW_COUNT: usize = 4096;
 /// Floats above `f64::MAX` divided by this are summed in this unit, so no partial sum overflows.
 const LARGE_FLOAT_UNIT: f64 = (1_u128 << 64) as f64;
 
+/// The most bytes of term blocks that the group keys of all segments hold.
+const DICTIONARIES_SIZE_MAX: u64 = 64 << 20;
+
 /// The order-preserving keys of a group. `None` is null.
 type GroupKeys = Vec<Option<Vec<u8>>>;
 
@@ -30,9 +34,18 @@ pub(super) async fn execute_aggregate(
     context: Context<'_>,
     query: &AggregateQuery,
 ) -> Result<QueryResult> {
+    let mut fields_size = 0;
+    for key in &query.group_by {
+        let attribute = context.find_attribute(&key.attribute)?;
+        for segment in context.iter_segments() {
+            fields_size += attribute.open_value_field(segment, context.reader)?.get_size();
+        }
+    }
+    let size_max = DICTIONARIES_SIZE_MAX.min(context.get_row_batch_size());
+    let held_share = size_max as f64 / fields_size.max(size_max) as f64;
     let (matches, mut segments) = futures::try_join!(
         read_matches(context, query.filter.as_ref()),
-        context.join_segments(|live| SegmentColumns::read(context, query, live)),
+        context.join_segments(|live| SegmentColumns::read(context, query, live, held_share)),
     )?;
     let mut cursors = Vec::new();
     for (segment, matches) in segments.iter_mut().zip(&matches) {
@@ -49,6 +62,18 @@ pub(super) async fn execute_aggregate(
     }
     let (mut groups, mut segment_indexes) = (Vec::new(), Vec::from_iter(0..segments.len()));
     while groups.len() < query.limit.max(1) {
+        let mut reads = Vec::new();
+        for (segment, cursor) in segments.iter_mut().zip(&cursors) {
+            for (position, key) in segment.keys.iter_mut().enumerate() {
+                let get_rank = |group: &SegmentGroup| group.0[position].checked_sub(1);
+                if cursor.as_slice().first().and_then(get_rank).is_some_and(|r| !key.has_key(r)) {
+                    reads.push(
+                        key.read_keys(cursor.as_slice().iter().filter_map(get_rank).collect()),
+                    );
+                }
+            }
+        }
+        try_join_all(reads).await?;
         for index in segment_indexes {
             let Some((elements, totals)) = cursors[index].next() else { continue };
             let head = heads.entry(segments[index].get_keys(&elements)?);
@@ -193,21 +218,23 @@ impl Summand {
 }
 
 /// The inputs of an aggregate query in one segment.
-struct SegmentColumns {
-    keys: Vec<KeyColumn>,
+struct SegmentColumns<'a> {
+    keys: Vec<KeyColumn<'a>>,
     summands: Vec<Summand>,
 }
 
-impl SegmentColumns {
+impl<'a> SegmentColumns<'a> {
     async fn read(
-        context: Context<'_>,
-        query: &AggregateQuery,
-        live: &LiveSegment,
+        context: Context<'a>,
+        query: &'a AggregateQuery,
+        live: &'a LiveSegment,
+        held_share: f64,
     ) -> Result<Self> {
         let keys = query.group_by.iter().map(|key| async move {
             let attribute = context.find_attribute(&key.attribute)?;
             let field = attribute.open_value_field(&live.segment, context.reader)?;
-            KeyColumn::read(attribute, field, &live.segment).await
+            let batch_size = (held_share * field.get_size() as f64) as u64;
+            KeyColumn::read(attribute, field, &live.segment, batch_size).await
         });
         let aggregates = query.aggregates.iter();
         let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use super::context::AttributeRef;
 use super::row_set::RowSet;
 use crate::model::{Result, ValueType};
-use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, Segment};
+use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, PostingLists, Segment};
 
 /// Rows are partitioned by a counting sort unless the key has this many times more values.
 const COUNTING_SORT_VALUES_PER_ROW_MAX: usize = 8;
@@ -16,7 +16,12 @@ const BATCH_PAIR_COUNT_MAX: usize = 1 << 20;
 
 /// One part of the group key, for every row of a segment. An *element* is the rank of a value plus
 /// 1, or 0 for the null group, which has the missing values and the empty arrays.
-pub(super) struct KeyColumn {
+pub(super) struct KeyColumn<'a> {
+    field: Field<'a>,
+    /// The most bytes of `dictionary`, which has only the next keys of a larger field.
+    batch_size: u64,
+    /// Empty for a scalar.
+    postings: PostingLists,
     dictionary: Dictionary,
     elements: KeyElements,
     conversion: Option<KeyConversion>,
@@ -48,7 +53,7 @@ type PartitionVisitor<'a> = dyn FnMut(u32, &[u32]) -> Result<bool> + 'a;
 /// and returns their number. `prefix` has the key's earlier parts. Every partition holds a group,
 /// so `limit` also bounds the work for a product of long arrays.
 pub(super) fn for_each_group(
-    keys: &[KeyColumn],
+    keys: &[KeyColumn<'_>],
     prefix: &mut Vec<u32>,
     rows: &[u32],
     limit: usize,
@@ -67,26 +72,47 @@ pub(super) fn for_each_group(
     Ok(group_count)
 }
 
-impl KeyColumn {
-    /// Reads the whole field in at most one round.
+impl<'a> KeyColumn<'a> {
+    /// Takes at most one round, unless the field is of a large array.
     pub(super) async fn read(
         attribute: AttributeRef<'_>,
-        field: Field<'_>,
+        field: Field<'a>,
         segment: &Segment,
+        batch_size: u64,
     ) -> Result<Self> {
         let (row_count, conversion) =
             (segment.get_row_count(), attribute.get_key_conversion(segment));
-        if matches!(attribute.value_type, ValueType::Array(_)) {
-            let dictionary = field.read_dictionary().await?;
-            let elements =
-                KeyElements::Array { row_count, non_empty: OnceLock::new(), transposed: None };
-            return Ok(Self { elements, dictionary, conversion });
-        }
-        let column = field.get_column();
-        let (dictionary, column) = futures::try_join!(field.read_dictionary(), column.read_all())?;
-        Ok(Self { dictionary, elements: KeyElements::Scalar(column), conversion })
+        let read_dictionary = async {
+            match field.get_size() - field.get_column().get_size() <= batch_size {
+                true => field.read_dictionary().await,
+                false => Ok(Dictionary::default()),
+            }
+        };
+        let read_elements = async {
+            if matches!(attribute.value_type, ValueType::Array(_)) {
+                let elements =
+                    KeyElements::Array { row_count, non_empty: OnceLock::new(), transposed: None };
+                return Ok((elements, field.read_posting_lists().await?));
+            }
+            Ok((KeyElements::Scalar(field.get_column().read_all().await?), PostingLists::default()))
+        };
+        let (dictionary, (elements, postings)) =
+            futures::try_join!(read_dictionary, read_elements)?;
+        Ok(Self { field, batch_size, postings, dictionary, elements, conversion })
     }
 
+    pub(super) fn has_key(&self, rank: u32) -> bool {
+        self.dictionary.has_rank(rank)
+    }
+
+    /// Replaces the available keys by those of the leading `ranks`.
+    pub(super) async fn read_keys(&mut self, ranks: Vec<u32>) -> Result<()> {
+        self.dictionary = Dictionary::default();
+        self.dictionary = self.field.read_leading_keys(&ranks, self.batch_size).await?;
+        Ok(())
+    }
+
+    /// Requires [`Self::has_key`].
     pub(super) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         let key = self.dictionary.get_key(rank)?;
         self.conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
@@ -96,7 +122,7 @@ impl KeyColumn {
     pub(super) fn compute_transposed_size(&self) -> Result<usize> {
         let KeyElements::Array { row_count, .. } = self.elements else { return Ok(0) };
         let mut size = row_count as usize * size_of::<usize>();
-        self.dictionary.for_each_term(|term| {
+        self.postings.for_each_term(|term| {
             size += term.postings.get_document_count() as usize * size_of::<u32>();
             Ok(())
         })?;
@@ -106,7 +132,7 @@ impl KeyColumn {
     /// Lists the elements of each row, so that the time for a group depends only on its own rows.
     pub(super) fn transpose_array(&mut self) -> Result<()> {
         if let KeyElements::Array { row_count, transposed, .. } = &mut self.elements {
-            *transposed = Some(transpose_postings(&self.dictionary, *row_count)?);
+            *transposed = Some(transpose_postings(&self.postings, *row_count)?);
         }
         Ok(())
     }
@@ -144,11 +170,11 @@ impl KeyColumn {
             KeyElements::Array { row_count, non_empty, .. } => {
                 let non_empty = non_empty.get_or_init(|| {
                     let mut rows = RowSet::create_empty(*row_count);
-                    self.dictionary.for_each_term(|term| rows.insert_postings(&term.postings))?;
+                    self.postings.for_each_term(|term| rows.insert_postings(&term.postings))?;
                     Ok(rows)
                 });
                 let non_empty = non_empty.as_ref().map_err(Clone::clone)?;
-                partition_by_postings(&self.dictionary, *row_count, non_empty, rows, visit)
+                partition_by_postings(&self.postings, *row_count, non_empty, rows, visit)
             }
         }
     }
@@ -183,7 +209,7 @@ fn visit_partitions(partitions: &[Partition], visit: &mut PartitionVisitor<'_>) 
 
 /// Visits the partitions of `rows` in one pass over the postings of an array attribute.
 fn partition_by_postings(
-    dictionary: &Dictionary,
+    postings: &PostingLists,
     row_count: u32,
     non_empty: &RowSet,
     rows: &[u32],
@@ -193,7 +219,7 @@ fn partition_by_postings(
     selected.insert_rows(rows);
     let mut members = Vec::from_iter(rows.iter().copied().filter(|&row| !non_empty.contains(row)));
     let mut is_needed = members.is_empty() || visit(0, &members)?;
-    dictionary.for_each_term(|term| {
+    postings.for_each_term(|term| {
         if is_needed {
             members.clear();
             term.postings.for_each_block(|ordinals| {
@@ -205,16 +231,16 @@ fn partition_by_postings(
     })
 }
 
-fn transpose_postings(dictionary: &Dictionary, row_count: u32) -> Result<RowElements> {
+fn transpose_postings(postings: &PostingLists, row_count: u32) -> Result<RowElements> {
     // The entry after a row's is first its count, then its write position, and so finally its end.
     let mut starts = vec![0; row_count as usize + 1];
-    dictionary.for_each_term(|term| {
+    postings.for_each_term(|term| {
         term.postings.for_each_block(|rows| rows.iter().for_each(|&r| starts[r as usize + 1] += 1))
     })?;
     let mut total = 0;
     starts.iter_mut().for_each(|entry| (*entry, total) = (total, total + *entry));
     let mut elements = vec![0; total];
-    dictionary.for_each_term(|term| {
+    postings.for_each_term(|term| {
         term.postings.for_each_block(|rows| {
             for &row in rows {
                 let position = &mut starts[row as usize + 1];

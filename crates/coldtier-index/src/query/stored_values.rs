@@ -14,6 +14,9 @@ const HIT_COUNT_MIN: usize = 64;
 /// Bounds the memory of the [`StoredValue`]s of a page.
 const ATTRIBUTE_COUNT_MAX: usize = 16;
 
+/// Fields are read whole, so beyond this total size the rows are read instead, in batches.
+const FIELDS_SIZE_MAX: u64 = 96 << 20;
+
 /// The location of a value. Many hits may share a large one, so each is decoded only when the
 /// response has room for it.
 pub(super) enum StoredValue<'a> {
@@ -45,8 +48,14 @@ pub(super) fn are_fields_cheaper<'a>(
         let id_size = segment.open_id_field(context.reader).get_size();
         size.is_some_and(|size| id_size + size <= segment.estimate_row_cost(hit_count))
     };
+    let fields = context.iter_segments().flat_map(|segment| {
+        attributes
+            .iter()
+            .filter_map(move |&attribute| open_field(attribute, segment, context.reader))
+    });
     hit_count >= HIT_COUNT_MIN
         && attributes.len() <= ATTRIBUTE_COUNT_MAX
+        && fields.map(|(field, _)| field.get_size()).sum::<u64>() <= FIELDS_SIZE_MAX
         && context.iter_segments().max_by_key(|s| s.get_row_count()).is_some_and(is_cheaper)
 }
 

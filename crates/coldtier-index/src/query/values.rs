@@ -13,7 +13,7 @@ use super::row_set::RowSet;
 use crate::model::limits::KEY_ATTRIBUTE_COUNT_MAX;
 use crate::model::{Result, Value};
 use crate::plan::try_join_all;
-use crate::segment::{ColumnValues, Field, KeyConversion, Row, encode_key};
+use crate::segment::{ColumnValues, Field, KeyConversion, Row, TERM_BATCH_SIZE, encode_key};
 
 /// A field up to this size transfers in less time than a round trip takes.
 const SMALL_FIELD_SIZE: u64 = 4 << 20;
@@ -233,15 +233,23 @@ async fn read_keys(
     form: LongKeyForm,
 ) -> Result<KeyTuple> {
     let ranks = field.get_column().read_values(ordinals).await?;
-    let present_ranks: Vec<_> = ranks.iter().copied().flatten().collect();
-    let mut stored_keys = field.open_keys(&present_ranks).await?;
-    let (mut keys, mut interner) = (KeyTuple::with_capacity(ranks.len()), KeyInterner::new(form));
-    for rank in ranks {
-        let key = match (rank.and_then(|_| stored_keys.next()).transpose()?, conversion) {
-            (Some(key), Some(conversion)) => Some(conversion.widen_key(&key)?),
-            (key, _) => key,
-        };
-        keys.push(interner.intern_key(context, key).await?);
+    let mut present =
+        Vec::from_iter(ranks.iter().zip(0..).filter_map(|(&rank, index)| Some((rank?, index))));
+    present.sort_unstable();
+    let (present_ranks, indexes): (Vec<u32>, Vec<usize>) = present.into_iter().unzip();
+    let (mut keys, mut interner) = (vec![None; ranks.len()], KeyInterner::new(form));
+    let mut position = 0;
+    while position < indexes.len() {
+        let dictionary =
+            field.read_leading_keys(&present_ranks[position..], TERM_BATCH_SIZE).await?;
+        while let Some(&rank) =
+            present_ranks.get(position).filter(|&&rank| dictionary.has_rank(rank))
+        {
+            let key = dictionary.get_key(rank)?;
+            let key = conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))?;
+            keys[indexes[position]] = interner.intern_key(context, Some(key)).await?;
+            position += 1;
+        }
     }
     Ok(keys)
 }

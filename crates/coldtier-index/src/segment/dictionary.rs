@@ -1,10 +1,14 @@
-//! A field's whole dictionary, decoded on demand.
+//! A field's dictionary, decoded on demand.
 
-use super::encoding::create_corruption_error;
+use bytes::Bytes;
+
+use super::encoding::{Decoder, create_corruption_error, write_slice, write_varint};
+use super::postings::Postings;
 use super::term_block::{Term, TermBlock};
 use crate::model::Result;
 
-/// The term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
+/// All or some term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
+#[derive(Default)]
 pub(crate) struct Dictionary(pub(super) Vec<TermBlock>);
 
 impl Dictionary {
@@ -13,9 +17,19 @@ impl Dictionary {
         self.0.last().map_or(0, |block| block.ranks.end)
     }
 
+    /// Reports whether the block of `rank` was read.
+    pub(crate) fn has_rank(&self, rank: u32) -> bool {
+        self.find_block(rank).is_some()
+    }
+
+    fn find_block(&self, rank: u32) -> Option<&TermBlock> {
+        let block = self.0.get(self.0.partition_point(|block| block.ranks.end <= rank))?;
+        block.ranks.contains(&rank).then_some(block)
+    }
+
     /// Returns the key with `rank`.
     pub(crate) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
-        match self.0.get(self.0.partition_point(|block| block.ranks.end <= rank)) {
+        match self.find_block(rank) {
             Some(block) => block.get_key(rank),
             None => Err(create_corruption_error(format!(
                 "rank {rank} exceeds {} terms",
@@ -32,15 +46,29 @@ impl Dictionary {
     ) -> Result<()> {
         self.0.iter().try_for_each(|block| block.for_each_word_key(&mut visit))
     }
+}
+
+/// The postings of each term of a field, without its key.
+#[derive(Default)]
+pub(crate) struct PostingLists {
+    pub(super) bytes: Bytes,
+    pub(super) row_count: u32,
+}
+
+impl PostingLists {
+    pub(super) fn append_list(bytes: &mut Vec<u8>, postings: &Postings) {
+        write_varint(bytes, postings.get_document_count().into());
+        write_slice(bytes, postings.get_bytes());
+    }
 
     /// Calls `visit` with each term, in ascending order of key.
     pub(crate) fn for_each_term(&self, mut visit: impl FnMut(Term) -> Result<()>) -> Result<()> {
-        for block in &self.0 {
-            let mut cursor = block.open_cursor(0)?;
-            while cursor.get_key().is_some() {
-                visit(cursor.get_term()?)?;
-                cursor.advance()?;
-            }
+        let (mut decoder, mut rank) = (Decoder::open_at(&self.bytes, 0)?, 0);
+        while !decoder.remaining.is_empty() {
+            let document_count = decoder.read_varint()? as u32;
+            let bytes = self.bytes.slice_ref(decoder.read_slice()?);
+            visit(Term { rank, postings: Postings::new(bytes, document_count, self.row_count)? })?;
+            rank += 1;
         }
         Ok(())
     }

@@ -1,16 +1,20 @@
 //! Fields: the index of the ids, of an attribute's values or of an attribute's tokens.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::column::{Column, StoredArray};
-use super::dictionary::Dictionary;
+use super::dictionary::{Dictionary, PostingLists};
 use super::key::KeyRange;
 use super::prefetch::{is_probably_cached, request_uncached_range};
 use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
 use crate::model::Result;
 use crate::plan::{Reader, SegmentReader};
+
+/// The most bytes of term blocks that one scan or one series of lookups holds.
+pub(crate) const TERM_BATCH_SIZE: u64 = 32 << 20;
 
 /// The totals from which BM25 derives the document count and the mean length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,18 +146,64 @@ impl<'a> Field<'a> {
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], &TermCursor<'_>) -> Result<()> + Send,
     ) -> Result<()> {
-        let blocks = self.read_blocks(self.find_blocks(range)?.collect()).await?.blocks;
-        for (index, block) in blocks.iter().enumerate() {
-            self.data.check_cancellation()?;
-            // Only the last block can have keys after the range.
-            let end = range.end.as_deref().filter(|_| index + 1 == blocks.len());
-            let mut cursor = block.seek_key(&range.start)?;
-            while let Some(key) = cursor.get_key().filter(|&key| end.is_none_or(|end| key < end)) {
-                visit(key, &cursor)?;
-                cursor.advance()?;
+        let mut indexes = self.find_blocks(range)?;
+        while !indexes.is_empty() {
+            let batch = self.read_leading_blocks(indexes.clone().map(Ok), TERM_BATCH_SIZE).await?;
+            for block in batch {
+                self.data.check_cancellation()?;
+                indexes.start += 1;
+                // Only the last block can have keys after the range.
+                let end = range.end.as_deref().filter(|_| indexes.is_empty());
+                let mut cursor = block.seek_key(&range.start)?;
+                while let Some(key) =
+                    cursor.get_key().filter(|&key| end.is_none_or(|end| key < end))
+                {
+                    visit(key, &cursor)?;
+                    cursor.advance()?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// Reads the postings of all terms in batches, and drops their keys.
+    pub(crate) async fn read_posting_lists(&self) -> Result<PostingLists> {
+        let mut bytes = Vec::new();
+        let add_term = |_: &[u8], term: Term| {
+            PostingLists::append_list(&mut bytes, &term.postings);
+            Ok(())
+        };
+        self.scan_terms(&KeyRange::from_prefix(&[]), add_term).await?;
+        Ok(PostingLists { bytes: bytes.into(), row_count: self.row_count })
+    }
+
+    /// Reads the blocks of the leading `ranks`: that of the first, and others up to `size_max` bytes.
+    pub(crate) async fn read_leading_keys(
+        &self,
+        ranks: &[u32],
+        size_max: u64,
+    ) -> Result<Dictionary> {
+        let indexes =
+            Vec::from_iter(ranks.iter().map(|&rank| self.layout.blocks.find_block_by_rank(rank)));
+        self.read_leading_blocks(indexes, size_max).await.map(Dictionary)
+    }
+
+    /// Returns the leading blocks of `indexes` up to about `size_max` bytes, in ascending order.
+    async fn read_leading_blocks(
+        &self,
+        indexes: impl IntoIterator<Item = Result<u32>>,
+        size_max: u64,
+    ) -> Result<Vec<TermBlock>> {
+        let (mut selected, mut size) = (BTreeSet::new(), 0);
+        for index in indexes {
+            let index = index?;
+            let range = self.layout.blocks.get_byte_range(index..index + 1);
+            size += if selected.insert(index) { range.end - range.start } else { 0 };
+            if size >= size_max {
+                break;
+            }
+        }
+        Ok(self.read_blocks(selected.into_iter().collect()).await?.blocks)
     }
 
     /// Reads all term blocks.
@@ -181,18 +231,9 @@ impl<'a> Field<'a> {
 
     /// Returns the key of each rank.
     pub(crate) async fn read_keys(&self, ranks: &[u32]) -> Result<Vec<Vec<u8>>> {
-        self.open_keys(ranks).await?.collect()
-    }
-
-    /// Like [`Self::read_keys`], but decodes each key only when the caller takes it.
-    pub(crate) async fn open_keys(
-        &self,
-        ranks: &[u32],
-    ) -> Result<impl Iterator<Item = Result<Vec<u8>>> + Send> {
         let indexes = ranks.iter().map(|&rank| self.layout.blocks.find_block_by_rank(rank));
         let blocks = self.read_blocks(indexes.collect::<Result<_>>()?).await?;
-        Ok((0..ranks.len())
-            .map(move |position| blocks.get_block(position).get_key(ranks[position])))
+        blocks.iter().zip(ranks).map(|(block, &rank)| block.get_key(rank)).collect()
     }
 
     fn find_blocks(&self, range: &KeyRange) -> Result<Range<u32>> {

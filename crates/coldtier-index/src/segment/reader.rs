@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::FormatVersion;
 use super::encoding::create_corruption_error;
-use super::field::{EMPTY_FIELD, Field, FieldLayout};
+use super::field::{EMPTY_FIELD, Field, FieldLayout, TERM_BATCH_SIZE};
 use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
 use super::patterns::PatternLayout;
 use super::prefetch::request_uncached_range;
@@ -230,10 +230,10 @@ impl Segment {
     }
 
     /// Reports whether `field` is a cheaper source of `value_count` values than their rows. If so,
-    /// it is cached or in the next round.
+    /// it is cached or in the next round, unless it exceeds one batch.
     pub(crate) fn request_cheaper_field(&self, field: Field<'_>, value_count: usize) -> bool {
         let is_smaller = field.get_size() <= self.estimate_row_cost(value_count);
-        if is_smaller {
+        if is_smaller && field.get_size() <= TERM_BATCH_SIZE {
             field.request_all();
         }
         is_smaller || field.is_probably_cached()

@@ -155,6 +155,9 @@ impl<F: FnMut(&str, TokenRole)> CodeSplitter<'_, F> {
     }
 }
 
+/// The leading results of [`find_symbols`].
+pub(super) const LEADING_SYMBOLS: [&str; 3] = ["$", "@", "#"];
+
 /// Finds the symbols of `$user`, `@Override`, `#include`, `C++` and `C#`, but none in `a@b` or `a#b`.
 /// `identifier` is a slice of `text`.
 #[inline]

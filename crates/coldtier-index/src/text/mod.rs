@@ -7,6 +7,7 @@ mod code;
 mod identifiers;
 mod language;
 mod prefix;
+mod revisions;
 mod search;
 mod split;
 mod stemming;
@@ -20,6 +21,7 @@ use rust_stemmers::Stemmer;
 
 pub(crate) use self::code::Symbols;
 pub(crate) use self::prefix::Prefix;
+pub(crate) use self::revisions::{Revision, WordVariants};
 pub use self::stemming::is_stemming;
 use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
 

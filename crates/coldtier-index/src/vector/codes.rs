@@ -10,6 +10,8 @@
 //! Since `<c, s>` is stored, one set of tables for `<q, s>` serves every cluster, while the error
 //! stays proportional to `|q - c| |r|`. Large columns replace `s` and `scale` by noise-shaped ones.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,9 @@ const FACTORS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
 
 /// `1 - 2 / pi`: the fraction of a rotated vector's squared norm that its signs do not represent.
 const UNREPRESENTED_FRACTION: f32 = 1.0 - std::f32::consts::FRAC_2_PI;
+
+/// Bounds the rounding error of a code's offset, relative to the magnitude of its terms.
+const OFFSET_ERROR_RATIO: f32 = 4e-6;
 
 /// Returns the number of bytes of a block of codes with `bit_count` bits.
 pub(super) fn get_block_length(bit_count: usize) -> usize {
@@ -82,6 +87,27 @@ pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
 pub(super) fn decode_factors(block: Block<'_>) -> [[f32; BLOCK_ROW_COUNT]; 2] {
     [block.offsets, block.scales]
         .map(|bytes| std::array::from_fn(|lane| f32::from_le_bytes(bytes.as_chunks().0[lane])))
+}
+
+/// Returns bounds on `|r|^2` of row `row_index` of `block`. `centroid` is projected.
+pub(super) fn compute_squared_residual(
+    block: Block<'_>,
+    row_index: usize,
+    centroid: &[f32],
+) -> RangeInclusive<f32> {
+    let columns = block.codes.as_flattened().as_chunks::<BLOCK_ROW_COUNT>().0;
+    let [mut signed_sums, mut absolute_sums] = [[0.0; 8]; 2];
+    for (column, elements) in columns.iter().zip(centroid.as_chunks::<8>().0) {
+        for (bit, element) in elements.iter().enumerate() {
+            signed_sums[bit] += element * (f32::from(column[row_index] >> bit & 1) * 2.0 - 1.0);
+            absolute_sums[bit] += element.abs();
+        }
+    }
+    let [offset, scale] = decode_factors(block).map(|factors| factors[row_index]);
+    let residual = offset - scale * signed_sums.iter().sum::<f32>();
+    let magnitude = residual.abs() + scale.abs() * absolute_sums.iter().sum::<f32>();
+    let error = OFFSET_ERROR_RATIO * magnitude + f32::MIN_POSITIVE;
+    residual - error..=residual + error
 }
 
 /// Returns the length to which each of the signs of `residual` is scaled in an estimate.

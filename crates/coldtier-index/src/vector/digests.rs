@@ -85,13 +85,13 @@ impl DigestTable {
         get_offset(indexes.start)..get_offset(indexes.end)
     }
 
-    /// Returns the positions that have one of the ascending `digests`, in at most one round.
+    /// Returns the positions that have each of the ascending `digests`, in at most one round.
     pub(super) async fn find_positions(
         self,
         data: SegmentReader<'_>,
         data_offset: u64,
         digests: &[u32],
-    ) -> Result<Vec<u32>> {
+    ) -> Result<Vec<Vec<u32>>> {
         let get_start = |digest| self.predict_index(digest).saturating_sub(self.deviation_max);
         let get_end = |digest| {
             (self.predict_index(digest) + 1)
@@ -108,7 +108,7 @@ impl DigestTable {
             for &digest in group {
                 let start = entries.partition_point(|entry| u32::from_le_bytes(entry[0]) < digest);
                 let matches = entries[start..].iter().take_while(|e| e[0] == digest.to_le_bytes());
-                positions.extend(matches.map(|entry| u32::from_le_bytes(entry[1])));
+                positions.push(matches.map(|entry| u32::from_le_bytes(entry[1])).collect());
             }
         }
         Ok(positions)

@@ -172,6 +172,11 @@ impl<'a> Directory<'a> {
         LookupTables::new(&project_vector(self.projection, self.size, query))
     }
 
+    /// Returns the rotated `vector` in the space of the codes' signs.
+    pub(super) fn project_vector(&self, vector: &[f32]) -> Vec<f32> {
+        project_vector(self.projection, self.size, vector).to_vec()
+    }
+
     fn get_boundary(&self, cluster_index: u32) -> [u32; 2] {
         self.boundaries[cluster_index as usize].map(u32::from_le_bytes)
     }

@@ -18,7 +18,8 @@ use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::neighbor_model::NeighborModel;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
 use super::projection::CodeSize;
-use super::space::get_padded_dimension_count;
+use super::rotation::rotate_vector;
+use super::space::{add_scaled, get_padded_dimension_count};
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
 use crate::segment::FormatVersion;
@@ -153,6 +154,16 @@ impl VectorIndex {
             bit_count: self.header.bit_count as usize,
             has_packed_axes: self.header.extensions.has_packed_axes,
         }
+    }
+
+    /// Returns the normalized `vector` minus the center, rotated.
+    pub(super) fn rotate_vector(&self, vector: &[f32]) -> Vec<f32> {
+        let dimension_count = self.get_code_size().dimension_count;
+        let mut rotated = vec![0.0; dimension_count];
+        rotated[..vector.len()].copy_from_slice(vector);
+        add_scaled(&mut rotated, -1.0, &self.header.center);
+        rotate_vector(&mut rotated, &mut vec![0.0; dimension_count]);
+        rotated
     }
 
     fn get_directory_length(&self) -> usize {

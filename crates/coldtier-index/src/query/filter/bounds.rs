@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::pattern::Expression;
 use super::prefix::PrefixCondition;
+use super::revised::RevisedCondition;
 use super::tokens::TokenCondition;
 use crate::model::{AttributeId, Result, Value};
 use crate::plan::Reader;
@@ -34,6 +35,7 @@ pub(super) enum Check {
     Not(Box<Self>),
     Pattern(AttributeId, Arc<Expression>),
     Prefix(AttributeId, Arc<PrefixCondition>),
+    Revised(AttributeId, Arc<RevisedCondition>),
     Sequence(AttributeId, Arc<TokenCondition>),
 }
 
@@ -119,6 +121,10 @@ impl Check {
                 let is_match = |value: &Value| Ok(condition.matches_candidate(value));
                 return batch.match_values(&candidates, *attribute_id, is_match);
             }
+            Self::Revised(attribute_id, condition) => {
+                let is_match = |value: &Value| condition.matches_candidate(batch.reader, value);
+                return batch.match_values(&candidates, *attribute_id, is_match);
+            }
             Self::Sequence(attribute_id, condition) => {
                 let is_match = |value: &Value| condition.matches_candidate(batch.reader, value);
                 return batch.match_values(&candidates, *attribute_id, is_match);
@@ -134,7 +140,7 @@ impl Check {
                 operands.iter().map(|operand| operand.check.count_passes()).sum()
             }
             Self::Not(check) => check.count_passes(),
-            Self::Pattern(..) | Self::Prefix(..) => 1,
+            Self::Pattern(..) | Self::Prefix(..) | Self::Revised(..) => 1,
             Self::Sequence(_, condition) => condition.count_sequences(),
         }
     }
@@ -149,6 +155,7 @@ impl Check {
             Self::Not(check) => check.get_only_attribute(),
             Self::Pattern(attribute_id, _)
             | Self::Prefix(attribute_id, _)
+            | Self::Revised(attribute_id, _)
             | Self::Sequence(attribute_id, _) => Some(*attribute_id),
         }
     }
@@ -160,7 +167,7 @@ impl Check {
                 operands.iter().all(|operand| operand.check.is_likely_to_pass())
             }
             Self::Pattern(_, expression) => expression.has_trigrams(),
-            Self::Not(_) | Self::Prefix(..) | Self::Sequence(..) => false,
+            Self::Not(_) | Self::Prefix(..) | Self::Revised(..) | Self::Sequence(..) => false,
         }
     }
 }

@@ -5,6 +5,7 @@ mod candidates;
 mod key_filter;
 mod pattern;
 mod prefix;
+mod revised;
 mod tokens;
 mod values;
 
@@ -19,6 +20,8 @@ pub(super) use self::candidates::Candidates;
 use self::pattern::Pattern;
 use self::prefix::PrefixCondition;
 pub(super) use self::prefix::read_prefix_rows;
+use self::revised::RevisedCondition;
+pub(super) use self::revised::read_variant_rows;
 use self::tokens::{TokenCondition, TokenMode, compile_token_filter};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
@@ -58,6 +61,7 @@ pub(super) enum CompiledFilter<'a> {
     Value(AttributeRef<'a>, ValueCondition),
     Pattern(AttributeRef<'a>, Pattern),
     Prefix(AttributeRef<'a>, Arc<PrefixCondition>),
+    Revised(AttributeRef<'a>, Arc<RevisedCondition>),
     Tokens(AttributeRef<'a>, Arc<TokenCondition>),
     /// Compares with an attribute of the incoming document, in a write condition. `None` is an
     /// attribute without a type, which is missing in every row.
@@ -97,6 +101,7 @@ impl<'a> CompiledFilter<'a> {
             Self::And(filters) | Self::Or(filters) => {
                 filters.iter().map(Self::estimate_token_memory).sum()
             }
+            Self::Revised(_, condition) => condition.memory_size,
             Self::Tokens(_, condition) => condition.estimate_memory(),
             _ => 0,
         }
@@ -198,6 +203,9 @@ impl<'a> CompiledFilter<'a> {
             Self::Prefix(attribute, condition) => {
                 Ok(attribute.visit_value(document, |value| condition.matches_value(value)))
             }
+            Self::Revised(attribute, condition) => {
+                attribute.visit_value(document, |value| condition.matches_value(reader, value))
+            }
             Self::Tokens(attribute, condition) => {
                 attribute.visit_value(document, |value| condition.matches_value(reader, value))
             }
@@ -272,6 +280,9 @@ impl<'a> CompiledFilter<'a> {
                     "$ref_new is valid only in a write condition".into(),
                 )),
                 Self::Prefix(attribute, condition) => {
+                    condition.read_index(*attribute, reader, segment).await
+                }
+                Self::Revised(attribute, condition) => {
                     condition.read_index(*attribute, reader, segment).await
                 }
                 Self::Tokens(attribute, condition) => {

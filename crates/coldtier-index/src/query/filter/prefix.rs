@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::bounds::{Bounds, Check, IndexResult};
+use super::revised::compile_with_revision;
 use super::values::{read_key_rows, scan_key_rows};
 use super::{Candidates, CompiledFilter};
-use crate::model::{Result, Value};
+use crate::model::{FullTextOptions, Result, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::row_set::RowSet;
@@ -18,12 +19,13 @@ pub(in crate::query) struct PrefixCondition {
     prefix: Prefix,
 }
 
-pub(super) fn compile_prefix(
-    attribute: AttributeRef<'_>,
+pub(super) fn compile_prefix<'a>(
+    attribute: AttributeRef<'a>,
+    options: &FullTextOptions,
     prefix: Prefix,
-) -> Result<CompiledFilter<'_>> {
-    let tokenizer = Tokenizer::new(attribute.get_text_options()?);
-    Ok(CompiledFilter::Prefix(attribute, Arc::new(PrefixCondition { tokenizer, prefix })))
+) -> CompiledFilter<'a> {
+    let tokenizer = Tokenizer::new(options);
+    CompiledFilter::Prefix(attribute, Arc::new(PrefixCondition { tokenizer, prefix }))
 }
 
 /// Returns, for each segment, the live rows that match `prefix`. It takes one round, and with
@@ -31,9 +33,16 @@ pub(super) fn compile_prefix(
 pub(in crate::query) async fn read_prefix_rows(
     context: Context<'_>,
     attribute: AttributeRef<'_>,
-    prefix: Prefix,
+    prefix: &str,
 ) -> Result<Vec<RowSet>> {
-    let candidates = Candidates::read_compiled(context, compile_prefix(attribute, prefix)?).await?;
+    let filter =
+        compile_with_revision(attribute, &[], Some(prefix), |options| {
+            match Prefix::new(&Tokenizer::new(options), prefix) {
+                Some(prefix) => compile_prefix(attribute, options, prefix),
+                None => CompiledFilter::Or(Vec::new()),
+            }
+        })?;
+    let candidates = Candidates::read_compiled(context, filter).await?;
     candidates.without_whole_rows().into_matches().await
 }
 

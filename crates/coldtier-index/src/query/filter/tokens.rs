@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 
 use super::bounds::{Bounds, Check, IndexResult};
 use super::prefix::compile_prefix;
+use super::revised::compile_with_revision;
 use super::values::{read_key_rows, read_missing_rows};
 use super::{CompiledFilter, try_any};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
@@ -20,7 +21,7 @@ use crate::segment::{CommonTokens, Field, Segment, Term, encode_stop_part_key};
 use crate::text::{Symbols, Tokenizer};
 
 /// A string's header, its share of a list's unused capacity, and the allocator's rounding.
-const STRING_OVERHEAD_BYTES: usize = 48;
+pub(super) const STRING_OVERHEAD_BYTES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TokenMode {
@@ -35,17 +36,29 @@ pub(super) fn compile_token_filter<'a>(
     query: &TextQuery,
     mode: TokenMode,
 ) -> Result<CompiledFilter<'a>> {
+    let prefix = find_prefix(&Tokenizer::new(attribute.get_text_options()?), query);
+    compile_with_revision(attribute, query.input.get_texts(), prefix.unzip().0, |options| {
+        compile_with_options(attribute, options, query, mode)
+    })
+}
+
+fn compile_with_options<'a>(
+    attribute: AttributeRef<'a>,
+    options: &FullTextOptions,
+    query: &TextQuery,
+    mode: TokenMode,
+) -> CompiledFilter<'a> {
     use CompiledFilter::{And, Or, Tokens};
-    let (options, texts) = (attribute.get_text_options()?, query.input.get_texts());
+    let texts = query.input.get_texts();
     let create_condition =
         |last_word| Arc::new(TokenCondition::new(options, texts, last_word, mode));
     let compile_complete = || Tokens(attribute, create_condition(None));
     let Some((last_word, prefix)) = find_prefix(&Tokenizer::new(options), query) else {
-        return Ok(compile_complete());
+        return compile_complete();
     };
-    let mut filter = compile_prefix(attribute, prefix)?;
+    let mut filter = compile_prefix(attribute, options, prefix);
     if mode == TokenMode::Any {
-        return Ok(Or(vec![filter, compile_complete()]));
+        return Or(vec![filter, compile_complete()]);
     }
     let preceding = create_condition(Some(last_word));
     // An identifier also matches by its parts. The prefix covers any other complete word.
@@ -56,7 +69,7 @@ pub(super) fn compile_token_filter<'a>(
     if !preceding.is_empty() {
         filter = And(vec![filter, Tokens(attribute, preceding)]);
     }
-    Ok(if has_parts { Or(vec![filter, compile_complete()]) } else { filter })
+    if has_parts { Or(vec![filter, compile_complete()]) } else { filter }
 }
 
 /// A missing value never matches. Without query tokens, `Any` matches no row, and the other modes

@@ -1,17 +1,19 @@
 //! BM25 weights from the statistics of the live rows of all segments.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
 
+use super::missed_words::{Frequencies, MissedWords};
 use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
 use crate::model::{Result, TextQuery};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::filter::read_prefix_rows;
 use crate::query::hits::request_id_ranks_up_to;
-use crate::query::query_tokens::QueryTokens;
-use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Term};
-use crate::text::Tokenizer;
+use crate::query::query_tokens::{QueryTokens, find_prefix};
+use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Postings, Term};
+use crate::text::{Revision, Tokenizer};
 
 /// A query of one token reads id columns up to this size, in case that many rows tie. The limit
 /// falls with the square of the token count, since only near-duplicates tie on many tokens.
@@ -23,11 +25,14 @@ const TOKENS_PER_MATCH: u64 = 4;
 /// What a BM25 query reads from one segment.
 struct SegmentTerms {
     terms: Vec<Option<Term>>,
+    /// The result of [`MissedWords::read_frequencies`].
+    missed: BTreeMap<usize, Frequencies>,
     lengths: ColumnValues,
     live_totals: FieldTotals,
 }
 
-/// Returns a clause for each distinct token of `query`. Only a stemmed prefix may take a second round.
+/// Returns a clause for each distinct token of `query`. Only a stemmed prefix and [`MissedWords`] may
+/// take further rounds.
 pub(super) async fn read_terms(
     context: Context<'_>,
     attribute: AttributeRef<'_>,
@@ -42,9 +47,13 @@ pub(super) async fn read_terms(
     let clause_size = size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
     let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
     context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
-    let segments = context.join_segments(|live| read_segment(context, live, attribute, &tokens));
+    let missed = Revision::find(options).and_then(|r| MissedWords::find(r, query, &tokens));
+    let segments = context
+        .join_segments(|live| read_segment(context, live, attribute, &tokens, missed.as_ref()));
     let prefix_rows = async {
-        let Some(prefix) = prefix else { return Ok(None) };
+        let Some((prefix, _)) = find_prefix(&Tokenizer::new(options), query) else {
+            return Ok(None);
+        };
         read_prefix_rows(context, attribute, prefix).boxed().await.map(Some)
     };
     let (segments, prefix_rows) = futures::try_join!(segments, prefix_rows)?;
@@ -62,15 +71,27 @@ pub(super) async fn read_terms(
         .iter()
         .map(|s| Arc::new(LengthNorms { lengths: s.lengths.clone(), intercept, slope }));
     let norms = context.memory.columns.norms.get_or_insert(attribute.name, norms.collect());
-    for ((segment, live), norms) in
+    for ((mut segment, live), norms) in
         segments.into_iter().zip(&context.snapshot.segments).zip(&*norms)
     {
         segment.terms.iter().flatten().for_each(|term| term.postings.prefetch_start());
         let live_counts =
             live.count_live_postings(attribute.get_definition()?.id, &segment.terms)?;
-        for ((clause, term), count) in clauses.iter_mut().zip(segment.terms).zip(live_counts) {
+        let terms = segment.terms.into_iter().zip(live_counts).enumerate();
+        for (clause, (index, (term, count))) in clauses.iter_mut().zip(terms) {
+            let mut postings = term.map(|term| term.postings);
+            if let Some(frequencies) = segment.missed.remove(&index) {
+                let stored_count = postings.as_ref().map_or(0, Postings::get_document_count);
+                let merged = Postings::merge_frequencies(
+                    postings,
+                    frequencies,
+                    live.segment.get_row_count(),
+                )?;
+                clause.row_count += (merged.get_document_count() - stored_count) as usize;
+                postings = Some(merged);
+            }
             clause.row_count += count as usize;
-            clause.sources.push(term.map(|term| Source::Term(term.postings, norms.clone())));
+            clause.sources.push(postings.map(|postings| Source::Term(postings, norms.clone())));
         }
     }
     for (clause, qf) in clauses.iter_mut().zip(query_frequencies) {
@@ -103,13 +124,19 @@ async fn read_segment(
     live: &LiveSegment,
     attribute: AttributeRef<'_>,
     tokens: &[&str],
+    missed_words: Option<&MissedWords>,
 ) -> Result<SegmentTerms> {
     let field = attribute.open_text_field(&live.segment, context.reader)?;
     let column = field.get_column();
-    let (terms, lengths, live_totals) = futures::try_join!(
+    let read_missed = async {
+        let Some(words) = missed_words else { return Ok(BTreeMap::new()) };
+        words.read_frequencies(context, live, attribute).boxed().await
+    };
+    let (missed, terms, lengths, live_totals) = futures::try_join!(
+        read_missed,
         field.find_terms(tokens),
         column.read_all(),
         live.read_text_totals(context.reader, attribute.name, attribute.get_definition()?),
     )?;
-    Ok(SegmentTerms { terms, lengths, live_totals })
+    Ok(SegmentTerms { terms, missed, lengths, live_totals })
 }

@@ -9,6 +9,7 @@
 mod bm25;
 mod columns;
 mod max_score;
+mod missed_words;
 mod partial_scores;
 mod weighted_sum;
 

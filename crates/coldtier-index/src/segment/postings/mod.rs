@@ -7,6 +7,7 @@ mod cursor;
 mod packing;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bitpacking::{BitPacker, BitPacker4x};
@@ -15,6 +16,7 @@ use bytes::Bytes;
 pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
 use self::packing::Packing;
 pub(super) use self::writer::{write_postings, write_varint_postings};
+use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
 use crate::vector::prefetch_bytes;
@@ -110,6 +112,34 @@ impl Postings {
             )));
         }
         Ok(postings)
+    }
+
+    /// Returns the union of `stored` and the non-empty `frequencies` by ordinal, with the greater frequency.
+    pub(crate) fn merge_frequencies(
+        stored: Option<Self>,
+        mut frequencies: BTreeMap<u32, u32>,
+        row_count: u32,
+    ) -> Result<Self> {
+        if let Some(stored) = stored {
+            let mut cursor = stored.open_cursor()?;
+            while cursor.get_ordinal() != END_ORDINAL {
+                let (ordinals, stored_frequencies) = cursor.get_block();
+                for (&ordinal, &frequency) in ordinals.iter().zip(stored_frequencies) {
+                    let merged = frequencies.entry(ordinal).or_default();
+                    *merged = frequency.max(*merged);
+                }
+                cursor.advance_block()?;
+            }
+        }
+        let postings =
+            frequencies.into_iter().map(|(ordinal, frequency)| Posting { ordinal, frequency });
+        let (postings, mut bytes) = (Vec::from_iter(postings), Vec::new());
+        write_postings(&mut bytes, &postings, FormatVersion::LATEST);
+        Self::new(bytes.into(), postings.len() as u32, row_count)
+    }
+
+    pub(super) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Returns the number of postings, which is at least 1.

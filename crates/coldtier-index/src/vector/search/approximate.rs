@@ -10,8 +10,10 @@ use rustc_hash::FxHashMap;
 
 use super::candidates::{Candidate, CandidateCollector, CollectorLimits};
 use super::column::{Column, MatchingRows};
+use super::equal_codes::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
+use super::ties::SURPLUS_TIE_COUNT_MAX;
 use super::unusual_queries::{are_neighbors_scattered, is_query_outlier};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::{DistanceMetric, Result};
@@ -97,7 +99,7 @@ struct Progress {
     neighbors: Vec<Neighbor>,
     /// The estimate and the standard error of those that were candidates.
     estimates: Vec<(Neighbor, Candidate)>,
-    /// The scored positions of each column.
+    /// The positions of each column that were scored, or are surplus copies of a neighbor.
     scored: Vec<RoaringBitmap>,
     has_many_ties: bool,
     /// The result of [`is_query_outlier`] for the first candidates.
@@ -156,6 +158,11 @@ impl<'a> ApproximateSearch<'a> {
             let is_extension_free = (rows.iter().zip(&clusters))
                 .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
             self.request_digests(&probes, &candidates);
+            if progress.neighbors.is_empty() {
+                for (rows, probe) in self.iterate_probes_without_digests(&probes) {
+                    rows.request_compared_codes(&probe.query)?;
+                }
+            }
             let extensions = (probes.iter_mut().zip(rows).zip(clusters)).filter_map(
                 |((probe, rows), clusters)| {
                     Some(probe.as_mut()?.read_clusters(rows.column, clusters))
@@ -166,12 +173,17 @@ impl<'a> ApproximateSearch<'a> {
                 extension.await?;
                 continue;
             }
+            let may_have_many_copies =
+                progress.has_many_ties && candidates.len() > SURPLUS_TIE_COUNT_MAX;
             let is_unchanged = candidates.is_empty() && unscanned.iter().all(Vec::is_empty);
             let positions = unscanned.iter_mut().map(std::mem::take).collect();
             futures::try_join!(
                 extension,
                 self.score_candidates(&mut progress, candidates, positions)
             )?;
+            if may_have_many_copies {
+                self.add_equal_vectors(&probes, &mut progress, None).await?;
+            }
 
             let distances = self.iterate_squared_distances(&progress).collect();
             let is_verified = !(is_extended || is_threshold_pending)
@@ -180,7 +192,17 @@ impl<'a> ApproximateSearch<'a> {
                 && !progress.detect_ties(distances)
                 && !self.detect_large_errors(&mut progress)
             {
-                self.add_equal_vectors(&probes, &mut progress).await?;
+                let lacks_digests = self.iterate_probes_without_digests(&probes).next().is_some();
+                let vectors = match lacks_digests {
+                    true => read_neighbor_vectors(rows, &progress.neighbors, search).await?,
+                    false => None,
+                };
+                let copy_search = CopySearch {
+                    vectors: vectors.as_deref(),
+                    distance_max: self.compute_distance_bound(&progress),
+                    error_factor: progress.error_factor,
+                };
+                self.add_equal_vectors(&probes, &mut progress, Some(copy_search)).await?;
                 return Ok(progress.neighbors);
             }
         }
@@ -195,19 +217,38 @@ impl<'a> ApproximateSearch<'a> {
         }
     }
 
-    /// Scores the unscored copies of the neighbors. A column without a probe has none.
-    async fn add_equal_vectors(&self, probes: &Probes<'a>, progress: &mut Progress) -> Result<()> {
-        let Progress { neighbors, scored, .. } = &*progress;
-        let columns = self.rows.iter().zip(probes).zip(scored);
-        let lookups = columns.map(|((rows, probe), scored)| async move {
-            let mut positions = match probe {
-                Some(_) => rows.find_equal_vectors(neighbors).await?,
-                None => Vec::new(),
-            };
-            positions.retain(|&position| !scored.contains(position));
-            Result::<_>::Ok(positions)
-        });
-        let positions = try_join_all(Vec::from_iter(lookups)).await?;
+    fn iterate_probes_without_digests<'b>(
+        &self,
+        probes: &'b Probes<'a>,
+    ) -> impl Iterator<Item = (&'a MatchingRows<'a>, &'b Probe<'a>)> {
+        let columns = self.rows.iter().zip(probes).filter(|(rows, _)| !rows.column.has_digests());
+        columns.filter_map(|(rows, probe)| Some((rows, probe.as_ref()?)))
+    }
+
+    /// Scores the unscored copies of the neighbors. A column without a probe has none, and one without
+    /// digests needs `copy_search`.
+    async fn add_equal_vectors(
+        &self,
+        probes: &Probes<'a>,
+        progress: &mut Progress,
+        copy_search: Option<CopySearch<'_>>,
+    ) -> Result<()> {
+        let (neighbors, neighbor_count) = (&progress.neighbors, progress.neighbor_count);
+        let mut lookups = Vec::new();
+        for ((rows, probe), scored) in self.rows.iter().zip(probes).zip(&mut progress.scored) {
+            lookups.push(async move {
+                match (probe, copy_search) {
+                    (Some(_), _) if rows.column.has_digests() => {
+                        rows.select_equal_vectors(neighbors, neighbor_count, scored).await
+                    }
+                    (Some(probe), Some(search)) => {
+                        rows.find_equal_codes(&probe.query, scored, search).await
+                    }
+                    _ => Ok(Vec::new()),
+                }
+            });
+        }
+        let positions = try_join_all(lookups).await?;
         self.score_candidates(progress, Vec::new(), positions).await
     }
 

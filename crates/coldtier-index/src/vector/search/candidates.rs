@@ -23,6 +23,15 @@ impl CollectorLimits {
     /// A further round starts from an exact distance, which only certainly nearer rows lower.
     pub(super) const FURTHER: Self =
         Self { lower_error_count: 2.4, upper_error_count: 4.0, extra_count_max: 1 << 17 };
+
+    /// Returns the limits that keep every row within `lower_error_count` of the initial threshold.
+    pub(super) fn create_unlimited(lower_error_count: f32) -> Self {
+        Self {
+            lower_error_count,
+            upper_error_count: f32::INFINITY,
+            extra_count_max: u32::MAX as usize,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]

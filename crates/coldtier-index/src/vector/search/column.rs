@@ -8,10 +8,12 @@ use fixedbitset::FixedBitSet;
 use super::copy_plan::CopyPlan;
 use super::extents::REQUEST_COST;
 use super::mask::BitMask;
-use super::{Neighbor, VectorSearch, retain_nearest};
+use super::{Neighbor, VectorSearch};
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{DataLocation, Reader, SegmentReader};
-use crate::segment::{LiveSegment, Snapshot, is_probably_cached, request_uncached_range};
+use crate::segment::{
+    FormatVersion, LiveSegment, Segment, Snapshot, is_probably_cached, request_uncached_range,
+};
 use crate::vector::compute_digest;
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
@@ -38,6 +40,9 @@ const COST_FACTOR_MAX: f32 = 8.0;
 
 /// The nanoseconds to select and score one row. Its bytes alone understate them for a short vector.
 const SCORED_ROW_COST: usize = 2000;
+
+/// Up to this many ordinals are read as one range each.
+const SINGLE_ORDINAL_COUNT_MAX: usize = 16 << 10;
 
 pub(super) struct Column<'a> {
     pub(super) segment_index: usize,
@@ -118,6 +123,14 @@ impl<'a> Column<'a> {
             }
         }
         Ok(columns)
+    }
+
+    pub(super) fn get_segment(&self) -> &'a Segment {
+        &self.live.segment
+    }
+
+    pub(super) fn has_digests(&self) -> bool {
+        self.live.segment.get_format_version() >= FormatVersion::V3
     }
 
     pub(super) fn open_data(&self) -> SegmentReader<'a> {
@@ -244,7 +257,14 @@ impl MatchingRows<'_> {
 
     /// Converts `positions` to ordinals.
     pub(super) async fn read_ordinals(&self, mut positions: Vec<u32>) -> Result<Vec<u32>> {
-        if let Some(ordinals) = &self.ordinals {
+        let (index, mut ordinals) = (self.column.index, self.ordinals.clone());
+        if ordinals.is_none()
+            && index.header.has_ordinals
+            && positions.len() > SINGLE_ORDINAL_COUNT_MAX
+        {
+            ordinals = Some(self.column.open_data().read_range(index.get_ordinals_range()).await?);
+        }
+        if let Some(ordinals) = ordinals {
             let ordinals = ordinals.as_chunks().0;
             positions.iter_mut().for_each(|p| *p = u32::from_le_bytes(ordinals[*p as usize]));
         } else if self.column.index.header.has_ordinals {
@@ -286,7 +306,7 @@ impl MatchingRows<'_> {
         ordinals.sort_unstable();
         ordinals.dedup();
         for batch in live.segment.split_scan(&ordinals) {
-            retain_nearest(&mut neighbors, search.top_k);
+            self.retain_nearest(&mut neighbors, search.top_k).await?;
             // Many searches of one request may wait for the same round.
             neighbors.shrink_to_fit();
             let rows = live.segment.read_rows(reader, batch).await?;
@@ -301,6 +321,8 @@ impl MatchingRows<'_> {
                 neighbors.push(Neighbor { segment_index, ordinal, distance, digest });
             }
         }
+        self.retain_nearest(&mut neighbors, search.top_k).await?;
+        neighbors.shrink_to_fit();
         Ok(neighbors)
     }
 }

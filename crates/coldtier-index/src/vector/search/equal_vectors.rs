@@ -2,9 +2,13 @@
 //!
 //! A copy may be in any cluster of any segment, and leaves no sign in the distances that a search reads.
 
+use roaring::RoaringBitmap;
+
 use super::Neighbor;
 use super::column::MatchingRows;
+use super::ties::SURPLUS_TIE_COUNT_MAX;
 use crate::model::Result;
+use crate::plan::try_join_all;
 use crate::segment::request_uncached_range;
 
 /// A table up to this length transfers in less time than a round trip takes.
@@ -25,8 +29,33 @@ impl MatchingRows<'_> {
         }
     }
 
-    /// Returns at least the further matches that have a code and the vector of one of `neighbors`.
-    pub(super) async fn find_equal_vectors(&self, neighbors: &[Neighbor]) -> Result<Vec<u32>> {
+    /// Returns the copies of `neighbors` that `scored` lacks, and adds them to it. Of very many copies of
+    /// one vector, it returns only those that can be among `neighbor_count` results.
+    pub(super) async fn select_equal_vectors(
+        &self,
+        neighbors: &[Neighbor],
+        neighbor_count: usize,
+        scored: &mut RoaringBitmap,
+    ) -> Result<Vec<u32>> {
+        let mut selections = Vec::new();
+        for mut positions in self.find_equal_vectors(neighbors).await? {
+            positions.retain(|&p| self.is_clustered_match(p) && scored.insert(p));
+            selections.push(async move {
+                if positions.len() <= SURPLUS_TIE_COUNT_MAX {
+                    return Ok(positions);
+                }
+                let ordinals = self.read_ordinals(positions.clone()).await?;
+                let mut rows = Vec::from_iter(positions.into_iter().zip(ordinals));
+                // The factor allows for other vectors with the same digest.
+                self.retain_lowest_ids(&mut rows, 2 * neighbor_count, |row| row.1).await?;
+                Result::<_>::Ok(rows.into_iter().map(|row| row.0).collect())
+            });
+        }
+        Ok(try_join_all(selections).await?.concat())
+    }
+
+    /// Returns the positions with each digest of `neighbors`, except one that is only a neighbor's own.
+    async fn find_equal_vectors(&self, neighbors: &[Neighbor]) -> Result<Vec<Vec<u32>>> {
         let list_digests = |skipped_segment| {
             let selected = neighbors.iter().filter(|n| Some(n.segment_index) != skipped_segment);
             let mut digests = Vec::from_iter(selected.filter_map(|neighbor| neighbor.digest));
@@ -41,6 +70,6 @@ impl MatchingRows<'_> {
             tables.repeated.find_positions(data, index.data_offset, &digests),
             tables.unique.find_positions(data, index.data_offset, &other_digests),
         )?;
-        Ok(repeated.into_iter().chain(unique).filter(|&p| self.is_clustered_match(p)).collect())
+        Ok(repeated.into_iter().chain(unique).collect())
     }
 }

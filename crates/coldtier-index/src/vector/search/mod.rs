@@ -14,6 +14,7 @@ mod cluster_scan;
 mod column;
 mod copy_plan;
 mod copy_scan;
+mod equal_codes;
 mod equal_vectors;
 mod extents;
 mod mask;
@@ -22,6 +23,7 @@ mod miss_estimate;
 mod prepared;
 mod probe;
 mod selection;
+mod ties;
 mod unusual_queries;
 
 use std::task::Poll;
@@ -69,8 +71,8 @@ pub struct Neighbor {
 /// A filter's summary, and the future of its live matches in each segment.
 type PendingFilter<'a> = (&'a FilterSummary, BoxFuture<'a, Result<Vec<FixedBitSet>>>);
 
-/// Returns the `top_k` nearest live rows, nearest first, and every further row that ties with the
-/// last.
+/// Returns the `top_k` nearest live rows, nearest first, and the further rows that tie with the
+/// last. Of very many ties, it returns at least the `top_k` lowest ids.
 pub async fn search_vectors(
     snapshot: &Snapshot,
     reader: &Reader,
@@ -123,7 +125,7 @@ pub(crate) async fn search_filtered_vectors(
     if neighbors.iter().filter(|n| n.distance < ZERO_VECTOR_DISTANCE).count() < search.top_k {
         for rows in &rows {
             let first_position = if is_zero { 0 } else { rows.get_zero_start() };
-            add_zero_vectors(&mut neighbors, rows, first_position).await?;
+            add_zero_vectors(&mut neighbors, rows, first_position, search.top_k).await?;
         }
     }
     retain_nearest(&mut neighbors, search.top_k);
@@ -147,12 +149,14 @@ async fn add_zero_vectors(
     neighbors: &mut Vec<Neighbor>,
     rows: &MatchingRows<'_>,
     first_position: u32,
+    top_k: usize,
 ) -> Result<()> {
     let Column { segment_index, index, .. } = *rows.column;
     let positions = rows.list_positions(first_position..index.get_vector_count());
-    let ordinals = rows.read_ordinals(positions).await?.into_iter();
+    let mut ordinals = rows.read_ordinals(positions).await?;
+    rows.retain_lowest_ids(&mut ordinals, top_k, |&ordinal| ordinal).await?;
     let distance = ZERO_VECTOR_DISTANCE;
-    neighbors.extend(ordinals.map(|ordinal| Neighbor {
+    neighbors.extend(ordinals.into_iter().map(|ordinal| Neighbor {
         segment_index,
         ordinal,
         distance,

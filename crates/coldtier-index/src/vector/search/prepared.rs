@@ -7,9 +7,7 @@ use crate::model::Result;
 use crate::vector::codes::LookupTables;
 use crate::vector::directory::Directory;
 use crate::vector::index::VectorIndex;
-use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
-use crate::vector::space::add_scaled;
 
 pub(super) struct PreparedQuery<'a> {
     index: &'a VectorIndex,
@@ -29,12 +27,7 @@ impl<'a> PreparedQuery<'a> {
     pub(super) async fn read(column: &Column<'a>, query: &[f32]) -> Result<Self> {
         let index = column.index;
         let directory = index.read_directory(column.open_data()).await?;
-        let dimension_count = index.get_code_size().dimension_count;
-        let mut rotated = vec![0.0; dimension_count];
-        rotated[..query.len()].copy_from_slice(query);
-        add_scaled(&mut rotated, -1.0, &index.header.center);
-        rotate_vector(&mut rotated, &mut vec![0.0; dimension_count]);
-
+        let rotated = index.rotate_vector(query);
         let view = index.open_directory(&directory);
         let tables = view.create_tables(&rotated);
         Ok(Self {

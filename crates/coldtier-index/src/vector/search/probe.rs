@@ -65,23 +65,7 @@ impl<'a> Probe<'a> {
         cluster_indexes: Vec<u32>,
     ) -> Result<()> {
         let Source::Clusters(clusters) = &mut self.source else { return Ok(()) };
-        let (index, directory) = (column.index, self.query.get_directory());
-        let locate_cluster = |&cluster_index: &u32| {
-            let positions = directory.get_positions(
-                cluster_index,
-                index.header.clustered_count,
-                index.header.block_count,
-            )?;
-            Ok((positions, directory.get_byte_range(cluster_index, index.data_offset)))
-        };
-        let (positions, ranges): (Vec<_>, Vec<_>) =
-            cluster_indexes.iter().map(locate_cluster).collect::<Result<_>>()?;
-        let contents = column.open_data().read_preliminary_ranges(&ranges).await?;
-        for ((cluster_index, positions), bytes) in
-            cluster_indexes.into_iter().zip(positions).zip(contents)
-        {
-            clusters.push(ProbedCluster { cluster_index, positions, bytes });
-        }
+        clusters.extend(read_clusters(column, &self.query, cluster_indexes).await?);
         Ok(())
     }
 
@@ -98,21 +82,9 @@ impl<'a> Probe<'a> {
         length: u64,
     ) -> Result<Vec<u32>> {
         let Source::Clusters(clusters) = &self.source else { return Ok(Vec::new()) };
-        let (header, directory) = (&rows.column.index.header, self.query.get_directory());
         let probed = FixedBitSet::from_iter(clusters.iter().map(|c| c.cluster_index as usize));
-        let (mut indexes, mut total_length) = (Vec::new(), 0);
-        for (index, _) in ClusterRanking::new(&self.query.cluster_scores) {
-            if total_length >= length {
-                break;
-            }
-            let positions =
-                directory.get_positions(index, header.clustered_count, header.block_count)?;
-            if rows.count_matches(positions) > 0 {
-                let bytes = directory.get_byte_range(index, 0);
-                total_length += bytes.end - bytes.start;
-                indexes.extend((!probed.contains(index as usize)).then_some(index));
-            }
-        }
+        let mut indexes = list_nearest_clusters(&self.query, rows, length)?;
+        indexes.retain(|&index| !probed.contains(index as usize));
         Ok(indexes)
     }
 
@@ -152,4 +124,55 @@ impl<'a> Probe<'a> {
             Source::Copy(extents) => scan_copy(&self.query, extents, rows, column_index, collector),
         }
     }
+}
+
+/// Reads the clusters `cluster_indexes` in at most one round.
+pub(super) async fn read_clusters(
+    column: &Column<'_>,
+    query: &PreparedQuery<'_>,
+    cluster_indexes: Vec<u32>,
+) -> Result<Vec<ProbedCluster>> {
+    let (index, directory) = (column.index, query.get_directory());
+    let locate_cluster = |&cluster_index: &u32| {
+        let positions = directory.get_positions(
+            cluster_index,
+            index.header.clustered_count,
+            index.header.block_count,
+        )?;
+        Ok((positions, directory.get_byte_range(cluster_index, index.data_offset)))
+    };
+    let (positions, ranges): (Vec<_>, Vec<_>) =
+        cluster_indexes.iter().map(locate_cluster).collect::<Result<_>>()?;
+    let contents = column.open_data().read_preliminary_ranges(&ranges).await?;
+    let clusters = cluster_indexes.into_iter().zip(positions).zip(contents);
+    Ok(clusters
+        .map(|((cluster_index, positions), bytes)| ProbedCluster {
+            cluster_index,
+            positions,
+            bytes,
+        })
+        .collect())
+}
+
+/// Lists the nearest clusters with matches, up to a total of `length` bytes.
+pub(super) fn list_nearest_clusters(
+    query: &PreparedQuery<'_>,
+    rows: &MatchingRows<'_>,
+    length: u64,
+) -> Result<Vec<u32>> {
+    let (header, directory) = (&rows.column.index.header, query.get_directory());
+    let (mut indexes, mut total_length) = (Vec::new(), 0);
+    for (index, _) in ClusterRanking::new(&query.cluster_scores) {
+        if total_length >= length {
+            break;
+        }
+        let positions =
+            directory.get_positions(index, header.clustered_count, header.block_count)?;
+        if rows.count_matches(positions) > 0 {
+            let bytes = directory.get_byte_range(index, 0);
+            total_length += bytes.end - bytes.start;
+            indexes.push(index);
+        }
+    }
+    Ok(indexes)
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use coldtier_index::model::*;
 use coldtier_index::segment::FormatVersion;
+use coldtier_index::vector::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -212,11 +213,48 @@ fn isolated_pairs_of_equal_vectors_are_ordered_by_id() {
     }
 }
 
-/// A known issue: without digests, a result with few ties gives no sign of a copy that the search missed.
 #[test]
-#[should_panic(expected = "modulo 27000")]
 fn isolated_pairs_of_equal_vectors_are_ordered_by_id_in_version_2() {
     assert_equal_vectors_are_ordered(FormatVersion::V2, TOPICAL_QUERIES, 27_000, 27_000);
+}
+
+#[test]
+fn isolated_pairs_of_equal_vectors_are_ordered_by_id_in_version_1() {
+    for (distinct_count, size) in [(27_000, 27_000), (24_000, 29_999)] {
+        assert_equal_vectors_are_ordered(FormatVersion::V1, TOPICAL_QUERIES, distinct_count, size);
+    }
+}
+
+#[test]
+fn search_among_equal_vectors_reads_few_of_their_rows() {
+    let get_values = |id: u64| (generate_vector(u64::from(id < 100) * id), id as i64 % 2);
+    let namespace =
+        create_wide_namespace(FormatVersion::LATEST, DIMENSION_COUNT, Some(0..200_000), get_values);
+    let query = create_vector_query(generate_vector(0));
+    let is_odd = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(1)));
+    let filtered = RowQuery { filter: Some(is_odd), offset: 2000, ..query.clone() };
+    let expected = Vec::from_iter((4101..4121).step_by(2).map(Id::Uint));
+    assert_eq!(list_paged_ids(&namespace, &filtered, 1), expected);
+
+    let rows = namespace.snapshot.segments[0].segment.get_prefetch_ranges().remove(1);
+    let rounds = namespace.run_request(&create_request(vec![query])).1;
+    let ranges = rounds.iter().flat_map(|round| round.values().flatten());
+    let byte_count: u64 = ranges.filter(|r| rows.contains(&r.start)).map(|r| r.end - r.start).sum();
+    assert!(byte_count < rows.end / 4, "{byte_count} of {} row bytes were read", rows.end);
+}
+
+#[test]
+fn search_returns_few_of_many_ties() {
+    let namespace = create_namespace(|_| generate_vector(0));
+    let snapshot = &namespace.snapshot;
+    for (vector, is_exact) in [(vec![0.0; DIMENSION_COUNT], false), (generate_vector(1), true)] {
+        let (attribute_id, metric) =
+            (snapshot.schema.attributes["vector"].id, DistanceMetric::CosineDistance);
+        let search = &VectorSearch { attribute_id, vector: &vector, metric, top_k: 10, is_exact };
+        let find = |reader| async move { search_vectors(snapshot, &reader, search).await };
+        let neighbor_count = namespace.run_plan(find).0.unwrap().len();
+        assert!(neighbor_count < 2000, "{neighbor_count} neighbors");
+    }
 }
 
 #[test]

@@ -340,12 +340,85 @@ fn long_word_is_dropped_without_stemming() {
 }
 
 #[test]
-#[should_panic(expected = "istek misses İstek")]
 fn first_turkish_revision_ignores_case() {
-    let options = FullTextOptions::new(TokenizerKind::WordV4);
-    let corpus =
-        Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, ["İstek"]);
-    assert!(!corpus.find_all("istek").is_empty(), "istek misses İstek");
+    let texts = [
+        "İstek",
+        "istek",
+        "İSTEK",
+        "İstekler geldi",
+        "İSTEKLERİ",
+        "Isı",
+        "ISI",
+        "ısı",
+        "isi",
+        "sık",
+        "SIK",
+        "sik",
+        "KİTAPLARI",
+        "kitabı",
+        "OKULLARI",
+        "okul",
+        "İZMİR'in ışığı",
+        "Işık İçin",
+        "ID",
+        "yeni İstek",
+    ];
+    let operands =
+        texts.into_iter().chain(["kitap", "izmir", "ışık", "ist", "İST", "ıs", "yeni istek", "id"]);
+    for (tokenizer, stemming, ascii_folding) in [
+        (TokenizerKind::WordV4, false, false),
+        (TokenizerKind::WordV4, true, false),
+        (TokenizerKind::WordV2, false, true),
+        (TokenizerKind::Code, false, false),
+    ] {
+        let [stored, revised] = [Language::TurkishV1, Language::TurkishV2].map(|language| {
+            let options = FullTextOptions {
+                language,
+                stemming,
+                ascii_folding,
+                ..FullTextOptions::new(tokenizer)
+            };
+            Corpus::new(options, texts)
+        });
+        for operand in operands.clone() {
+            let [found, expected] = [&stored, &revised].map(|corpus| {
+                [
+                    corpus.find_all(operand),
+                    corpus.find_sequence(operand),
+                    corpus.find_prefix(operand),
+                    corpus.filter_texts(Predicate::ContainsAnyToken(create_text_query(operand))),
+                    corpus.rank_texts(create_text_query(operand)),
+                    corpus.rank_texts(create_prefix_query(operand)),
+                ]
+            });
+            for (found, expected) in found.iter().zip(&expected) {
+                let is_complete = expected.iter().all(|text| found.contains(text));
+                assert!(
+                    is_complete,
+                    "{tokenizer:?}, stemming {stemming}: {operand} gives {found:?}, expected {expected:?}"
+                );
+            }
+        }
+        assert_eq!(stored.find_all("id"), ["ID"]);
+        if !ascii_folding {
+            assert_eq!(stored.find_all("sık"), ["sık", "SIK"]);
+            assert_eq!(stored.rank_texts(create_text_query("sık")), ["sık", "SIK"]);
+        }
+    }
+}
+
+#[test]
+fn second_code_revision_ranks_by_a_trailing_symbol_after_a_leading_one() {
+    let distinct_texts = ["$i $i", "$i++ $i", "i++ $i++", "@c @c", "@c# @c"];
+    let texts = distinct_texts.into_iter().cycle().take(1000);
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::Code), texts);
+    for (operand, expected) in
+        [("i++", &["i++ $i++", "$i++ $i", "$i $i"][..]), ("C#", &["@c# @c", "@c @c"])]
+    {
+        let mut ranked = corpus.rank_texts(create_text_query(operand));
+        ranked.dedup();
+        assert_eq!(ranked, expected);
+    }
 }
 
 /// The API's reference specifies this order.

@@ -159,12 +159,12 @@ fn list_failures(
 }
 
 fn assert_recall(layout: Layout, distributions: &[Distribution]) {
-    let mut failures = Vec::new();
-    for &distribution in distributions {
-        for &metric in distribution.list_metrics() {
-            failures.extend(list_failures(layout, distribution, metric));
-        }
-    }
+    let cases = distributions.par_iter().flat_map(|&distribution| {
+        distribution.list_metrics().par_iter().map(move |&metric| (distribution, metric))
+    });
+    let failures: Vec<_> = cases
+        .flat_map(|(distribution, metric)| list_failures(layout, distribution, metric))
+        .collect();
     assert!(failures.is_empty(), "{layout:?}:\n{}", failures.join("\n"));
 }
 
