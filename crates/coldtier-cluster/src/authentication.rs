@@ -281,8 +281,12 @@ impl Cluster {
         }
         // An encoded member has no format version.
         let target = map.find_member(target.incarnation).unwrap_or(target);
-        let exchange =
-            Box::pin(self.context.peers.client.send_request(&map, None, target, request));
+        let exchange = Box::pin(self.context.peers.links.relay_request(
+            &map,
+            record.claims.sender,
+            target,
+            request,
+        ));
         if !(parts.uri == CONTROL_PATH && select_control_options(body, false).is_repeatable) {
             return Some(exchange.await);
         }

@@ -2,7 +2,7 @@
 //!
 //! A late reply starts a *check* of the link: a heartbeat that is sent directly and, a little later,
 //! through a few other members. Requests then take the route that answered first, with timeouts that
-//! allow for its round trip. A healthy link has no checks.
+//! allow for its round trip. A relay uses its own route in turn. A healthy link has no checks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime, TaskClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http::{Request, Response, StatusCode};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 
 use crate::authentication::SigningClient;
@@ -27,6 +27,9 @@ use crate::wire::{create_peer_request, decode_message, pad_message};
 
 /// A request on a new TLS connection takes this many round trips.
 const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
+
+/// Has a value for each node that a request has left before its current sender.
+const RELAY_PATH_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-relay-path");
 
 /// The default is a direct link whose round trip is negligible.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -89,15 +92,41 @@ impl Links {
         member: &Member,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
+        let relay = self.select_relay(map, member);
+        let request = self.pad_request(map, member, request);
+        self.client.send_request(map, relay, member, request).await
+    }
+
+    /// Passes on a request of `sender`, on the current route to `target`. It never goes back to a node
+    /// that it has left, so outdated routes form no loop.
+    pub(crate) async fn relay_request(
+        self: &Arc<Self>,
+        map: &Arc<RoutingMap>,
+        sender: Incarnation,
+        target: &Member,
+        mut request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let encode_node = |node: Incarnation| {
+            HeaderValue::try_from(node.to_string()).expect("an incarnation is a valid header value")
+        };
+        request.headers_mut().append(RELAY_PATH_HEADER, encode_node(sender));
+        let path = request.headers().get_all(RELAY_PATH_HEADER);
+        let relay = (self.select_relay(map, target))
+            .filter(|relay| !path.iter().any(|node| node == encode_node(relay.incarnation)));
+        self.client.send_request(map, relay, target, request).await
+    }
+
+    /// Returns the relay of the current route to `member`, and keeps that route up to date.
+    fn select_relay<'a>(
+        self: &Arc<Self>,
+        map: &'a Arc<RoutingMap>,
+        member: &Member,
+    ) -> Option<&'a Member> {
         let route = self.get_route(member);
         if route != Route::default() {
             self.start_check(map, member);
         }
-        let relay = route.relay.and_then(|relay| map.find_member(relay));
-        let request = self.pad_request(map, member, request);
-        self.client
-            .send_request(map, relay.filter(|relay| !relay.is_draining), member, request)
-            .await
+        map.find_member(route.relay?).filter(|relay| !relay.is_draining)
     }
 
     /// Enlarges a membership message that decides whether a link, or a joiner, is fit for writes.

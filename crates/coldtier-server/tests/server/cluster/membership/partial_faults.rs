@@ -446,15 +446,54 @@ async fn loss_of_large_packets_is_treated_as_the_loss_of_all() {
     }
 }
 
+/// Leaves only the links between consecutive nodes of `order`, and waits for the routes to follow.
+async fn form_chain(cluster: &TestCluster, order: &[usize]) {
+    cluster.repair_links();
+    for (position, &first) in order.iter().enumerate() {
+        for &second in order.iter().skip(position + 2) {
+            cluster.partition_nodes(first..first + 1, second..second + 1);
+        }
+    }
+    cluster.run_for(OBSERVATION_PERIOD).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_pass_between_nodes_without_a_common_neighbor() {
+    for (seed, node_count) in (0..8).flat_map(|seed| [(seed, 4), (seed, 5)]) {
+        let mut cluster = TestCluster::new(seed);
+        cluster.start_nodes(0..node_count);
+        cluster.wait_until_converged().await;
+        // The second chain invalidates the routes of the first.
+        for order in [[0, 1, 2, 3, 4], [1, 0, 3, 2, 4]] {
+            form_chain(&cluster, &order[..node_count]).await;
+            let members = cluster.list_members();
+            assert!(members.len() * 2 > node_count, "seed {seed}: {members:?}");
+            assert_all_writes_succeed(&cluster, &members).await;
+        }
+        cluster.repair_links();
+        cluster.wait_until_converged().await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "two ready nodes do not reach each other")]
-async fn writes_pass_between_nodes_without_a_common_neighbor() {
-    let cluster = TestCluster::start(4).await;
-    cluster.partition_nodes(0..1, 2..4);
-    cluster.partition_nodes(1..2, 3..4);
+async fn writes_pass_between_two_groups_with_one_link() {
+    let cluster = TestCluster::start(12).await;
+    cluster.partition_nodes(0..5, 6..12);
+    cluster.partition_nodes(5..6, 7..12);
     cluster.run_for(OBSERVATION_PERIOD).await;
-    if cluster.list_members().len() == 4 {
-        let result = cluster.create_client(0, &cluster.find_namespace(3)).write_value(1).await;
-        assert!(result.is_ok(), "two ready nodes do not reach each other");
+    for entry in cluster.list_members() {
+        for owner in cluster.list_members() {
+            let client = cluster.create_client(entry, &cluster.find_namespace(owner));
+            let write = async {
+                while client.write_value(1).await.is_err() {
+                    sleep(Duration::from_millis(200)).await;
+                }
+            };
+            assert!(
+                timeout(OBSERVATION_PERIOD, write).await.is_ok(),
+                "two ready nodes do not reach each other"
+            );
+        }
     }
 }
