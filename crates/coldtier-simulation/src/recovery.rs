@@ -119,7 +119,7 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
         keys.remove(&get_striped_flag_key(&head_key));
         keys.remove(&get_head_record_key(name.as_str()));
-        keys.remove(&get_branch_index_key(name.as_str()));
+        keys.retain(|key| !key.starts_with(&get_branch_index_key(name.as_str())));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }
