@@ -156,6 +156,18 @@ impl Ticket {
         (state.memory, state.oversized_query) = (None, None);
     }
 
+    /// Releases the request's memory beyond `byte_count`.
+    pub fn shrink_memory(&self, byte_count: u64) {
+        let mut state = self.state.lock();
+        if byte_count <= self.admission.oversized_query_bytes {
+            state.oversized_query = None;
+        }
+        if let Some((requested_count, permit)) = &mut state.memory {
+            *requested_count = byte_count.min(*requested_count);
+            permit.shrink_to(byte_count);
+        }
+    }
+
     /// Reports whether a query waits for memory.
     pub fn is_query_memory_contended(&self) -> bool {
         self.admission.query_memory.has_waiters() || self.admission.oversized_queries.has_waiters()

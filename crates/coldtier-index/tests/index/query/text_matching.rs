@@ -462,3 +462,13 @@ fn overlong_part_interrupts_an_identifier() {
     assert_eq!(corpus.find_all("get_user"), ["get_user_name"]);
     assert_eq!(corpus.find_all("$user"), ["$user_abcdefghi"]);
 }
+
+/// A known issue: a query looks up only the lowercase, capitalized and uppercase forms.
+#[test]
+#[should_panic(expected = "bilgi misses bilgİ")]
+fn first_turkish_revision_ignores_mixed_case() {
+    let options = FullTextOptions::new(TokenizerKind::WordV4);
+    let corpus =
+        Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, ["bilgİ"]);
+    assert!(!corpus.find_all("bilgi").is_empty(), "bilgi misses bilgİ");
+}

@@ -22,7 +22,7 @@ const RESULT_ROW_BYTES: u64 = 12 << 10;
 /// A smaller result is encoded within a poll or two, so the threads bound its memory.
 const LARGE_RESULT_ROW_COUNT: usize = 1000;
 /// The same for a result and its JSON together.
-const UNRESERVED_RESPONSE_BYTES_MAX: usize = 16 << 20;
+const UNRESERVED_RESPONSE_BYTES_MAX: usize = 4 << 20;
 const UNRESERVED_BODY_BYTES_MAX: usize = 512 << 10;
 /// A list element of 7 bytes takes 32 in each of its three forms.
 const OPERAND_BYTES_PER_BODY_BYTE: u64 = 14;

@@ -199,7 +199,11 @@ impl TestNode {
 
     /// Returns the response to a query, whose body is unread.
     pub(super) async fn start_query(&self, query: &Value) -> Response<Body> {
-        let request = Request::post(QUERY_PATH).body(query.to_string().into()).unwrap();
+        self.start_query_at(QUERY_PATH, query).await
+    }
+
+    pub(super) async fn start_query_at(&self, path: &str, query: &Value) -> Response<Body> {
+        let request = Request::post(path).body(query.to_string().into()).unwrap();
         self.node.get_router().oneshot(request).await.unwrap()
     }
 

@@ -73,19 +73,19 @@ async fn repeating_the_schema_keeps_the_stored_revision() {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_index_has_a_token_for_each_symbol() {
-    for (tokenizer, expected_ids) in [("code", [2, 1]), ("code_v2", [1, 2])] {
+    for tokenizer in ["code", "code_v2"] {
         let node = TestNode::start().await;
         let columns = json!({"id": [1, 2], "text": ["$i", "$i++"]});
         node.write(json!({"schema": create_schema(tokenizer), "upsert_columns": columns})).await;
         let response = node.query(json!({"rank_by": ["text", "BM25", "i++"], "top_k": 2})).await;
-        assert_eq!(collect_ids(&response["rows"]), json!(expected_ids), "{tokenizer}");
+        assert_eq!(collect_ids(&response["rows"]), json!([2, 1]), "{tokenizer}");
         node.assert_matches(json!([[["text", "ContainsAllTokens", "i++"], [2]]])).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn turkish_capital_letters_follow_the_revision_of_the_index() {
-    for (language, expected_ids) in [("turkish", json!([0, 1])), ("turkish_v1", json!([]))] {
+    for (language, expected_ids) in [("turkish", json!([])), ("turkish_v1", json!([0, 1]))] {
         let node = TestNode::start().await;
         for (id, language) in [language, "turkish"].into_iter().enumerate() {
             let options = json!({"tokenizer": "code", "language": language});
@@ -96,8 +96,9 @@ async fn turkish_capital_letters_follow_the_revision_of_the_index() {
             .await;
         }
         node.assert_matches(json!([
-            [["text", "ContainsAllTokens", "istek izin"], expected_ids],
-            [["text", "ContainsTokenSequence", "ısı kaybı"], expected_ids],
+            [["text", "ContainsAllTokens", "istek izin"], [0, 1]],
+            [["text", "ContainsTokenSequence", "ısı kaybı"], [0, 1]],
+            [["text", "ContainsAllTokens", "isi"], expected_ids],
             [["text", "ContainsAllTokens", "İstek ISI"], [0, 1]],
         ]))
         .await;

@@ -375,3 +375,37 @@ async fn products_of_limits_stay_within_the_memory_of_queries() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_downloads_do_not_delay_other_namespaces() {
+    let node = TestNode::start().await;
+    let columns = json!({"id": Vec::from_iter(0..100), "bytes": vec!["AAAA".repeat(50_000); 100]});
+    let text = json!({"id": [0, 1, 2], "text": vec!["\u{1}".repeat(1_500_000); 3]});
+    node.write(json!({"schema": {"bytes": "bytes"}, "upsert_columns": columns})).await;
+    let paths = [0, 1, 2, 3].map(|index| format!("{NAMESPACE_PATH}-{index}"));
+    for path in &paths {
+        let schema = json!({"text": {"type": "string", "filterable": false}});
+        node.post(path, json!({"schema": schema, "upsert_columns": text})).await.expect_json();
+    }
+    let create_query = |top_k: usize| json!({"rank_by": ["id", "asc"], "top_k": top_k, "include_attributes": true});
+    // Each response has 108 MB of escapes, and is read at 2 MB/s.
+    let downloads = paths.iter().map(async |path| {
+        let query = json!({"queries": vec![create_query(3); 4]});
+        let mut response = node.start_query_at(&format!("{path}/query"), &query).await;
+        while response.body_mut().frame().await.is_some() {
+            tokio::time::sleep(Duration::from_millis(32)).await;
+        }
+    });
+    let send_queries = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        for top_k in [1, 15] {
+            let (query, start) = (create_query(top_k), tokio::time::Instant::now());
+            assert_eq!(node.start_query(&query).await.status(), 200);
+            assert!(start.elapsed() < Duration::from_millis(50), "{:?}", start.elapsed());
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(downloads) => panic!("the downloads ended early"),
+        () = send_queries => {}
+    }
+}
