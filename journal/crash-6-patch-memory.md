@@ -8,7 +8,6 @@
 
 **Fix:** It finds its rows first, reads them in batches that follow the true block sizes, and passes one document at a time to a builder
 that spills. A large segment uploads while it builds. The ticket reserves the memory, from separate budgets for small and large writes.
-Above 1 GiB of rows a write is a 400.
 
 A limit for one patch would not bound concurrent ones. The mean row size would not bound a batch, since a filter can select the largest
 rows. The memory of queries was not used, since a namespace's queries could then starve its commits.

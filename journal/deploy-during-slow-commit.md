@@ -8,6 +8,8 @@
 
 **Fix:** A write is cancelled within 100 ms of the end of its tenure, and no swap starts after that end. Both report `NotOwner`.
 
-**Cost:** The next owner starts again within the same deadline, so a write that needs most of it can still time out.
+At first the next owner started again within the same deadline, which failed a write of over 5 s. An attempt that a handover ends no longer counts.
 
-**Tests:** `slow_filter_is_refused_as_soon_as_its_namespace_moves`.
+**Cost:** Each handover can delay the response by the time of the cancelled attempt.
+
+**Tests:** `slow_filter_is_refused_as_soon_as_its_namespace_moves`, `deploy_does_not_fail_a_write_that_needs_most_of_its_time`.

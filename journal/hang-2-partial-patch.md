@@ -11,7 +11,6 @@ eighth of the cost. It does not rewrite rows that already have its values, so a 
 
 A small fixed limit was rejected, since it would split patches that complete in one request.
 
-**Cost:** A slow attempt wastes its time. Without `allow_partial`, such a patch is still a 503, at its deadline. So is one whose filter
-alone outlasts the deadline.
+**Cost:** A slow attempt wastes its time. A patch whose filter alone outlasts the deadline is still a 503. A [complete patch](complete-patch-never-commits.md) has its own fix.
 
 **Tests:** `partial_patch_makes_progress_if_its_build_is_too_slow`.

@@ -5,8 +5,8 @@
   acknowledged row.
 - **Cause.** The only evidence that a client had left was its close, and writes committed in the order in which their preparation ended.
 - **Fix, for a write that the cluster holds** (`commit/order.rs`). The owner orders writes by their arrival at the first node's kernel. A
-  forwarder sends the write's age, and the owner adds the transit time, for which it asks the forwarder's clock if the wall clocks differ by over
-  200 ms. A write waits for earlier ones that overlap it, by ids, filter values or schema (`commit/footprint.rs`). After three quarters of
+  forwarder sends the write's age, and the owner adds the transit time. Both use the owner's clock, whose offset each reply to a membership message
+  bounds (`clocks.rs`). A write waits for earlier ones that overlap it, by ids, filter values or schema (`commit/footprint.rs`). After three quarters of
   its timeout it overtakes them, and they get a 429. For the next 120 s it gets the 429 instead, so the retry of a bulk write commits. A write that
   reaches the owner behind an overlapping one that arrived over 400 ms later gets a 429 too. A new owner does not know the rows of its predecessor's
   writes, so it refuses a write that was already searching for an owner when the last of them committed.
@@ -19,9 +19,20 @@
 - **Rejected.** Refusing every overtaken write fails ordinary concurrency. Ordering all writes makes a file save wait for a bulk upload.
   `100 Continue` as the probe is an error for some clients.
 - **Cost.** One round trip for a write that follows 200 ms without a response on its connection. Waits behind overlapping writes, and up to 2 s
-  behind one that is not parsed yet. New 429s after faults. 16 MiB of memory. One peer message for each forwarded write while clocks differ. The probe needs Linux.
-- **What remains.** A proxy may hold a request before any node sees it, and deliver it after its client has left. That connection is byte for byte one of a
-  client that sends the write only then, which must commit, so no node can tell them apart. Without a close, a write is also still concurrent with one that arrives within
-  400 ms of it, or while the owner receives its large body from a forwarder. Across a failover, the time of the last commit comes from the previous owner's
-  wall clock, so an offset widens that interval, and a second move in a row can lose it.
-- **Tests.** `write_order.rs` and `late_write_across_a_cut_link_is_not_applied`. `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one` is expected to fail.
+  behind one that is not parsed yet. New 429s after faults. 16 MiB of memory. One more probe for a reordered write. The probe needs Linux.
+- **Further gaps, now closed.**
+  - A forwarded write got its position only after its body. It now has it from its headers on.
+  - Each refusal restarted the time from which a new owner checks a write, so a second move hid a newer write. A former owner now vouches only up to its own last write.
+  - A failed owner's trailing clock made its last write look old. The new owner adds the largest lag that it has measured.
+  - A write that follows an overlapping later one, or precedes its owner's tenure, probes its client again while later writes wait. This needs no clock.
+- **What remains.** Each case needs a lost close, and a probe that proves nothing: a proxy acknowledges it, or the forwarder cannot be asked, because it drains or runs 0.2.0.
+  - A proxy may hold a request before any node sees it, and deliver it after its client has left. That connection is byte for byte one of a
+    client that sends the write only then, which must commit, so no node can tell them apart.
+  - A write may follow one that arrived up to 400 ms later. The owner sees the reordering, but not whether the client has left. Forwarding
+    reorders ordinary concurrent writes in the same way, so a refusal would fail them. A lower tolerance only moves the boundary.
+  - An owner of 0.2.0 checks no order, and does not tell its successor which rows it wrote. Refusing what it returns after any newer commit would fail the
+    concurrent batches of a load in a rolling upgrade, whose retries then get [`unknown_outcome`](unapplied-retry-after-upgrade.md). This was analyzed, not built.
+  - A node measures only the clocks of peers that it has exchanged a message with. If the failed owner is not among them, its lag adds to the 400 ms. Assuming the
+    worst would refuse every write that waits for such a failover. Passing the offsets on between peers would narrow it, and was not tried. This case has no test.
+- **Tests.** `write_order.rs` and `abandoned_writes.rs`. The expected failures are `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one`,
+  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.

@@ -11,11 +11,9 @@
 - **Rejected.** A shorter wait lets a small writer overtake overlapping bulk writes, which then get 429s. Parsing every body early
   costs a load that has no concurrent writer.
 - **Cost.** A second parse of each bulk write that blocks another write, and the memory of one more parsed body of up to 32 MiB on a node.
-- **What remains.**
-  - The wait of up to 2 s, behind a body above 32 MiB or one that still waits for its decompression.
-  - An operation by filter waits for every earlier write with a condition or a patch, and their requests cannot show that this is needless.
-    Let row 1 have path `a`. An earlier upsert gives it path `b` under a condition that fails, and a later write deletes path `a`. In order, the row is
-    gone. In reverse order the upsert finds no row, ignores its condition, and undoes the deletion. The requests share no id or value. A safe fix
-    needs the ids that the filter matches inside the commit, and was not tried.
-- **Tests.** `queued_write_is_parsed_on_demand_and_blocks_only_overlapping_writes`.
-  `filter_does_not_wait_for_a_conditional_upsert_of_other_rows` is expected to fail.
+- **Filters.** An operation by filter waited for every earlier write with a condition or a patch, since their requests cannot show that this is needless.
+  Let row 1 have path `a`. An earlier upsert gives it path `b` under a condition that fails, and a later write deletes path `a`. In order, the row is
+  gone. In reverse order the upsert finds no row, ignores its condition, and undoes the deletion. The commit now compares the ids that the filter matches with those that earlier writes read.
+- **What remains.** The wait of up to 2 s behind a body above 32 MiB after decompression. Parsing that outside the budgets would exceed the memory bound.
+- **Tests.** `queued_write_is_parsed_on_demand_and_blocks_only_overlapping_writes`, `disjoint_write_does_not_wait_for_a_queued_compressed_body` and
+  `filter_waits_only_for_conditions_and_patches_that_concern_its_rows`. `disjoint_write_does_not_wait_for_a_queued_body_above_32_mib` is expected to fail.
