@@ -10,6 +10,6 @@
 
 **A new check.** `ReplayedWrite` also covers an abandoned write whose connection stays open, if an overlapping one arrived over 420 ms later.
 It failed 2 of 3,000 seeds. In both, an older upsert recreated a deleted namespace under format version 1 or 2, where a new owner
-found no time of the last write in the tombstone.
+found no time of the last write in the tombstone. That is [fixed](delayed-write-recreates-namespace.md).
 
 **Test.** `quick_seeds_keep_every_guarantee`.

@@ -141,6 +141,28 @@ async fn write_that_waits_in_a_forwarder_does_not_follow_a_newer_one_of_the_prev
 #[tokio::test(start_paused = true)]
 async fn former_owner_does_not_pass_on_an_overtaken_write() {
     let (cluster, clients) = start_cluster().await;
+    assert_overtaken_write_is_not_passed_on(&cluster, &clients).await;
+}
+
+/// That release returns every write with a refusal that states no checked time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the overtaken write was passed on")]
+async fn former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write() {
+    let (cluster, clients) = start_cluster().await;
+    let owner = cluster.get_cluster(0).clone();
+    let convert_refusal = move |mut response: axum::response::Response| {
+        if response.status() == 429 {
+            response.headers_mut().insert("x-coldtier-refusal", owner.get_map().get_epoch().into());
+        }
+        response
+    };
+    if let Some((router, _)) = cluster.environment.listeners.lock().get_mut(&format_address(0)) {
+        *router = router.clone().layer(tower::util::MapResponseLayer::new(convert_refusal));
+    }
+    assert_overtaken_write_is_not_passed_on(&cluster, &clients).await;
+}
+
+async fn assert_overtaken_write_is_not_passed_on(cluster: &TestCluster, clients: &[Client; 3]) {
     *cluster.environment.forwarding_delay.lock() = Duration::from_secs(6);
     let older = start_write(&clients[1], build_file_save(1, "a"));
     sleep(Duration::from_secs(1)).await;
@@ -148,7 +170,7 @@ async fn former_owner_does_not_pass_on_an_overtaken_write() {
     clients[0].write_value(2).await.unwrap();
     sleep(Duration::from_millis(3500)).await;
     cluster.get_node(0).drain().await;
-    assert_eq!(older.await.unwrap(), Err("overloaded".into()));
+    assert_eq!(older.await.unwrap().expect_err("the overtaken write was passed on"), "overloaded");
     assert_eq!(clients[2].read_value().await, Ok(2));
 }
 
