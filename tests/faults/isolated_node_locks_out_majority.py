@@ -2,8 +2,6 @@
 
 Trigger: one of five nodes is cut off from its peers and evicted. Then the other four lose storage for 25 s.
 In the control, all five nodes lose storage.
-The result varies between runs, also in the control. The suspected cause: the proxies are slow to accept a connection,
-and nodes then open further ones for their heartbeats, which sustains the delay.
 """
 
 import time

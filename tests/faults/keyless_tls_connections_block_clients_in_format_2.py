@@ -2,8 +2,6 @@
 
 Trigger: a node runs with TLS and --max-format-version=2. A client without a key offers the ALPN name of membership
 messages on 200 connections, and sends nothing more. They hold every connection for 660 s. The control omits the option.
-Cause: coldtier-cluster/src/authentication.rs `accepts_control_token` needs no token below format version 3, and
-coldtier-server/src/listener.rs `dispatch_connection` then treats the connection as authenticated.
 Needs the openssl and prlimit commands.
 """
 

@@ -2,7 +2,6 @@
 
 Trigger: the bucket without the routing map refuses the PUTs of one of three nodes, as with a wrong policy. That node
 stays a ready member, and its namespaces in that bucket take no writes. In the control, both buckets refuse them.
-Cause: coldtier-cluster/src/tasks/write_check.rs tests only the bucket of the map.
 """
 
 from concurrent.futures import ThreadPoolExecutor

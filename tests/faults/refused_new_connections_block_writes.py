@@ -3,8 +3,6 @@
 Trigger: new connections to one of three nodes fail while established ones continue, as after a change of a stateful
 firewall. The node stays a ready member, and every write to its namespaces through another node fails.
 In the control, the established connections fail too.
-Cause: heartbeats and link checks (coldtier-cluster/src/links.rs) use pooled control connections, which never become
-idle. Forwarded requests use another pool (coldtier-server/src/transport.rs), whose connections close after 8 s.
 """
 
 import socket

@@ -2,7 +2,6 @@
 
 Trigger: one of three nodes is cut off from its peers, and takes the cluster over while the other two are down. Those
 two are started again, and never join. In the control, they are paused and resumed instead.
-Cause: coldtier-cluster/src/tasks/takeover.rs `replace_smaller_cluster` requires a process that was itself evicted.
 """
 
 import signal

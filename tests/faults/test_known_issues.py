@@ -19,6 +19,13 @@ TIMEOUT_SECONDS = 240
 DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
+    "restored_namespace_retains_itself.py",
+    "purge_ignores_running_large_patch.py",
+    "partial_patch_repeats_never_end.py",
+    "large_patch_loses_extended_deadline.py",
+    "failed_branch_stays_listed.py",
+    "recall_is_low_for_query_with_rare_and_common_topic.py",
+    "abandoned_upsert_undoes_filter_write.py",
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",
     "incomplete_listing_hides_objects.py",
