@@ -1,7 +1,7 @@
 //! A node stores `[]` as a missing value until its attribute has a type. `import` writes such values
 //! again once a later batch has given it one, so that the rows do not depend on the batch size.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde_json::{Value, json};
 
@@ -29,16 +29,19 @@ impl UntypedEmptyLists {
     }
 
     /// Removes the columns that have a type in `schema`, and returns the writes for their rows.
-    pub(super) fn take_patches(&mut self, schema: &Value) -> impl Iterator<Item = Value> + use<> {
+    /// The node refuses those of a column of scalars, as it does within one batch.
+    pub(super) fn take_patches(
+        &mut self,
+        schema: &Value,
+        text_columns: &BTreeSet<String>,
+    ) -> impl Iterator<Item = Value> + use<> {
         let mut patches = Vec::new();
         self.ids_by_column.retain(|column, ids| {
-            let value = match schema[column]["type"].as_str() {
-                None => return true,
-                // A list of objects is stored as JSON text.
-                Some("string") => json!("[]"),
-                Some(type_name) if type_name.starts_with("[]") => json!([]),
-                Some(_) => return false,
-            };
+            if schema[column]["type"].is_null() {
+                return true;
+            }
+            // A list of objects is stored as JSON text.
+            let value = if text_columns.contains(column) { json!("[]") } else { json!([]) };
             patches.push((column.clone(), value, Vec::from_iter(ids.drain())));
             false
         });

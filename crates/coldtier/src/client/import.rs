@@ -138,6 +138,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
                 &namespace,
                 &batch.rows,
                 has_uuids,
+                &text_columns,
                 &mut current_schema,
                 &mut empty_lists,
             );
@@ -194,6 +195,7 @@ async fn restore_empty_lists(
     namespace: &str,
     rows: &[MappedRow],
     has_uuids: bool,
+    text_columns: &BTreeSet<String>,
     schema: &mut Value,
     empty_lists: &mut UntypedEmptyLists,
 ) -> Result<()> {
@@ -209,7 +211,7 @@ async fn restore_empty_lists(
         let columns = row.list_empty_lists().filter(|column| is_untyped(schema, column));
         columns.for_each(|column| empty_lists.add_value(column, id.clone()));
     }
-    for patch in empty_lists.take_patches(schema) {
+    for patch in empty_lists.take_patches(schema, text_columns) {
         client.send_write(namespace, patch.to_string().into()).await?;
     }
     Ok(())

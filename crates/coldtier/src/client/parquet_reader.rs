@@ -165,7 +165,7 @@ fn convert_field(field: &Field, field_type: &Type) -> Result<Value> {
             .collect::<Result<_>>()?,
         Field::TimeMillis(value) => convert_time_of_day(TimeDelta::milliseconds((*value).into())),
         Field::TimeMicros(value) => convert_time_of_day(TimeDelta::microseconds(*value)),
-        Field::Decimal(_) => serde_json::from_str(field.to_string().trim_end_matches('.'))?,
+        Field::Decimal(_) => convert_decimal(&field.to_string())?,
         Field::Group(row) => {
             let members = row.get_column_iter().enumerate().map(|(index, (name, member))| {
                 let member_type =
@@ -184,6 +184,16 @@ fn convert_field(field: &Field, field_type: &Type) -> Result<Value> {
             });
             entries.collect::<Result<Value>>()?.to_string().into()
         }
+    })
+}
+
+/// A decimal with a scale is a float, unless that would round an integer.
+fn convert_decimal(text: &str) -> Result<Value> {
+    let integer = text.trim_end_matches('0').strip_suffix('.').and_then(|text| text.parse().ok());
+    let rounded_integer = integer.filter(|&integer: &i128| integer as f64 as i128 != integer);
+    Ok(match rounded_integer.and_then(serde_json::Number::from_i128) {
+        Some(integer) => integer.into(),
+        None => serde_json::from_str(text.trim_end_matches('.'))?,
     })
 }
 

@@ -228,6 +228,36 @@ async fn imported_empty_lists_do_not_depend_on_the_batch_size() {
 }
 
 #[tokio::test]
+async fn import_refuses_an_empty_list_among_scalars_at_any_batch_size() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    for (name, scalar) in [("text", json!("a")), ("number", json!(1))] {
+        let rows = [json!({"id": 1, "mixed": []}), json!({"id": 2, "mixed": scalar})];
+        shell.write_file("rows.jsonl", String::from_iter(rows.map(|row| format!("{row}\n"))));
+        for batch_size in ["1MiB", "1"] {
+            let command = format!("import {name}{batch_size} rows.jsonl --batch-size {batch_size}");
+            let error = shell.get_error(&command);
+            assert!(error.contains("status 400") && error.contains("mixed"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn import_does_not_round_a_decimal_whose_fraction_is_zero() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    // PyArrow wrote this file. Both columns are decimals with a scale of 2.
+    let path = shell.0.get_data_directory().join("rows.parquet");
+    std::fs::write(path, include_bytes!("decimals.parquet")).unwrap();
+    shell.get_output("import rows rows.parquet");
+    let expected = [
+        json!({"id": 1, "count": 9007199254740993_i64, "price": 10.0}),
+        json!({"id": 2, "count": -9007199254740995_i64, "price": 20.0}),
+    ];
+    assert_eq!(shell.export_rows("rows"), expected);
+}
+
+#[tokio::test]
 async fn import_accepts_empty_object_lists_and_each_spelling_of_an_id() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;

@@ -9,6 +9,7 @@ use crate::model::limits::{
     EXPRESSION_DEPTH_MAX, FRAGMENT_COUNT_MAX, HIGHLIGHT_QUERY_COUNT_MAX, LIST_LENGTH_MAX,
     OPERATOR_COUNT_MAX, SCORE_PARAMETER_MAX, TEXT_QUERY_LENGTH_MAX,
 };
+use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
     Attribute, Comparison, Curve, Filter, FullTextOptions, Highlight, ID_ATTRIBUTE, Predicate,
     Ranking, Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value,
@@ -192,9 +193,13 @@ impl<'a> ExpressionBinder<'a> {
         scores.iter().map(|score| self.bind_score(score)).collect()
     }
 
-    /// Reports whether `name` has had only null or `[]`.
+    /// Reports whether `name` has had only null or `[]`. A write requires a recorded name, since a
+    /// negated filter on a misspelled or dropped one would match every row.
     fn is_untyped(&self, name: &str) -> bool {
-        self.schema.is_untyped(name)
+        match self.usage {
+            FilterUsage::Query => self.schema.is_untyped(name),
+            _ => name != ANY_UNTYPED_NAME && self.schema.inference.untyped_names.contains(name),
+        }
     }
 
     fn bind_attribute_filter(&self, name: &str, predicate: &Predicate) -> Result<Filter> {

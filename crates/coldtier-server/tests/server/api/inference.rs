@@ -157,6 +157,31 @@ async fn any_number_of_attributes_may_lack_a_type() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_refuses_unknown_attributes_beyond_the_limit_of_untyped_names() {
+    let node = TestNode::start().await;
+    node.write(json!({"upsert_rows": [{"id": 1, "size": 1, "dropped": 1}]})).await;
+    let mut row = Value::from_iter((0..1024).map(|index| (format!("name{index}"), Value::Null)));
+    row["id"] = json!(2);
+    for row in [row, json!({"id": 3, "last": null})] {
+        node.write(json!({"upsert_rows": [row]})).await;
+    }
+    node.write(json!({"schema": {"dropped": {"drop": true}}})).await;
+    for name in ["dropped", "misspelled"] {
+        let (filter, rows) = (json!([name, "NotEq", 1]), json!([{"id": 1, "size": 2}]));
+        for body in [
+            json!({"delete_by_filter": filter}),
+            json!({"patch_by_filter": {"filters": filter, "patch": {"size": 2}}}),
+            json!({"deletes": [1], "delete_condition": filter}),
+            json!({"upsert_rows": rows, "upsert_condition": ["size", "NotEq", {"$ref_new": name}]}),
+        ] {
+            node.post(NAMESPACE_PATH, body).await.assert_error(400, "not in the schema");
+        }
+    }
+    node.write(json!({"deletes": [2], "delete_condition": ["name0", "NotEq", 1]})).await;
+    node.assert_matches(json!([[["id", "Gt", 0], [1, 3]], [["size", "Eq", 1], [1]]])).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_datetime_accepts_epoch_milliseconds_but_no_other_unit() {
     let node = TestNode::start().await;
     let build_write = |time: i64| json!({"schema": {"time": "datetime"}, "upsert_rows": [{"id": 1, "time": time}]});
