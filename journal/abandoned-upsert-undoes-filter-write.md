@@ -1,7 +1,8 @@
 # Abandoned upsert undoes filter write
 
 - **Found by** the independent test of request histories.
-- **Symptom.** If its upload is slow and its close is lost, an abandoned upsert can undo a newer patch or deletion by filter.
-- **Cause,** from the code. `overlaps_footprint` does not compare a filter's matches with the ids of an earlier plain upsert.
-- **Fix.** Open. `experiments/unverified-fixes/write-path.patch` has a draft.
-- **Test.** `tests/faults/abandoned_upsert_undoes_filter_write.py`, an expected failure.
+- **Symptom.** If its upload was slow and its close was lost, an abandoned upsert undid a newer patch or deletion by filter.
+- **Cause.** `overlaps_footprint` compared a filter's matches only with the ids of earlier patches and conditional writes.
+- **Fix.** It compares them with the ids of every earlier write. A patch by filter also overlaps every earlier deletion by filter, whose matches are unknown.
+- **Cost.** While an earlier write is pending, a write by filter reads the ids of its matches.
+- **Test.** `filter_waits_for_an_older_write_that_would_undo_it`.

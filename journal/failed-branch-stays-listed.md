@@ -1,7 +1,9 @@
 # Failed branch stays listed
 
 - **Found by** the independent test of storage and the data lifecycle.
-- **Symptom.** A branch whose commit failed is listed until the next sweep.
-- **Cause,** from the code. `swap_head` confirms the marker concurrently with the swap.
-- **Fix.** Open. `experiments/unverified-fixes/write-path.patch` has a draft.
-- **Test.** `tests/faults/failed_branch_stays_listed.py`, an expected failure.
+- **Symptom.** A branch whose commit failed was listed until the next sweep.
+- **Cause.** `swap_head` confirmed the marker concurrently with a swap that replaces a tombstone, and a listing trusts a confirmed marker.
+- **Fix.** That concurrent request stores a provisional marker. It proves that a head exists, but a listing reads that head. The owner confirms it after the commit, in the background.
+- **Rejected.** Confirming the marker after the swap gives a branch a fourth round trip.
+- **Cost.** One more PUT for a branch.
+- **Test.** `failed_branch_is_not_listed`.

@@ -33,6 +33,6 @@
   - An owner of 0.2.0 checks no order, and does not tell its successor which rows it wrote. Refusing what it returns after any newer commit would fail the
     concurrent batches of a load in a rolling upgrade, whose retries then get [`unknown_outcome`](unapplied-retry-after-upgrade.md). This was analyzed, not built.
   - A node measures only the clocks of peers that it has exchanged a message with. If the failed owner is not among them, its lag adds to the 400 ms. Assuming the
-    worst would refuse every write that waits for such a failover. Passing the offsets on between peers would narrow it, and was not tried. This case has no test.
+    worst would refuse every write that waits for such a failover. Passing the offsets on between peers would narrow it, and was not tried.
 - **Tests.** `write_order.rs` and `abandoned_writes.rs`. The expected failures are `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one`,
-  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.
+  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one`, `unmeasured_clock_lag_does_not_hide_a_newer_write_of_a_failed_owner` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.

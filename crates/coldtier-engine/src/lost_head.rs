@@ -93,7 +93,7 @@ impl Engine {
         }
         let is_old = |ms| self.get_remaining_time(ms, UNCOMMITTED_MARKER_AGE_MAX).is_zero();
         let implies_head = |marker: &Marker| match marker.state {
-            MarkerState::Confirmed => true,
+            MarkerState::Confirmed | MarkerState::Provisional => true,
             MarkerState::Empty if marker.modified_at_ms.is_some_and(is_old) => true,
             _ => marker.incarnation > 0,
         };

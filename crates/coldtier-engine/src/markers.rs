@@ -2,7 +2,8 @@
 //!
 //! A marker is stored *pending* before the swap that creates its incarnation, which may never
 //! happen, and is *confirmed* afterwards. The confirmation is a swap of the marker, so a request
-//! that the store applies after a deletion can restore only a pending one.
+//! that the store applies after a deletion can restore only a pending one. A creation that replaces
+//! a tombstone makes its marker *provisional* during its swap, which saves a round trip.
 //!
 //! Before format version 3, a marker is in the bucket of its shard, which may be *foreign* to its
 //! head. Since then it is in the head's bucket, and no request depends on a foreign one for long.
@@ -36,6 +37,8 @@ pub(crate) enum MarkerState {
     Empty,
     Confirmed,
     Pending,
+    /// A head exists, but the incarnation may not be committed.
+    Provisional,
 }
 
 impl MarkerState {
@@ -43,6 +46,7 @@ impl MarkerState {
         match length {
             0 => Self::Empty,
             1 => Self::Confirmed,
+            16 => Self::Provisional,
             _ => Self::Pending,
         }
     }
@@ -117,7 +121,21 @@ impl Engine {
         Bytes::copy_from_slice(&self.runtime.generate_u64().to_le_bytes())
     }
 
-    /// Confirms the first marker for the commit that creates `namespace`, whose head exists.
+    /// Records in the first marker that the head of `namespace` exists. It may be a tombstone.
+    pub(crate) async fn store_provisional_marker(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let pending = namespace.marker_progress.lock().pending.take();
+        let body = Bytes::copy_from_slice(&self.runtime.generate_u128().to_le_bytes());
+        let swap = self.swap_marker(&namespace.name, 0, pending, body, async || Ok(true), context);
+        let stored = swap.await.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?;
+        namespace.marker_progress.lock().pending = stored;
+        Ok(())
+    }
+
+    /// Confirms the first marker after the commit that has created `namespace`.
     pub(crate) async fn confirm_new_marker(
         &self,
         namespace: &Namespace,
@@ -162,10 +180,24 @@ impl Engine {
         &self,
         name: &NamespaceName,
         incarnation: u64,
-        mut pending: Option<(String, ETag)>,
+        pending: Option<(String, ETag)>,
         is_live: impl Fn() -> F,
         context: &RequestContext,
     ) -> Result<()> {
+        self.swap_marker(name, incarnation, pending, CONFIRMED_BODY, is_live, context).await?;
+        Ok(())
+    }
+
+    /// Like [`Self::confirm_marker`], but stores `body`. Returns the key and ETag if it has done so.
+    async fn swap_marker<F: Future<Output = Result<bool>>>(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        mut pending: Option<(String, ETag)>,
+        body: Bytes,
+        is_live: impl Fn() -> F,
+        context: &RequestContext,
+    ) -> Result<Option<(String, ETag)>> {
         let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
         let home_key = format!("{home}{incarnation}");
         let foreign_key = foreign.map(|prefix| format!("{prefix}{incarnation}"));
@@ -176,7 +208,7 @@ impl Engine {
             if pending.is_none() {
                 pending = self.find_unconfirmed_marker(&marker_keys, context).await?;
                 if pending.is_none() || !is_live().await? {
-                    return Ok(());
+                    return Ok(None);
                 }
             }
             let (key, etag) = pending.take().expect("a marker was found");
@@ -184,8 +216,8 @@ impl Engine {
                 // A missing head must be evident from its own bucket.
                 self.ensure_head_record(name, 0, context).await?;
             }
-            match self.storage.swap(&key, CONFIRMED_BODY, Some(&etag), context).await {
-                SwapOutcome::Committed(_) => return Ok(()),
+            match self.storage.swap(&key, body.clone(), Some(&etag), context).await {
+                SwapOutcome::Committed(etag) => return Ok(Some((key, etag))),
                 SwapOutcome::Rejected
                 | SwapOutcome::Unknown(_)
                 | SwapOutcome::NotApplied(StorageError::Unavailable {

@@ -178,8 +178,13 @@ impl World {
                     namespaces.iter().find(is_recorded).map_or("", |n| n.as_str()),
                 )
             }
-            // The confirmation of a marker, which no write may undo.
-            (None, Some(object)) if key.starts_with('x') && object == "1" => {
+            // A confirmed or a provisional marker. No write may undo a confirmation.
+            (None, Some(object))
+                if key.starts_with('x')
+                    && (object == "1"
+                        || (object.len() == 16
+                            && old_object.as_ref().is_none_or(|old| old != "1"))) =>
+            {
                 self.check_head_exists(key, parse_marker_key(key).unwrap_or_default().0)
             }
             (None, Some(object)) if old_object.is_some_and(|old_object| old_object != object) => {

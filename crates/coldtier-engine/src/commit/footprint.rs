@@ -17,6 +17,8 @@ const HASHED_BYTES_MAX: usize = 256;
 pub(crate) struct Footprint {
     /// The write changes the namespace itself, or one of its attributes.
     is_global: bool,
+    /// It invalidates the preparation of other writes, as a new attribute does.
+    pub(super) changes_schema: bool,
     /// The ids of its operations, and the attributes that it declares first.
     keys: Vec<u64>,
     /// Its declarations by the hash of their name, if it creates the namespace.
@@ -96,6 +98,7 @@ impl Footprint {
         );
         Self {
             is_global,
+            changes_schema: base_schema != Some(schema),
             keys: sort_hashes(keys),
             declarations: declarations
                 .map(|(name, change)| (hash_name(name), change.clone()))
@@ -110,7 +113,7 @@ impl Footprint {
         }
     }
 
-    /// Reports whether the resulting rows or schema may change if this write precedes `earlier`.
+    /// Reports whether `earlier` may undo this write, or leave other rows, if it follows it.
     pub(super) fn overlaps_footprint(&self, earlier: &Self) -> bool {
         self.is_global
             || earlier.is_global
@@ -119,7 +122,9 @@ impl Footprint {
             || self.may_match_new_rows_of(earlier)
             || earlier.may_match_new_rows_of(self)
             || (self.reads_rows && earlier.has_filter())
-            || (earlier.reads_rows && self.has_filter() && self.matches_keys(&earlier.keys))
+            || (self.has_filter() && self.matches_keys(&earlier.keys))
+            || (self.has_filter_patch && earlier.has_filter_deletion())
+            || (earlier.has_filter_patch && self.has_common_filter_value(earlier))
             || (self.has_filter_patch
                 && earlier.has_filter_patch
                 && have_common_hash(&self.patched_names, &earlier.patched_names))
@@ -129,8 +134,14 @@ impl Footprint {
         !self.filters.is_empty()
     }
 
-    pub(super) fn reads_rows(&self) -> bool {
-        self.reads_rows
+    fn has_filter_deletion(&self) -> bool {
+        self.filters.len() > usize::from(self.has_filter_patch)
+    }
+
+    fn has_common_filter_value(&self, other: &Self) -> bool {
+        self.filters.iter().flatten().any(|values| {
+            other.filters.iter().flatten().any(|other| have_common_hash(values, other))
+        })
     }
 
     /// Records the `ids` that the filters match, or `None` if they were not read.
@@ -143,7 +154,7 @@ impl Footprint {
     fn matches_keys(&self, keys: &[u64]) -> bool {
         match &*self.matches.lock() {
             FilterMatches::NotEvaluated => false,
-            FilterMatches::Unknown => true,
+            FilterMatches::Unknown => !keys.is_empty(),
             FilterMatches::Keys(matches) => have_common_hash(matches, keys),
         }
     }

@@ -17,7 +17,9 @@ use tokio::sync::Notify;
 use super::receipt::get_latest_write_time_ms;
 use super::{CommitError, CommitResult, CommitScope, Footprint};
 use crate::head::Head;
-use crate::{Engine, EngineError, NamespaceName, OwnershipError, Result, WriteArrival};
+use crate::{
+    Engine, EngineError, NamespaceName, OwnershipError, Result, WriteArrival, WriteOptions,
+};
 
 /// A write may follow a later one that could not know of it, if they arrived within this time and its
 /// client is still connected.
@@ -124,10 +126,14 @@ struct PendingWrite {
     footprint: Option<Arc<Footprint>>,
     origin: Option<Arc<dyn WriteOrigin>>,
     routed_at: Instant,
+    /// The deadline to which an earlier attempt was extended.
+    extended_deadline: Instant,
     is_overtaken: bool,
     is_client_confirmed: bool,
     /// Its preparation outlasts the wait of other writes, so an overlapping one must not overtake it.
     is_protected: bool,
+    /// A schema change has invalidated such a preparation, so further ones count as overlapping.
+    blocks_schema_changes: bool,
     /// Its body is late, so small writes do not wait for it.
     is_stalled: bool,
     /// While a group applies it, the earlier writes that it has stopped waiting for.
@@ -292,7 +298,11 @@ impl OrderState {
 impl PendingWrite {
     /// Returns `None` if either footprint is unknown.
     fn overlaps_write(&self, earlier: &Self) -> Option<bool> {
-        Some(self.footprint.as_ref()?.overlaps_footprint(earlier.footprint.as_ref()?))
+        let footprint = self.footprint.as_ref()?;
+        Some(
+            footprint.overlaps_footprint(earlier.footprint.as_ref()?)
+                || (footprint.changes_schema && earlier.blocks_schema_changes),
+        )
     }
 }
 
@@ -314,7 +324,10 @@ impl WritePosition {
     }
 
     pub(crate) fn set_footprint(&self, footprint: Footprint) {
-        self.update_write(|write| write.footprint = Some(Arc::new(footprint)));
+        self.update_write(|write| {
+            write.footprint = Some(Arc::new(footprint));
+            write.blocks_schema_changes = write.is_protected;
+        });
     }
 
     /// Sets the footprint unless the preparation of the write has set it.
@@ -342,17 +355,20 @@ impl WritePosition {
         self.update_write(|write| write.is_protected = true);
     }
 
+    pub(crate) fn set_extended_deadline(&self, deadline: Instant) {
+        self.update_write(|write| write.extended_deadline = deadline);
+    }
+
     pub(crate) fn get_origin(&self) -> Option<Arc<dyn WriteOrigin>> {
         self.order.state.lock().pending.get(&self.key)?.origin.clone()
     }
 
-    /// Reports whether an earlier write may read the rows that the filters of this one match.
+    /// Reports whether an earlier write may address the rows that the filters of this one match.
     pub(crate) fn needs_matches(&self) -> bool {
         let state = self.order.state.lock();
         let footprint = state.pending.get(&self.key).and_then(|write| write.footprint.as_ref());
         footprint.is_some_and(|footprint| footprint.has_filter())
-            && (state.list_unresolved_writes(self.key))
-                .any(|(_, other)| other.footprint.as_ref().is_none_or(|other| other.reads_rows()))
+            && state.list_unresolved_writes(self.key).next().is_some()
     }
 
     /// Fails if the write must wait because its filters match `ids`. `None` stands for any ids.
@@ -399,7 +415,24 @@ impl WritePosition {
             state.untracked_write_at = state.untracked_write_at.max(written_at);
             state.snapshot_version = base.log.snapshot_version;
         }
+        self.check_footprint(scope, state)
+    }
+
+    /// Repeats the checks of the order for a write that its group has bound to a newer schema.
+    pub(crate) fn check_new_footprint(&self, scope: &CommitScope<'_>) -> CommitResult<()> {
+        let state = &mut *self.order.state.lock();
+        self.check_footprint(scope, state)?;
+        match state.needs_confirmation(self.key, Instant::default()) {
+            true => Err(CommitError::Blocked),
+            false => Ok(()),
+        }
+    }
+
+    fn check_footprint(&self, scope: &CommitScope<'_>, state: &mut OrderState) -> CommitResult<()> {
+        let CommitScope { engine, namespace, .. } = *scope;
+        let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
         if state.is_overtaken(self.key, write) {
+            let now = engine.runtime.now();
             let retain = |footprint| engine.write_order.refused.lock().retain_footprint(footprint);
             let footprint = write.footprint.as_ref().map(retain).unwrap_or_default();
             state.protected.retain(|other| other.expires_at > now);
@@ -407,6 +440,17 @@ impl WritePosition {
             return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
         }
         state.admit_write(self.key)
+    }
+}
+
+impl WriteOptions {
+    /// Adopts the deadline to which [`Engine::attempt_write`] has extended this write.
+    pub fn refresh_deadline(&mut self) {
+        if let Some(WritePosition { order, key }) = &self.position
+            && let Some(write) = order.state.lock().pending.get(key)
+        {
+            self.deadline = self.deadline.max(write.extended_deadline);
+        }
     }
 }
 

@@ -33,9 +33,9 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<SwapResult> {
         let is_creation = head.is_live(0) && base.head.contents.is_none();
-        let confirm_marker = || self.confirm_new_marker(namespace, context);
+        let store_marker = || self.store_provisional_marker(namespace, context);
         let confirmation =
-            OptionFuture::from((is_creation && base.etag.is_some()).then(confirm_marker));
+            OptionFuture::from((is_creation && base.etag.is_some()).then(store_marker));
         // The pages of a vector query fit together only on one index.
         if head.has_new_vector_index(&base.head) {
             head.log.snapshot_version = base.head.log.snapshot_version + 1;
@@ -56,7 +56,7 @@ impl Engine {
             if is_creation {
                 match confirmation {
                     Some(confirmation) => confirmation?,
-                    None => confirm_marker().await?,
+                    None => self.confirm_new_marker(namespace, context).await?,
                 }
             }
             self.start_marker_check(namespace, head.log.incarnation);

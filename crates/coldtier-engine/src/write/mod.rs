@@ -96,10 +96,11 @@ impl Engine {
         self: &Arc<Self>,
         name: &NamespaceName,
         request: WriteRequest,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let mut preparation = Preparation::Concurrent;
         loop {
+            options.refresh_deadline();
             match self.attempt_write(name, request.clone(), &options, preparation, ()).await? {
                 Some(outcome) => return Ok(outcome),
                 None => preparation = Preparation::Serial,

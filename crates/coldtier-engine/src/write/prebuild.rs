@@ -158,6 +158,7 @@ impl PreparedWrite {
             && origin.extend_deadline(extension).await
         {
             options.deadline = options.deadline + extension;
+            options.position.iter().for_each(|p| p.set_extended_deadline(options.deadline));
         }
     }
 

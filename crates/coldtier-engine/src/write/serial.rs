@@ -64,6 +64,7 @@ impl Mutation for SerialWrite {
         let prepare = engine.prepare_write(namespace, head, self.input.clone(), (), context);
         let prepared = Arc::new(prepare.await?);
         *self.prepared.lock() = Some(prepared.clone());
+        scope.position.map_or(Ok(()), |position| position.check_new_footprint(scope))?;
         prepared.apply(scope, head).await
     }
 }

@@ -372,3 +372,45 @@ async fn unlisted_branch_of_an_earlier_release_keeps_its_rows() {
     let result = branch.await.query_ids(Consistency::default()).await;
     result.expect("the branch has lost its segment");
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_creation_on_a_tombstone_is_not_listed() {
+    let node = TestNode::start_owner().await;
+    for _ in 0..2 {
+        node.store.set_handler(|objects, request| match request.operation {
+            Operation::Put { .. } if request.key.ends_with("/head") => {
+                Err(BackendError::Refused("status 403".into()))
+            }
+            _ => objects.apply_request(request),
+        });
+        node.write_rows(create_upsert(0..1)).await.unwrap_err();
+        assert_eq!(list_names(&node).await, [""; 0]);
+        // The sweep gives the name a tombstone.
+        node.store.set_handler(|objects, request| objects.apply_request(request));
+        sleep_seconds(2 * DAY_SECONDS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_branch_is_not_listed() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..1)).await.unwrap();
+    let branch = source.select_namespace("branch");
+    // The fence of the first attempt stores a tombstone, which the second one tries to replace.
+    for _ in 0..2 {
+        source.store.set_handler(|objects, request| match request.operation {
+            Operation::Put { .. } if request.key.ends_with("/branch/head") => {
+                Err(BackendError::Unknown("connection reset".into()))
+            }
+            _ => objects.apply_request(request),
+        });
+        let options = branch.create_options();
+        let clone =
+            source.engine.clone_namespace(&source.name, &branch.name, CloneMode::Branch, options);
+        clone.await.unwrap_err();
+        source.store.set_handler(|objects, request| objects.apply_request(request));
+        sleep_seconds(60).await;
+        assert_not_found(&branch).await;
+        assert_eq!(list_names(&source).await, ["repository"]);
+    }
+}

@@ -11,7 +11,7 @@ use crate::harness::*;
 const RECEIPT_COUNT_MAX: usize = 4;
 
 /// Adds an offset to the wall clock.
-struct OffsetPlatform(VirtualPlatform, Duration);
+pub(crate) struct OffsetPlatform(pub(crate) VirtualPlatform, pub(crate) Duration);
 
 impl Platform for OffsetPlatform {
     fn now(&self) -> Instant {

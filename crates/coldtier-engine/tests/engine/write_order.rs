@@ -4,10 +4,14 @@ use std::pin::pin;
 use std::time::Duration;
 
 use coldtier_engine::{EngineError, OrderRegistration, Result, WriteArrival, WriteOptions};
-use coldtier_index::model::{AttributeChange, Comparison, Filter, Predicate, Value, WriteRequest};
+use coldtier_index::model::{
+    AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
+};
+use coldtier_runtime::{Runtime, VirtualPlatform};
 use tokio::time::timeout;
 
 use crate::harness::*;
+use crate::receipts::OffsetPlatform;
 
 fn register_write(node: &TestNode, age_seconds: u64) -> OrderRegistration {
     let time = node.runtime.now() - Duration::from_secs(age_seconds);
@@ -151,4 +155,84 @@ async fn group_whose_swap_is_rejected_does_not_overtake_itself() {
     sleep_seconds(5).await;
     let (older, newer) = tokio::join!(upsert(1, 1), upsert(1, 0));
     assert!(older.unwrap() <= newer.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn filter_waits_for_an_older_write_that_would_undo_it() {
+    let create_tag = |text: &str| Value::String(text.into());
+    let filter =
+        Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, create_tag("x")));
+    let patch_by_filter = Some((filter.clone(), vec![("other".into(), create_tag("z"))]));
+    let patch = WriteRequest { patch_by_filter, ..Default::default() };
+    let deletion = WriteRequest { delete_by_filter: Some(filter), ..Default::default() };
+    let upsert = create_tagged_upsert(1, create_tag("y"));
+    let mut results = Vec::new();
+    for (older, newer) in [
+        (&upsert, &patch),
+        (&upsert, &deletion),
+        (&create_delete(1..2), &patch),
+        (&deletion, &patch),
+    ] {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_tagged_upsert(1, create_tag("x"))).await.unwrap();
+        results.push(is_overtaken(&node, older.clone(), newer.clone()).await);
+    }
+    assert_eq!(results, [false; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_waits_for_an_older_patch_with_the_same_filter() {
+    let create_filter = |text: &str| {
+        let value = Value::String(text.into());
+        Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, value))
+    };
+    for (text, is_disjoint) in [("x", false), ("y", true)] {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_tagged_upsert(1, Value::String("x".into()))).await.unwrap();
+        let patch_by_filter = Some((create_filter("x"), vec![("other".into(), Value::Int(1))]));
+        let older = WriteRequest { patch_by_filter, ..Default::default() };
+        let newer =
+            WriteRequest { delete_by_filter: Some(create_filter(text)), ..Default::default() };
+        assert_eq!(is_overtaken(&node, older, newer).await, is_disjoint);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_is_bound_again_does_not_undo_a_newer_deletion() {
+    let node = TestNode::start_owner().await;
+    write_in_order(&node, create_tagged_upsert(0, Value::Null), 0).await.unwrap();
+    let time = Value::String("2024-01-01T00:00:00Z".into());
+    let unparsed = register_write(&node, 0);
+    let mut older = pin!(write_in_order(&node, create_tagged_upsert(1, time.clone()), 0));
+    timeout(Duration::from_secs(1), &mut older).await.unwrap_err();
+    drop(unparsed);
+
+    // The footprint of `older` has a string, and that of the deletion a datetime.
+    let declared_type = Some(DeclaredType::Scalar(ScalarType::Datetime));
+    let schema = [("tag".into(), AttributeChange { declared_type, ..Default::default() })].into();
+    write_in_order(&node, WriteRequest { schema, ..Default::default() }, 0).await.unwrap();
+    let filter = Filter::Attribute("tag".into(), Predicate::Compare(Comparison::Eq, time));
+    let deletion = WriteRequest { delete_by_filter: Some(filter), ..Default::default() };
+    write_in_order(&node, deletion, 0).await.unwrap();
+
+    let result = older.await;
+    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert_eq!(node.get_metadata().await.row_count, 1);
+}
+
+/// The successor has no measurement of its predecessor's clock, so it trusts the time in the head.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a lag of 20 s hid the newer write")]
+async fn unmeasured_clock_lag_does_not_hide_a_newer_write_of_a_failed_owner() {
+    for lag_seconds in [0, 20] {
+        let platform = OffsetPlatform(VirtualPlatform::new(1), Duration::from_secs(lag_seconds));
+        let mut node = TestNode::start_owner().await;
+        sleep_seconds(5).await;
+        write_in_order(&node, create_tagged_upsert(1, Value::Null), 0).await.unwrap();
+        node.runtime = Runtime::new(platform);
+        let successor = node.fail_over().await;
+        let result = write_in_order(&successor, create_tagged_upsert(1, Value::Null), 3).await;
+        let is_refused = matches!(result, Err(EngineError::WriteOvertaken(_)));
+        assert!(is_refused, "a lag of {lag_seconds} s hid the newer write");
+    }
 }

@@ -17,10 +17,11 @@ const WAIT_SHARE: f64 = 0.75;
 impl OrderState {
     /// Reports whether the write `key` may follow an overlapping one that arrived later, and its
     /// client may have left before that. Another owner may have written until `activated_at`.
-    fn needs_confirmation(&self, key: OrderKey, activated_at: Instant) -> bool {
+    pub(super) fn needs_confirmation(&self, key: OrderKey, activated_at: Instant) -> bool {
         let Some(write) = self.pending.get(&key) else { return false };
         let later = (std::ops::Bound::Excluded(key), std::ops::Bound::Unbounded);
-        !write.is_client_confirmed
+        write.origin.is_some()
+            && !write.is_client_confirmed
             && (key.0 < activated_at.max(self.forgotten_write_at)
                 || self.applied.range(later).any(|(_, other)| other.may_overlap_write(write))
                 || self.pending.range(later).any(|(_, other)| {

@@ -126,3 +126,81 @@ async fn slow_complete_patch_commits_on_top_of_the_writes_during_its_build() {
     let rows = node.query_rows(query, Default::default()).await.unwrap().0;
     assert_eq!(rows[0].attributes, [("content".into(), Value::String("x".repeat(10)))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_complete_patch_commits_after_a_new_attribute() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    let mut is_first = true;
+    fixture.select_slow_functions(move |class| {
+        class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+    });
+    let add_attribute = async {
+        sleep_seconds(5).await;
+        let upserts = vec![create_row(1000, "added", Value::Int(1))];
+        node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
+    };
+    tokio::join!(write_in_order(node, create_tag_patch()), add_attribute).0.unwrap();
+    assert_eq!(count_patched_rows(node).await, 1001);
+}
+
+async fn write_in_order(node: &TestNode, request: WriteRequest) -> Result<WriteOutcome> {
+    let now = node.runtime.now();
+    let arrival = WriteArrival { arrived_at: now, routed_at: now };
+    let registration = node.engine.register_write(&node.name, arrival);
+    registration.set_origin(Arc::new(WaitingClient));
+    let position = Some(registration.get_position());
+    let options = WriteOptions { position, ..node.create_options() };
+    node.engine.write_rows(&node.name, request, options).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_attributes_do_not_starve_a_slow_complete_patch() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    let add_attributes = async {
+        for index in 0..10 {
+            let mut is_first = true;
+            fixture.select_slow_functions(move |class| {
+                class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+            });
+            sleep_seconds(20).await;
+            let declared_type = Some(DeclaredType::Scalar(ScalarType::String));
+            let change = AttributeChange { declared_type, ..Default::default() };
+            let schema = [(format!("added_{index}"), change)].into();
+            let result = write_in_order(node, WriteRequest { schema, ..Default::default() }).await;
+            assert!(matches!(result, Ok(_) | Err(EngineError::CommitQueueFull(_))), "{result:?}");
+        }
+    };
+    tokio::select! {
+        result = write_in_order(node, create_tag_patch()) => drop(result.unwrap()),
+        () = add_attributes => panic!("the patch was built again after each new attribute"),
+    }
+    assert_eq!(count_patched_rows(node).await, 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_complete_patch_commits_after_a_merge_of_its_rows() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    for first_id in (0..1200).step_by(400) {
+        node.write_rows(create_large_rows(first_id..first_id + 400, 80_000)).await.unwrap();
+    }
+    let mut is_first = true;
+    fixture.select_slow_functions(move |class| {
+        class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+    });
+    let merge = async {
+        sleep_seconds(1).await;
+        let keys = node.store.list_segment_keys();
+        node.write_rows(create_delete(0..300)).await.unwrap();
+        sleep_seconds(50).await;
+        assert_ne!(node.store.list_segment_keys(), keys, "no merge ran during the build");
+    };
+    tokio::join!(write_in_order(node, create_tag_patch()), merge).0.unwrap();
+    assert_eq!(count_patched_rows(node).await, 900);
+}

@@ -26,10 +26,11 @@ pub(super) async fn write_namespace(
 ) -> Result<Vec<u8>> {
     let engine = &scope.api.engine;
     let options = get_extension(scope.parts)?;
-    let options = engine.run_until_moved(name, options, build_write_options(scope)).await??;
+    let mut options = engine.run_until_moved(name, options, build_write_options(scope)).await??;
     let mut preparation = Preparation::Concurrent;
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
+        options.refresh_deadline();
         let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
         let reserve = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket);
         let parse =
