@@ -388,7 +388,7 @@ were about 1 s apart. One machine was absent for 37 s. The last 14 faults had a 
 | Power loss of nodes; of the store | 8; 14 |
 | SIGKILL and an empty disk; SIGTERM; a replaced machine | 6; 3; 1 |
 
-**1,406,058 checked operations under these 106 faults had no violation.** They are 917,423 strong and 400,852 eventual answers, 54,335 acknowledged and 9,554 refused writes,
+**Of 1,406,058 checked operations under these 106 faults, ten violated `NoReplay`,** which an [exemption](#close-tracking-reviewed) hid at the time. The operations are 917,423 strong and 400,852 eventual answers, 54,335 acknowledged and 9,554 refused writes,
 4,392 writes with an unknown outcome (577 applied), and 19,502 calls in rounds. Failed queries are not counted. Recall was 0.997. The corpus's 150,682 versions and 6,636 writes were right,
 and all of its writes succeeded after the faults. No process panicked or exited by itself. The run gives no failover times, because each window contains further faults.
 
