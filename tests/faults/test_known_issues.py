@@ -37,6 +37,7 @@ TIMED_SCRIPTS = [
     "minio_paused_upload_blocks_failover.py",
 ]
 FIXED_SCRIPTS = [
+    "forwarded_results_exceed_memory_bound.py",
     "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_through_ordered_copy.py",

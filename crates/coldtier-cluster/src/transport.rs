@@ -16,6 +16,9 @@ pub enum TransportError {
     /// The peer may have received the request, or may receive it later.
     #[error("no response was received: {0}")]
     OutcomeUnknown(String),
+    /// The peer has answered a read, and this node has discarded the body.
+    #[error("the node has no memory for a response of {0} bytes")]
+    ResponseMemory(u64),
 }
 
 /// An extension of a membership message, which selects its connection.

@@ -26,7 +26,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
-use crate::api::BODY_BYTES_MAX;
+use crate::api::{BODY_BYTES_MAX, reserve_peer_response};
 use crate::socket::{ConnectionCounter, Socket};
 use crate::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 use control_pool::ControlPool;
@@ -151,7 +151,10 @@ impl PeerTransport for HttpTransport {
     }
 }
 
-async fn read_response(response: Response<Incoming>) -> Result<Response<Bytes>, TransportError> {
+async fn read_response(
+    mut response: Response<Incoming>,
+) -> Result<Response<Bytes>, TransportError> {
+    reserve_peer_response(&mut response)?;
     let (parts, body) = response.into_parts();
     match read_body(body).await {
         Ok(body) => Ok(Response::from_parts(parts, body)),

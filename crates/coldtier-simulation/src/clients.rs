@@ -257,7 +257,7 @@ pub(crate) async fn send_write(
         Some(Err(TransportError::NotSent(_) | TransportError::ConnectionLimit)) => {
             world.enforce_check(checker.lock().check_refusal(id))
         }
-        Some(Err(TransportError::OutcomeUnknown(_))) | None => {
+        Some(Err(TransportError::OutcomeUnknown(_) | TransportError::ResponseMemory(_))) | None => {
             world.count_event("abandoned writes");
             checker.lock().record_abandonment(id, executor.get_time());
         }

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::pending_responses::PendingResponses;
+pub(crate) use self::pending_responses::reserve_peer_response;
 use self::upload_progress::UploadProgress;
 use super::Route;
 use super::error::{ApiError, ErrorKind, Result};
@@ -124,7 +125,7 @@ pub(super) struct BodyReader {
     budgets: [StageBudgets; BodyStage::ALL.len()],
     stalled_bodies: Arc<FairQueue>,
     discard_permits: Arc<Semaphore>,
-    pub(super) responses: PendingResponses,
+    pub(super) responses: Arc<PendingResponses>,
     has_new_read: AtomicBool,
     paced_until: Mutex<Instant>,
 }
@@ -143,7 +144,7 @@ impl BodyReader {
         Self {
             stalled_bodies: FairQueue::new(RESOURCE_NAME, SPARE_UPLOAD_BYTES, STALLED_BUDGET_BYTES),
             discard_permits: Arc::new(Semaphore::new(DISCARDED_BODY_COUNT_MAX)),
-            responses: PendingResponses::new(runtime.clone()),
+            responses: PendingResponses::new(runtime.clone()).into(),
             has_new_read: AtomicBool::new(false),
             paced_until: Mutex::new(runtime.now()),
             runtime,

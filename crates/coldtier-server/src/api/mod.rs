@@ -28,7 +28,7 @@ use http::{HeaderMap, HeaderName, header};
 pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
-pub(crate) use body::is_clone_request;
+pub(crate) use body::{is_clone_request, reserve_peer_response};
 pub(crate) use error::{ApiError, ErrorKind};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;

@@ -1,5 +1,6 @@
 //! The layer that every API request passes first, whether it comes from a client or a peer.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,16 +68,21 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     });
     let mut response = match result {
         Ok((BufferedBody { bytes, _reservation }, client_read)) => {
-            // A peer reads its response at once.
-            let ticket = parts.extensions.get::<Arc<Ticket>>().filter(|_| is_client_read).cloned();
-            let response = (catch_panic(next(parts, bytes)).await)
+            let ticket = parts.extensions.get::<Arc<Ticket>>().filter(|_| is_read).cloned();
+            let route = pin!(catch_panic(next(parts, bytes)));
+            let result = match ticket.clone() {
+                Some(ticket) => api.bodies.responses.scope_read(ticket, route).await,
+                None => route.await,
+            };
+            let response = result
                 .unwrap_or_else(|error| ApiError::from(EngineError::from(error)).into_response());
             if let Some(read) = client_read
                 && response.status() == StatusCode::TOO_MANY_REQUESTS
             {
                 read.record_refusal();
             }
-            match ticket {
+            // A peer reads or refuses its response at once.
+            match ticket.filter(|_| is_client_read) {
                 Some(ticket) => {
                     api.bodies.responses.reserve_response(response, ticket).await.into_response()
                 }

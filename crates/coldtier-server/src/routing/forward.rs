@@ -121,7 +121,7 @@ impl Routing {
 
         let response = match self.cluster.send_request(owner, forwarded).await {
             Ok(response) => response,
-            Err(error @ TransportError::ConnectionLimit) => {
+            Err(error @ (TransportError::ConnectionLimit | TransportError::ResponseMemory(_))) => {
                 let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
                 return ForwardOutcome::Answered(error.into_response());
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::response::Response;
 use bytes::{Buf, Bytes};
+use coldtier_cluster::TransportError;
 use coldtier_runtime::{FairQueue, Permit, Runtime, Ticket};
 use futures::FutureExt;
 use hyper::body::{Frame, SizeHint};
@@ -39,6 +40,15 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const STALLED_CHECK_COUNT_MAX: u32 = 10;
 const CHECK_COUNT_MAX: u32 = 120;
 
+tokio::task_local! {
+    /// The read that is being routed.
+    static CURRENT_READ: (Arc<PendingResponses>, Arc<Ticket>);
+}
+
+/// The extension of a peer's response that has its share of a budget already.
+#[derive(Clone)]
+struct ReceivedPermit(Arc<Permit>);
+
 pub(in crate::api) struct PendingResponses {
     runtime: Runtime,
     budget: Arc<FairQueue>,
@@ -49,7 +59,7 @@ pub(in crate::api) struct PendingResponses {
 /// The part of a response that its connection has not taken.
 struct UnsentBytes {
     bytes: Bytes,
-    _permit: Permit,
+    _permit: Arc<Permit>,
     /// The memory beyond [`SHARE_BYTES`].
     borrowed: Option<BorrowedMemory>,
 }
@@ -81,22 +91,35 @@ impl PendingResponses {
         }
     }
 
+    /// Runs `route_read`, within which [`reserve_peer_response`] charges `ticket`.
+    pub(in crate::api) fn scope_read<F: Future>(
+        self: &Arc<Self>,
+        ticket: Arc<Ticket>,
+        route_read: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT_READ.scope((self.clone(), ticket), route_read)
+    }
+
     /// Makes the `response` to a client's read count against the budget until it is sent.
     pub(in crate::api) async fn reserve_response(
         &self,
-        response: Response,
+        mut response: Response,
         ticket: Arc<Ticket>,
     ) -> Result<Response> {
         let size = response.body().size_hint().lower();
         if size <= UNRESERVED_BYTES_MAX {
             return Ok(response);
         }
-        let budget = if size <= SMALL_RESPONSE_BYTES { &self.small_budget } else { &self.budget };
-        let (permit, borrowed) =
-            self.acquire_permit(budget, size, ticket).await.ok_or_else(|| {
-                let message = format!("the node has no memory for a response of {size} bytes");
-                ApiError::new(ErrorKind::Overloaded, message)
-            })?;
+        let budget = self.select_budget(size);
+        let (permit, borrowed) = match response.extensions_mut().remove() {
+            Some(ReceivedPermit(permit)) => (permit, None),
+            None => self.acquire_permit(size, ticket).await.ok_or_else(|| {
+                ApiError::new(
+                    ErrorKind::Overloaded,
+                    TransportError::ResponseMemory(size).to_string(),
+                )
+            })?,
+        };
         let (parts, body) = response.into_parts();
         let bytes = to_bytes(body, usize::MAX).await.expect("a response is in memory");
         let borrowed_budget = borrowed.as_ref().map(|_| &self.borrowed_budget);
@@ -110,34 +133,61 @@ impl PendingResponses {
         Ok(Response::from_parts(parts, Body::new(ReservedBody { unsent, unsent_size: size })))
     }
 
+    fn select_budget(&self, size: u64) -> &Arc<FairQueue> {
+        if size <= SMALL_RESPONSE_BYTES { &self.small_budget } else { &self.budget }
+    }
+
+    /// Returns a permit of the budget, or else `Some(None)` if `ticket` has got query memory.
+    fn reserve_at_once(&self, size: u64, ticket: &Ticket) -> Option<Option<Arc<Permit>>> {
+        if size <= SHARE_BYTES
+            && let Some(permit) =
+                ticket.acquire_in_order(self.select_budget(size), size).now_or_never()
+        {
+            return Some(Some(permit.into()));
+        }
+        ticket.reserve_result_memory(size).now_or_never()?.ok().map(|()| None)
+    }
+
     async fn acquire_permit(
         &self,
-        budget: &Arc<FairQueue>,
         size: u64,
         ticket: Arc<Ticket>,
-    ) -> Option<(Permit, Option<BorrowedMemory>)> {
-        if size <= SHARE_BYTES
-            && let Some(permit) = ticket.acquire_in_order(budget, size).now_or_never()
-        {
+    ) -> Option<(Arc<Permit>, Option<BorrowedMemory>)> {
+        // The response exists already, so it may wait only as part of the memory of queries.
+        if let Some(permit) = self.reserve_at_once(size, &ticket)? {
             return Some((permit, None));
         }
-        // The response exists already, so it may wait only as part of the memory of queries.
-        ticket.reserve_result_memory(size).now_or_never()?.ok()?;
         ticket.shrink_memory(size);
         let acquire = |budget, timeout| {
             self.runtime
                 .run_until(self.runtime.now() + timeout, ticket.acquire_in_order(budget, size))
         };
         let mut borrowed_permit = acquire(&self.borrowed_budget, BORROW_TIMEOUT).await.ok()?;
-        let permit = acquire(budget, BUDGET_TIMEOUT).await.ok()?;
+        let permit = acquire(self.select_budget(size), BUDGET_TIMEOUT).await.ok()?;
         let excess_size = size.saturating_sub(SHARE_BYTES);
         ticket.shrink_memory(excess_size);
         borrowed_permit.shrink_to(excess_size);
         Some((
-            permit,
+            permit.into(),
             (excess_size > 0).then_some(BorrowedMemory { ticket, _permit: borrowed_permit }),
         ))
     }
+}
+
+/// Reserves the memory of a peer's `response` to the current read, before its body is received. It
+/// does not wait, since the peer has no budget for an unread response.
+pub(crate) fn reserve_peer_response(
+    response: &mut http::Response<impl HttpBody>,
+) -> Result<(), TransportError> {
+    let size = response.body().size_hint().lower();
+    if size > UNRESERVED_BYTES_MAX
+        && let Ok(reservation) =
+            CURRENT_READ.try_with(|(responses, ticket)| responses.reserve_at_once(size, ticket))
+        && let Some(permit) = reservation.ok_or(TransportError::ResponseMemory(size))?
+    {
+        response.extensions_mut().insert(ReceivedPermit(permit));
+    }
+    Ok(())
 }
 
 async fn abort_stalled_response(
@@ -196,5 +246,39 @@ impl HttpBody for ReservedBody {
 
     fn size_hint(&self) -> SizeHint {
         SizeHint::with_exact(self.unsent_size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldtier_runtime::{Admission, LoadConfig, RequestKind, VirtualPlatform};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn responses_of_peers_are_reserved_once_and_before_their_bodies() {
+        const RESPONSE_BYTES: u64 = 16 << 20;
+        let runtime = Runtime::new(VirtualPlatform::new(0));
+        let admission = Admission::new(runtime.clone(), LoadConfig::new(1), 0);
+        let responses = Arc::new(PendingResponses::new(runtime));
+        let body = Bytes::from(vec![0; RESPONSE_BYTES as usize]);
+        let mut received = Vec::new();
+        let error = loop {
+            assert!(received.len() as u64 * RESPONSE_BYTES <= 256 << 20);
+            let ticket = admission.issue_ticket(0, RequestKind::Read, Duration::from_secs(60));
+            let mut response = Response::new(Body::from(body.clone()));
+            let reserve = async { reserve_peer_response(&mut response) };
+            match responses.scope_read(ticket.clone(), reserve).await {
+                Ok(()) => received.push((response, ticket)),
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, TransportError::ResponseMemory(RESPONSE_BYTES));
+        assert!(received.len() as u64 * RESPONSE_BYTES > SHARE_BYTES);
+        // Each of the later ones gets the memory of one that was sent.
+        for (response, ticket) in received {
+            let result = responses.reserve_response(response, ticket).now_or_never();
+            assert!(result.is_some_and(|result| result.is_ok()));
+        }
     }
 }
