@@ -1,6 +1,6 @@
 # Review of the tests that the fixes changed
 
-An independent review read the changes to existing tests from 97124eb to f61c254.
+Two independent reviews read the changes to existing tests: from 97124eb to f61c254, and [from there to 3304f09](#from-f61c254-to-3304f09).
 
 ## Weakened, and tightened again
 
@@ -13,17 +13,17 @@ An independent review read the changes to existing tests from 97124eb to f61c254
 
 ## Looser, as the cost of a fix
 
-These are not restored, since the fixes stay.
+The fixes stay, so the earlier bound runs as an expected failure unless it was wrong.
 
-| Test | Before | After | Fix |
-|---|---|---|---|
-| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search |
-| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same |
-| Head reads in a burst of cold queries | 1 | 2 | Monotonic strong reads |
-| Warm queries without storage requests | After one query | After two, and 1 s | The same |
-| A replica with a slow owner | 300 ms | 525 ms; 300 is an expected failure | The same |
-| The wait in `joining_node_answers_without_storage` | 200 ms | 320 ms | The same commit; the review did not confirm the need |
-| Requests of a creation | 3 | 6, with the same share of retries | Head records and confirmed markers |
+| Test | Before | After | Fix | The earlier bound |
+|---|---|---|---|---|
+| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search | Back for keyword and hybrid queries. `first_vector_query_is_within_the_budget_of_other_queries` |
+| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same | `every_filtered_query_takes_two_rounds` |
+| Head reads in a burst of cold queries | 1 | 2 | Monotonic strong reads | Wrong: a read that precedes a query can miss a late swap. The count is still exact |
+| Warm queries without storage requests | After one query | After two, and 1 s | The same | `second_query_after_a_restart_sends_no_storage_request` |
+| A replica with a slow owner | 300 ms | 525 ms | The same | `replica_reads_storage_while_its_owner_answers_checks_slowly` |
+| The wait in `joining_node_answers_without_storage` | 200 ms | 320 ms | The same | Cannot return: 200 ms gives two requests. `joining_node_answers_without_storage_after_200_ms` |
+| Requests of a creation | 3 | 6, with the same share of retries | Head records and confirmed markers | None: it bounds the retries, and no document promised three |
 
 ## The old test was wrong, or the new one is as strict
 
@@ -35,3 +35,35 @@ These are not restored, since the fixes stay.
 - The simulation permits overwrites of the branch index, head records and marker confirmations, which are mutable by design.
 - `node-loss` only gained checks (`check-5`). It accepts a 410 of a pinned read also without a fault, and its record has no replicas.
   The workload of `experiments/history-check` has a namespace with replicas.
+
+## From f61c254 to 3304f09
+
+| Change | Verdict | Now |
+|---|---|---|
+| 1e57c64: the garbage check exempts the shards of a branch index | Needed, since shards are permanent, but too wide: any key with that prefix passed. | Only shards 0 to 63, and only if the stored root has their flag |
+| c72b76c: the lease gap is under 40 ms in each of 64 seeds | Stricter for each seed, but a mean of 26 to 40 ms passed. | Both bounds |
+| a49a671: `code_search.rs` expects the same rows from old and new revisions | The old test asserted the two bugs. But nothing showed any more that `code` selects `code_v3`. | It checks the revision |
+| ba2f401: `paging.rs` and `text_matching.rs` | Stricter: two expected failures became passing tests with more cases. | |
+| ce752e4: `markers.rs` checks the message instead of `is_transient` | That method is private, so the old assertion never compiled. The message names the cause. | |
+| d846843: `s3_faults.rs` | Stricter: it also checks the modification time. | |
+| f8b9a6a: `partial_faults.rs` | Stricter: one expected failure became 32 passing cases. Both versions permit an eviction, and the new one requires a majority. | |
+| fc7a988: `write_order.rs` | Equal: the same assertion, in a shared function. | |
+| The garbage check exempts takeover records | Exact: it has the rule of `docs/format.md`. | |
+| The simulation's fences and branch references, and the other changes | Stricter, or mechanical. | |
+
+A further check, that a branch index names no deleted reference, failed at seed 2 and was not kept, since no earlier check required it.
+Probably the update of the index failed after the last reference was deleted; a sweep that lists no reference does not repeat it. The entry costs a line and a GET.
+
+### Deleted fault scripts
+
+| Script | On 3304f09 | Replacement |
+|---|---|---|
+| `column_names_exceed_memory_bound`, `waiting_uploads_exceed_memory_bound`, `pipelined_writes_overtake_each_other` | Pass | None, so they are restored |
+| `concurrent_copies_exceed_node_bandwidth` | Passes | `concurrent_copies_beyond_the_bandwidth_wait_and_succeed` |
+| `deploy_restarts_slow_write_too_late` | Passes | `deploy_does_not_fail_a_write_that_needs_most_of_its_time` |
+| `full_disk_leaves_large_namespace_unsettled` | Passes | `namespace_above_the_memory_limit_settles_without_scratch_files` |
+| `validate_reads_shortens_outage_of_idle_namespace` | Passes | `eventual_queries_of_an_idle_namespace_outlast_an_outage_with_validated_reads` |
+| `complete_patch_by_filter_never_commits` | No verdict: its set-up timed out at a load average above 100 | `slow_complete_patch_commits_on_top_of_the_writes_during_its_build` |
+
+Five scripts of fixed membership bugs still ran as expected failures, where no result failed the suite. They must now pass.
+They and the three restored ones each passed three runs of a debug build, at a load average of about 100.

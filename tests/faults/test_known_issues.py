@@ -19,17 +19,13 @@ TIMEOUT_SECONDS = 240
 DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
+    "long_request_outlasts_shutdown_time.py",
     "restored_namespace_retains_itself.py",
     "purge_ignores_running_large_patch.py",
     "partial_patch_repeats_never_end.py",
     "recall_is_low_for_query_with_rare_and_common_topic.py",
-    "isolated_node_locks_out_majority.py",
-    "restarted_majority_stays_locked_out.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
-    "refused_new_connections_block_writes.py",
-    "keyless_tls_connections_block_clients_in_format_2.py",
-    "put_fault_in_second_bucket_blocks_writes.py",
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
@@ -37,6 +33,14 @@ TIMED_SCRIPTS = [
     "minio_paused_upload_blocks_failover.py",
 ]
 FIXED_SCRIPTS = [
+    "isolated_node_locks_out_majority.py",
+    "restarted_majority_stays_locked_out.py",
+    "refused_new_connections_block_writes.py",
+    "keyless_tls_connections_block_clients_in_format_2.py",
+    "put_fault_in_second_bucket_blocks_writes.py",
+    "column_names_exceed_memory_bound.py",
+    "pipelined_writes_overtake_each_other.py",
+    "waiting_uploads_exceed_memory_bound.py",
     "forwarded_results_exceed_memory_bound.py",
     "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",

@@ -18,6 +18,10 @@ use crate::world::World;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The first line of a branch index with shards, and their number, as `docs/format.md` states them.
+const SHARDED_LINE: &[u8] = b"sharded\n";
+const BRANCH_INDEX_SHARD_COUNT: usize = 64;
+
 /// Covers a takeover request that was cleared, its backoff, and the next takeover.
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -119,12 +123,22 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
         keys.remove(&get_striped_flag_key(&head_key));
         keys.remove(&get_head_record_key(name.as_str()));
-        keys.retain(|key| !key.starts_with(&get_branch_index_key(name.as_str())));
+        remove_branch_index_keys(world, &mut keys, &get_branch_index_key(name.as_str()));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }
     checker.remove_used_references(&mut keys, &world.scenario.namespaces);
     keys
+}
+
+/// Removes `root_key` from `keys`, and its shards if that object has the flag for them.
+fn remove_branch_index_keys(world: &World, keys: &mut BTreeSet<String>, root_key: &str) {
+    keys.remove(root_key);
+    if world.store.get_object(root_key).is_some_and(|root| root.starts_with(SHARDED_LINE)) {
+        for shard in 0..BRANCH_INDEX_SHARD_COUNT {
+            keys.remove(&format!("{root_key}-{shard}"));
+        }
+    }
 }
 
 async fn check_read(world: &Arc<World>, target: Target) -> Check {

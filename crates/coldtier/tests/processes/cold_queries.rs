@@ -40,11 +40,14 @@ const BUDGETS: [Budget; 3] = [
     Budget {
         row_count: 20_000,
         round_trip_count: 3,
-        request_count: 22,
+        request_count: 16,
         hybrid_request_count: 24,
-        megabytes: 4.0,
+        megabytes: 2.0,
     },
 ];
+
+/// What a vector query on the largest namespace takes instead, since it verifies its result.
+const VERIFIED_SEARCH_BUDGET: Budget = Budget { request_count: 22, megabytes: 4.0, ..BUDGETS[2] };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Search {
@@ -63,14 +66,16 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
     let namespaces = BUDGETS.iter().map(|budget| Namespace::load_rows(&client, budget));
     let namespaces = futures::future::join_all(namespaces).await;
 
-    // Long enough that the requests of one round overlap even on a busy machine.
-    let delay = Fault::new(FaultKind::Delay { delay_ms: 300 });
-    store.set_faults(&[Fault { key_contains: Some("/rows-".into()), ..delay }]).await.unwrap();
+    delay_data_requests(&store).await;
     for search in [Search::Vector, Search::Keyword, Search::Filtered, Search::Hybrid] {
         cluster.restart_all_nodes(Disk::Empty).await.unwrap();
         for (node_index, namespace) in namespaces.iter().enumerate() {
-            let first_recall =
-                namespace.check_cold_query(&cluster, &client, node_index, &store, search).await;
+            let is_verified = namespace.budget.row_count == VERIFIED_SEARCH_BUDGET.row_count
+                && matches!(search, Search::Vector | Search::Filtered);
+            let budget = if is_verified { &VERIFIED_SEARCH_BUDGET } else { namespace.budget };
+            let first_recall = namespace
+                .check_cold_query(&cluster, &client, node_index, &store, search, budget)
+                .await;
             let recalls = namespace.measure_recalls(&client, search).await;
             let mean = (first_recall + recalls.iter().sum::<f64>()) / RECALL_QUERY_COUNT as f64;
             let context = format!("{search:?} queries on {}", namespace.name);
@@ -88,6 +93,26 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
         })
         .await;
     }
+}
+
+/// A known issue: see [`VERIFIED_SEARCH_BUDGET`].
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the bytes exceed the budget")]
+async fn first_vector_query_is_within_the_budget_of_other_queries() {
+    let _reservation = reserve_cluster_cores().await;
+    let mut cluster = start_cluster(1, "instant").await;
+    let client = Client::new(&cluster.get_node_urls(), None).unwrap();
+    let store = cluster.create_store_client().unwrap();
+    let namespace = Namespace::load_rows(&client, &BUDGETS[2]).await;
+    delay_data_requests(&store).await;
+    cluster.restart_all_nodes(Disk::Empty).await.unwrap();
+    namespace.check_cold_query(&cluster, &client, 0, &store, Search::Vector, &BUDGETS[2]).await;
+}
+
+/// The delay is long enough that the requests of one round overlap even on a busy machine.
+async fn delay_data_requests(store: &AdminClient) {
+    let delay = Fault::new(FaultKind::Delay { delay_ms: 300 });
+    store.set_faults(&[Fault { key_contains: Some("/rows-".into()), ..delay }]).await.unwrap();
 }
 
 fn is_query_read(entry: &&LogEntry) -> bool {
@@ -192,6 +217,7 @@ impl Namespace {
         node_index: usize,
         store: &AdminClient,
         search: Search,
+        budget: &Budget,
     ) -> f64 {
         let query = self.build_query(search, 0);
         let previous_hedge_count = count_hedges(cluster).await;
@@ -206,13 +232,13 @@ impl Namespace {
         let hedge_count = count_hedges(cluster).await - previous_hedge_count;
         assert!(omitted_count as u64 <= hedge_count, "{hedge_count} hedges in {log:#?}");
         let round_trip_count = count_round_trips(&requests);
-        assert!((1..=self.budget.round_trip_count).contains(&round_trip_count), "{context}");
-        let Budget { request_count, hybrid_request_count, megabytes, .. } = *self.budget;
+        assert!((1..=budget.round_trip_count).contains(&round_trip_count), "{context}");
+        let Budget { request_count, hybrid_request_count, megabytes, .. } = *budget;
         let request_limit =
             if search == Search::Hybrid { hybrid_request_count } else { request_count };
-        assert!(requests.len() <= request_limit, "{context}");
         let byte_count: u64 = requests.iter().map(|request| request.response_bytes).sum();
-        assert!(byte_count as f64 <= megabytes * 1e6, "{context}");
+        assert!(byte_count as f64 <= megabytes * 1e6, "the bytes exceed the budget: {context}");
+        assert!(requests.len() <= request_limit, "{context}");
         assert_eq!(response.performance.storage_round_trips, round_trip_count as u64, "{context}");
         self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap()
     }

@@ -8,8 +8,8 @@ use futures::future::{join, join_all, try_join_all};
 
 use super::*;
 
-#[tokio::test(start_paused = true)]
-async fn concurrent_patches_wait_for_memory_and_leave_room_for_small_ones() {
+/// Runs ten slow patches and a small one, and returns how many of them got a 429.
+async fn count_refused_patches() -> usize {
     let fixture = Fixture::start().await;
     let source = &fixture.node;
     source.write_rows(create_large_rows(0..200, 80_000)).await.unwrap();
@@ -34,9 +34,19 @@ async fn concurrent_patches_wait_for_memory_and_leave_room_for_small_ones() {
     let results = join(patches, write_small_patch).await.0;
     // Each build needs 60 MB of 256 MiB.
     assert_eq!(build_count.load(Ordering::Relaxed), 4);
-    let refusals =
-        results.iter().filter(|result| matches!(result, Err(EngineError::Overloaded(_))));
-    assert_eq!(refusals.count(), 6);
+    results.iter().filter(|result| matches!(result, Err(EngineError::Overloaded(_)))).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_patches_wait_for_memory_and_leave_room_for_small_ones() {
+    assert_eq!(count_refused_patches().await, 6);
+}
+
+/// A known issue: a write learns how much memory it needs only after it has started.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a started write was refused")]
+async fn started_patch_is_never_refused() {
+    assert_eq!(count_refused_patches().await, 0, "a started write was refused");
 }
 
 #[tokio::test(start_paused = true)]

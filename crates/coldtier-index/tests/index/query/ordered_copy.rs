@@ -53,7 +53,8 @@ fn create_namespace(size_max: u64) -> Namespace {
 }
 
 /// Asserts the recall and the rounds behind `filter`, and the share of all codes that it reads.
-fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) {
+/// Returns the rounds of all queries.
+fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) -> u64 {
     let (mut found_count, mut byte_count, mut round_count) = (0, 0, 0);
     for seed in 0..QUERY_COUNT {
         let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
@@ -75,12 +76,22 @@ fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64)
     let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
     let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
     assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");
+    round_count
 }
 
 #[test]
 fn filter_on_an_attribute_with_one_value_reads_few_codes() {
     let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
     assert_filtered_reads(&create_namespace(0), &filter, 0.4);
+}
+
+/// A known issue: the verification of a search can add a round.
+#[test]
+#[should_panic(expected = "a query took a third round after the head")]
+fn every_filtered_query_takes_two_rounds() {
+    let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
+    let round_count = assert_filtered_reads(&create_namespace(0), &filter, 0.4);
+    assert_eq!(round_count, 2 * QUERY_COUNT, "a query took a third round after the head");
 }
 
 #[test]

@@ -73,13 +73,16 @@ async fn repeating_the_schema_keeps_the_stored_revision() {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_index_has_a_token_for_each_symbol() {
-    for tokenizer in ["code", "code_v2"] {
+    for (tokenizer, revision) in [("code", "code_v3"), ("code_v2", "code_v2")] {
         let node = TestNode::start().await;
         let columns = json!({"id": [1, 2], "text": ["$i", "$i++"]});
         node.write(json!({"schema": create_schema(tokenizer), "upsert_columns": columns})).await;
         let response = node.query(json!({"rank_by": ["text", "BM25", "i++"], "top_k": 2})).await;
         assert_eq!(collect_ids(&response["rows"]), json!([2, 1]), "{tokenizer}");
         node.assert_matches(json!([[["text", "ContainsAllTokens", "i++"], [2]]])).await;
+        let pin =
+            node.post(&format!("{NAMESPACE_PATH}/pin_snapshot"), json!({})).await.expect_json();
+        assert_eq!(pin["restore_schema"]["text"]["full_text_search"]["tokenizer"], revision);
     }
 }
 

@@ -56,6 +56,8 @@ pub(crate) enum StorageFault {
     Throttle { percent: u64 },
     /// A copy inside the store takes this long.
     DelayCopy(Duration),
+    /// The parts of multipart uploads get no response.
+    HangUploadParts,
     /// No upload of a segment completes before this time.
     DelayUploadsUntil(tokio::time::Instant),
     /// Responses other than those for the routing map take this much longer.
@@ -302,6 +304,11 @@ impl Backend for Endpoint {
                 return Err(BackendError::Throttled);
             }
             Some(StorageFault::Hang) => pending().await,
+            Some(StorageFault::HangUploadParts)
+                if matches!(request.operation, backend::Operation::UploadPart { .. }) =>
+            {
+                pending().await
+            }
             Some(StorageFault::Throttle { percent })
                 if self.runtime.generate_u64() % 100 < percent =>
             {

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use coldtier_storage::RequestClass;
+use coldtier_storage::backend::{self, Operation};
 use coldtier_storage::keys::get_head_key;
 use http::Request;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use crate::cluster::environment::StorageFault;
 use crate::cluster::harness::{Client, TestCluster};
+use crate::cluster::replicas::write_large_rows;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const NAMESPACE_COUNT: u32 = 40;
@@ -73,4 +77,30 @@ async fn only_live_objects_and_tombstones_remain() {
         assert_eq!(is_listed, is_live, "{name}");
     }
     assert!((1..NAMESPACE_COUNT).contains(&live_count), "{live_count} namespaces are live");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaving_node_aborts_the_upload_of_its_merge() {
+    let cluster = TestCluster::start(1).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::HangUploadParts));
+    let client = cluster.create_client(0, "large");
+    // Only their merge is large enough for a multipart upload.
+    for ids in [0..800, 800..1600] {
+        write_large_rows(&client, ids).await;
+    }
+    // The store numbers its uploads, and takes a part only for an open one.
+    let is_upload_open = || {
+        let operation =
+            Operation::UploadPart { upload_id: "1".into(), part_index: 0, body: "part".into() };
+        let request = backend::Request {
+            key: "key".into(),
+            operation,
+            class: RequestClass::Bulk,
+            sink: None,
+        };
+        cluster.environment.store.apply_request(request).is_ok()
+    };
+    cluster.wait_until(is_upload_open).await;
+    cluster.get_node(0).leave().await;
+    assert!(!is_upload_open());
 }

@@ -70,14 +70,27 @@ async fn successors_answer_without_storage_and_see_writes_that_followed_the_prel
     assert_eq!(read_namespaces(&cluster, 100).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn joining_node_answers_without_storage() {
+/// Returns the storage requests of queries that start `delay` after a join.
+async fn count_requests_after_join(delay: Duration) -> usize {
     let mut cluster = TestCluster::start(2).await;
     create_active_namespaces(&cluster).await;
     cluster.start_nodes(2..3);
     cluster.wait_until_converged().await;
-    cluster.run_for(Duration::from_millis(320)).await;
-    assert_eq!(read_namespaces(&cluster, 0).await, 0);
+    cluster.run_for(delay).await;
+    read_namespaces(&cluster, 0).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn joining_node_answers_without_storage() {
+    assert_eq!(count_requests_after_join(Duration::from_millis(320)).await, 0);
+}
+
+/// A known issue: the new owner first fences each head.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warm query sent storage requests")]
+async fn joining_node_answers_without_storage_after_200_ms() {
+    let request_count = count_requests_after_join(Duration::from_millis(200)).await;
+    assert_eq!(request_count, 0, "a warm query sent storage requests");
 }
 
 #[tokio::test(start_paused = true)]
@@ -178,6 +191,8 @@ async fn coordinator_keeps_its_slots_while_the_successors_read_the_map() {
         gaps.iter().all(|&gap| gap < 40),
         "{gaps:?} ms are not below half of a storage round trip"
     );
+    let mean_gap = gaps.iter().sum::<usize>() / gaps.len();
+    assert!(mean_gap < 26, "the mean of {gaps:?} ms is not below a third of a storage round trip");
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,7 +96,7 @@ async fn write_large_object(client: &Client) {
 }
 
 /// Writes rows that take about 16 KB each in storage.
-async fn write_large_rows(client: &Client, ids: Range<u64>) {
+pub(super) async fn write_large_rows(client: &Client, ids: Range<u64>) {
     let create_text = |id: u64| {
         let hashes = (0..2000).map(|index| compute_hash((id, index)));
         hashes.map(|hash| format!("{hash:x}")).collect::<String>()

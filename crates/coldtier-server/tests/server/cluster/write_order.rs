@@ -311,6 +311,21 @@ async fn deploy_does_not_fail_a_write_that_needs_most_of_its_time() {
     }
 }
 
+/// A known issue: the next owner restarts the write with its full time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write outlasted its deadline")]
+async fn write_is_answered_by_its_deadline_despite_a_deploy() {
+    let (cluster, clients) = start_cluster().await;
+    let started_at = Instant::now();
+    let fault = StorageFault::DelayUploadsUntil(started_at + Duration::from_secs(12));
+    cluster.set_storage_fault(1..3, Some(fault));
+    let write = start_slow_write(&cluster, &clients[1], 6).await;
+    sleep(Duration::from_secs(4)).await;
+    cluster.get_node(0).drain().await;
+    let _ = write.await.unwrap();
+    assert!(started_at.elapsed() < Duration::from_secs(11), "the write outlasted its deadline");
+}
+
 #[tokio::test(start_paused = true)]
 async fn forwarder_waits_for_a_large_patch() {
     let (cluster, clients) = start_cluster().await;

@@ -101,6 +101,20 @@ async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
     }
 }
 
+/// A known issue: strong queries read the head until a swap of the current tenure has fenced it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warm query sent storage requests")]
+async fn second_query_after_a_restart_sends_no_storage_request() {
+    let mut cluster = TestCluster::start(NODE_COUNT).await;
+    cluster.create_client(0, NAMESPACE).send_write(build_upsert([1])).await.unwrap();
+    cluster.restart_all_nodes().await;
+    let client = cluster.create_client(0, NAMESPACE);
+    assert_eq!(client.list_ids().await, [1]);
+    cluster.take_requested_keys();
+    assert_eq!(client.list_ids().await, [1]);
+    assert_eq!(cluster.take_requested_keys(), [""; 0], "a warm query sent storage requests");
+}
+
 /// <https://github.com/quickwit-oss/quickwit/issues/5448>,
 /// <https://github.com/quickwit-oss/quickwit/issues/4824>
 #[tokio::test(start_paused = true)]
