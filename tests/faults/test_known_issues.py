@@ -42,6 +42,7 @@ FIXED_SCRIPTS = [
     "pipelined_writes_overtake_each_other.py",
     "waiting_uploads_exceed_memory_bound.py",
     "forwarded_results_exceed_memory_bound.py",
+    "hanging_scratch_close_blocks_merge.py",
     "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_through_ordered_copy.py",

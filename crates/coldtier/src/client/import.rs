@@ -183,7 +183,7 @@ async fn send_write(
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
             print_notice(format_args!(
-                "warning: the node runs an earlier release, so inferred types are restored as declared ones"
+                "warning: the node has an earlier release or format version, so the tokens of `code` and Turkish may differ, and inferred types may become declared ones"
             ));
         });
     }

@@ -59,23 +59,31 @@ fn merge_settings(current: &mut Value, change: Value) {
     }
 }
 
-/// If `error_message` is 0.2.0's refusal of the settings that only restores use, removes them from
-/// `schema`. Reports whether that changed it.
+/// If `error_message` refuses settings of an export because of the node's release or format version,
+/// removes them from `schema`. Reports whether that changed it.
 pub(super) fn remove_refused_settings(schema: &mut Value, error_message: &str) -> bool {
-    let refusals = ["unknown field `inferred`", "unknown variant `turkish_v1`"];
-    if !refusals.iter().any(|refusal| error_message.contains(refusal)) {
+    let has_text = |text: &str| error_message.contains(text);
+    let is_earlier_release = has_text("unknown field `inferred`")
+        || has_text("unknown variant `turkish_v")
+        || has_text("unknown variant `code_v3`");
+    if !is_earlier_release && !has_text("requires that every node reads format version 3") {
         return false;
     }
     let original = schema.clone();
     let Value::Object(attributes) = schema else { return false };
     attributes.retain(|_, attribute| {
+        if let Some(tokenizer) = attribute.pointer_mut("/full_text_search/tokenizer")
+            && tokenizer == "code_v3"
+        {
+            *tokenizer = "code".into();
+        }
         if let Some(language) = attribute.pointer_mut("/full_text_search/language")
-            && language == "turkish_v1"
+            && (language == "turkish_v2" || is_earlier_release && language == "turkish_v1")
         {
             *language = "turkish".into();
         }
         let Value::Object(settings) = attribute else { return true };
-        settings.remove("inferred").is_none() || !settings.is_empty()
+        !is_earlier_release || settings.remove("inferred").is_none() || !settings.is_empty()
     });
     *schema != original
 }
@@ -107,5 +115,22 @@ mod tests {
         let text = create_text("turkish");
         assert_eq!(schema, json!({"id": "uint", "boost": {"type": "int"}, "text": text}));
         assert!(!remove_refused_settings(&mut schema, message));
+    }
+
+    #[test]
+    fn revisions_of_format_version_3_are_replaced_if_a_node_refuses_them() {
+        let create_schema = |tokenizer, language| {
+            let options = json!({"tokenizer": tokenizer, "language": language});
+            json!({"text": {"full_text_search": options}})
+        };
+        for message in [
+            "unknown variant `code_v3`, expected one of `word_v0`",
+            "unknown variant `turkish_v2`, expected one of `arabic`",
+            "tokenizer code_v3 requires that every node reads format version 3",
+        ] {
+            let mut schema = create_schema("code_v3", "turkish_v2");
+            assert!(remove_refused_settings(&mut schema, message), "{message}");
+            assert_eq!(schema, create_schema("code", "turkish"));
+        }
     }
 }

@@ -60,18 +60,36 @@ impl<W: Write> Write for ChecksumWriter<W> {
 }
 
 pub(super) fn verify_checksum(mut file: File, expected: &str) -> Result<()> {
-    let (tail_offset, mut tail) = (file.metadata()?.len() - FOOTER_SIZE as u64, [0; FOOTER_SIZE]);
-    file.read_exact_at(&mut tail, tail_offset)?;
-    let footer_offset = tail_offset - FooterTail::try_new(&tail)?.metadata_length() as u64;
-    let (mut writer, mut footer) = (ChecksumWriter::new(io::sink()), Vec::new());
+    let (footer_offset, mut footer) = read_footer(&file)?;
+    let mut writer = ChecksumWriter::new(io::sink());
     file.rewind()?;
     io::copy(&mut (&file).take(footer_offset), &mut writer)?;
-    file.read_to_end(&mut footer)?;
     replace_value(&mut footer, expected, PLACEHOLDER)?;
     writer.write_all(&footer)?;
     let actual = writer.format_checksum();
     ensure!(actual == expected, "its checksum is {actual}, expected {expected}");
     Ok(())
+}
+
+/// Fails if `file`, whose parsed metadata has no checksum, has the bytes of an export with one.
+pub(super) fn verify_checksum_is_absent(file: &File) -> Result<()> {
+    let (_, footer) = read_footer(file)?;
+    let has_text = |text: &str| rfind(&footer, text.as_bytes()).is_some();
+    ensure!(
+        !(has_text(CHECKSUM_METADATA_KEY) && has_text(&format!("{WRITER_NAME} version "))),
+        "metadata {CHECKSUM_METADATA_KEY} is unreadable"
+    );
+    Ok(())
+}
+
+/// Returns the offset of the footer, and the bytes from there to the end of `file`.
+fn read_footer(file: &File) -> Result<(u64, Vec<u8>)> {
+    let (file_length, mut tail) = (file.metadata()?.len(), [0; FOOTER_SIZE]);
+    file.read_exact_at(&mut tail, file_length - FOOTER_SIZE as u64)?;
+    let mut footer = vec![0; FooterTail::try_new(&tail)?.metadata_length() + FOOTER_SIZE];
+    let footer_offset = file_length - footer.len() as u64;
+    file.read_exact_at(&mut footer, footer_offset)?;
+    Ok((footer_offset, footer))
 }
 
 fn replace_value(footer: &mut [u8], value: &str, replacement: &str) -> Result<()> {

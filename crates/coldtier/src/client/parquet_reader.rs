@@ -15,7 +15,9 @@ use parquet::schema::types::Type;
 use serde_json::Value;
 
 use super::format::{Cell, RowSource, SCHEMA_METADATA_KEY, STANDARD_STREAM, SourceRow};
-use super::parquet_checksum::{CHECKSUM_METADATA_KEY, WRITER_NAME, verify_checksum};
+use super::parquet_checksum::{
+    CHECKSUM_METADATA_KEY, WRITER_NAME, verify_checksum, verify_checksum_is_absent,
+};
 
 pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<RowSource> {
     ensure!(path != STANDARD_STREAM, "Parquet cannot be read from standard input");
@@ -28,11 +30,13 @@ pub(super) fn open_source(path: &Path, skipped_columns: &[String]) -> Result<Row
         entries.find(|entry| entry.key == key)?.value.as_deref()
     };
     // Another program may have copied the metadata of an export to a file of its own.
-    if let Some(checksum) = find_value(CHECKSUM_METADATA_KEY)
-        && metadata.created_by().is_some_and(|name| name.starts_with(WRITER_NAME))
-    {
-        verify_checksum(File::open(path)?, checksum).context("the file is damaged")?;
-    }
+    let is_export = metadata.created_by().is_some_and(|name| name.starts_with(WRITER_NAME));
+    let verification = match find_value(CHECKSUM_METADATA_KEY) {
+        Some(checksum) if is_export => verify_checksum(File::open(path)?, checksum),
+        Some(_) => Ok(()),
+        None => verify_checksum_is_absent(&File::open(path)?),
+    };
+    verification.context("the file is damaged")?;
     let mut schema: Option<Value> = (find_value(SCHEMA_METADATA_KEY).map(serde_json::from_str))
         .transpose()
         .with_context(|| format!("metadata {SCHEMA_METADATA_KEY} is not JSON"))?;

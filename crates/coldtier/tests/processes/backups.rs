@@ -129,6 +129,27 @@ async fn damaged_export_stores_no_wrong_row() {
 }
 
 #[tokio::test]
+async fn damaged_field_header_does_not_hide_the_schema_of_a_parquet_export() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let rows = json!([{"id": 1, "vector": [1, 2]}]);
+    let write = json!({"distance_metric": "euclidean_squared", "upsert_rows": rows});
+    send_request(&shell, "source", &write).await;
+    shell.get_output("export source rows.parquet");
+    let path = shell.0.get_data_directory().join("rows.parquet");
+    let bytes = fs::read(&path).unwrap();
+    let key_offset = memchr::memmem::find(&bytes, b"coldtier.schema").unwrap();
+    for (offset, bit) in
+        (key_offset - 12..key_offset).flat_map(|offset| [(offset, 4), (offset, 5), (offset, 6)])
+    {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1 << bit;
+        fs::write(&path, damaged).unwrap();
+        assert_contains(&shell.get_error("import restored rows.parquet"), "cannot read");
+    }
+}
+
+#[tokio::test]
 async fn restored_namespace_has_the_inference_state_and_tokens_of_its_source() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;

@@ -18,7 +18,8 @@ const PAGE_BYTES: usize = 4096;
 /// An append-only file. Each read verifies the bytes that it returns, because they become durable
 /// data under valid checksums.
 pub(super) struct ScratchFile {
-    file: File,
+    /// `None` only during the drop.
+    file: Option<File>,
     pub(super) reads: Arc<ReadCounters>,
     /// The checksum of each complete page.
     checksums: Vec<u64>,
@@ -29,7 +30,12 @@ pub(super) struct ScratchFile {
 impl ScratchFile {
     /// Wraps the empty `file`, which is open for reading and writing.
     pub(super) fn new(file: File) -> Self {
-        Self { file, reads: Arc::default(), checksums: Vec::new(), partial_page: Vec::new() }
+        Self {
+            file: Some(file),
+            reads: Arc::default(),
+            checksums: Vec::new(),
+            partial_page: Vec::new(),
+        }
     }
 
     pub(super) fn get_length(&self) -> u64 {
@@ -43,7 +49,8 @@ impl ScratchFile {
         let mut chunk = Vec::new();
         for chunk_start in (start - start % PAGE_BYTES..end).step_by(CHUNK_BYTES_MAX) {
             chunk.resize(CHUNK_BYTES_MAX.min(end - chunk_start), 0);
-            self.reads.count_read(|| self.file.read_exact_at(&mut chunk, chunk_start as u64))?;
+            self.reads
+                .count_read(|| self.get_file().read_exact_at(&mut chunk, chunk_start as u64))?;
             let mut pages = (chunk_start / PAGE_BYTES..).zip(chunk.chunks(PAGE_BYTES));
             if let Some((index, _)) = pages.find(|&(index, page)| !self.is_valid_page(index, page))
             {
@@ -56,6 +63,10 @@ impl ScratchFile {
         if output.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    fn get_file(&self) -> &File {
+        self.file.as_ref().expect("only the drop takes the file")
+    }
+
     fn is_valid_page(&self, index: usize, page: &[u8]) -> bool {
         match self.checksums.get(index) {
             Some(&checksum) => XxHash3_64::oneshot(page) == checksum,
@@ -64,12 +75,20 @@ impl ScratchFile {
     }
 }
 
+/// Closing an unlinked file frees its blocks, which a hanging disk blocks without limit.
+impl Drop for ScratchFile {
+    fn drop(&mut self) {
+        let file = self.file.take();
+        std::thread::Builder::new().spawn(move || drop(file)).ok();
+    }
+}
+
 impl Write for ScratchFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         // Aligned writes let the page cache use large folios.
         let start = self.get_length();
         let length_max = CHUNK_BYTES_MAX - (start % CHUNK_BYTES_MAX as u64) as usize;
-        let length = self.file.write(&bytes[..bytes.len().min(length_max)])?;
+        let length = self.get_file().write(&bytes[..bytes.len().min(length_max)])?;
         let (prefix, rest) =
             bytes[..length].split_at(length.min(PAGE_BYTES - self.partial_page.len()));
         self.partial_page.extend_from_slice(prefix);
@@ -83,7 +102,7 @@ impl Write for ScratchFile {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        self.get_file().flush()
     }
 }
 
