@@ -31,8 +31,13 @@ TIMED_SCRIPTS = [
     "cache_loss_exceeds_limits.py --throttled",
     "cold_scan_exceeds_latency_limit.py",
     "minio_paused_upload_blocks_failover.py",
+    "memory_bound_has_exceptions.py --large-body",
+    "memory_bound_has_exceptions.py --small-values",
+    "memory_bound_has_exceptions.py --connections",
+    "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "memory_bound_has_exceptions.py --small-cache",
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",

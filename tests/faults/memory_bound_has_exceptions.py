@@ -1,0 +1,99 @@
+"""Promise: resident memory stays within --memory-cache-size plus 512 MiB.
+
+Each option selects one trigger, and the control scales it down or leaves out its fault.
+"""
+
+import json
+import resource
+import socket
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Cluster, Server, run_check, wait_until
+from memory_guard import MemoryGuard
+from storage_faults import COUNT_QUERY, DiskFaults, build_full_text_index, build_upsert, count_segments
+
+CACHE_MIB = 64 if sys.argv[2] in ("--small-cache", "--connections") else 256
+CONNECTION_COUNT = 12_000
+
+
+def start_node(cluster: Cluster, environment: dict[str, str] | None = None) -> Server:
+    node = cluster.start_node([f"--memory-cache-size={CACHE_MIB}MiB"], environment=environment)
+    node.wait_until_ready()
+    return node
+
+
+def write_large_body(cluster: Cluster, is_control: bool) -> None:
+    write = build_upsert(0, 1000 if is_control else 12_500, payload_length=20_000)
+    assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
+
+
+def write_small_values(cluster: Cluster, is_control: bool) -> None:
+    rows = [{"id": index, "tags": ["a" * 8] * 1000} for index in range(100 if is_control else 7500)]
+    assert start_node(cluster).send_write("a", {"upsert_rows": rows}, timeout=120)[0] == 200
+
+
+def open_connections(cluster: Cluster, is_control: bool) -> None:
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    node, connections = start_node(cluster), []
+    chunk = json.dumps(build_upsert(0, 100)).encode()
+    headers = b"POST /v2/namespaces/a HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n"
+    for _ in range(100 if is_control else CONNECTION_COUNT):
+        connections.append(socket.create_connection(("127.0.0.1", node.port), timeout=30))
+        connections[-1].sendall(headers + b"%x\r\n%s\r\n" % (len(chunk), chunk))
+    time.sleep(3)
+
+
+def rebuild_without_scratch_disk(cluster: Cluster, is_control: bool) -> None:
+    disk = DiskFaults(cluster.directory)
+    node = start_node(cluster, disk.environment)
+    for first_id in range(0, 24_000, 2000):
+        write = build_upsert(first_id, 2000, payload_length=20_000)
+        for row in write["upsert_rows"]:
+            row["title"] = "word"
+        assert node.send_write("a", write)[0] == 200
+    assert wait_until(lambda: count_segments(node, "a") == 1, 90)
+    if not is_control:
+        disk.set_fault(disk.FULL, "coldtier-scratch")
+    assert build_full_text_index(node, "a", 60)[0] == 200
+
+
+def load_namespaces(cluster: Cluster, is_control: bool) -> None:
+    node, names = start_node(cluster), [f"a{index}" for index in range(1 if is_control else 24)]
+    write = build_upsert(0, 2000, payload_length=20_000)
+    for name in names:
+        assert node.send_write(name, write)[0] == 200
+    node.stop_process()
+    node = start_node(cluster)
+
+    def load_namespace(name: str) -> None:
+        for _ in range(20):
+            node.send_query(name, COUNT_QUERY)
+            node.send_request("GET", f"/v1/namespaces/{name}/hint_cache_warm")
+            time.sleep(0.5)
+
+    with ThreadPoolExecutor(len(names)) as pool:
+        list(pool.map(load_namespace, names))
+
+
+TRIGGERS = {
+    "--large-body": write_large_body,
+    "--small-values": write_small_values,
+    "--connections": open_connections,
+    "--failed-scratch-disk": rebuild_without_scratch_disk,
+    "--small-cache": load_namespaces,
+}
+
+
+def check_memory_bound(cluster: Cluster, is_control: bool) -> str | None:
+    cluster.start_store("brief" if "--small-cache" in sys.argv else "instant")
+    guard, bound_mib = MemoryGuard(cluster), CACHE_MIB + 512
+    TRIGGERS[sys.argv[2]](cluster, is_control)
+    summary = f"peak resident memory is {guard.peak_mib} MiB, expected at most {bound_mib} MiB"
+    print(summary, file=sys.stderr)
+    return summary if guard.peak_mib > bound_mib else None
+
+
+run_check(check_memory_bound)
