@@ -61,7 +61,11 @@ async fn every_fixture_can_be_queried_and_written() {
         }
         assert_eq!(collect_ids(&listing["namespaces"]), json!(expected));
         log::check_contents(&node).await;
-        let code_tokenizer = if is_version_1 { "code_v1" } else { "code_v2" };
+        let code_tokenizer = match directory.file_name().unwrap().to_str().unwrap() {
+            "0.1.0" => "code_v1",
+            "0.2.0" => "code_v2",
+            _ => "code_v3",
+        };
         tokens::check_contents(&node, code_tokenizer).await;
         values::check_contents(&node).await;
         vectors::check_contents(&node).await;
