@@ -51,7 +51,7 @@ first write that failed on 0.2.0, the versions of that name start near 1.8e15.
 
 Without either, the sweep leaves a name with segments as it is, so the head can be put back. A client's write or deletion still replaces the head.
 
-**Cost.** A first write that failed on an earlier release makes its name a 500 until a `DELETE`, if no client repeats it for 48 hours, and it left a segment or no sweep ran.
+**Cost.** A first write that failed on an earlier release makes its name a 500 until a `DELETE`, if no client repeats it for 48 hours, and [no sweep ran](failed-first-write-becomes-lost-head.md).
 
 **Tests.** `unconfirmed_marker_that_has_outlasted_two_sweeps_shows_a_lost_head`, `segment_of_a_later_generation_shows_a_lost_head`,
 `segments_of_an_unconfirmed_head_stay_until_it_is_restored_or_deleted`.

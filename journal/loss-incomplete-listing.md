@@ -7,7 +7,7 @@
 **Cause.** MinIO then answers a LIST with a valid result that omits keys, and collection took that as proof that no branch exists.
 
 **Fix.** A branch operation also adds its reference to an index under the source, by compare-and-swap, within its three round trips. An
-entry leaves the index only after a GET has shown that its reference is deleted. The loser of a swap adds all listed references, so
+entry leaves the index only once its reference is [unused](lost-branch-reference.md). The loser of a swap adds all listed references, so
 concurrent operations finish together. The sweep adds the references of 0.2.0.
 
 A listing for a collection or a purge must also show the head. That alone would not detect a partial listing. The list of namespaces, and a
@@ -25,7 +25,7 @@ there are branches.
 **Cause.** An empty index was deleted, and a DELETE has no condition. If the store applied it after the next branch, only the listing showed that branch.
 
 **Fix.** The index is emptied by a swap, and never deleted. It moved out of the source's prefix, which a deletion leaves with only a tombstone.
-Releases 0.1.0 and 0.2.0 parse no key of that form, so they neither read nor delete it. Entries that they outdate are removed after a GET of the reference.
+Releases 0.1.0 and 0.2.0 parse no key of that form, so they neither read nor delete it. Entries that they outdate are removed by the next collection.
 
 **Cost.** A name that has been a source keeps an object of 8 bytes.
 

@@ -2,8 +2,6 @@
 
 Trigger: 60,000 rows match, and the patch sets no attribute of its filter. There is no fault.
 The filter of the control excludes the patched rows.
-Cause: `limit_rows` in coldtier-engine/src/write/rows.rs spends the limit on rows that already have the
-value, and counts them as remaining.
 """
 
 from harness import Cluster, run_check

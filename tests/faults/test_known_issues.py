@@ -20,9 +20,6 @@ DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
-    "restored_namespace_retains_itself.py",
-    "purge_ignores_running_large_patch.py",
-    "partial_patch_repeats_never_end.py",
     "recall_is_low_for_query_with_rare_and_common_topic.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
@@ -37,6 +34,8 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "restored_namespace_retains_itself.py",
+    "partial_patch_repeats_never_end.py",
     "memory_bound_has_exceptions.py --small-cache",
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",

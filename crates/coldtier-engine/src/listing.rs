@@ -6,14 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_storage::{RequestClass, RequestContext, keys};
+use coldtier_storage::{RequestClass, RequestContext, StorageError, keys};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lost_head::HeadEvidence;
 use crate::maintenance::branch_references::is_damaged_head;
 use crate::markers::MarkerState;
-use crate::{Engine, NamespaceName, NamespacePage, Result};
+use crate::{Engine, EngineError, NamespaceName, NamespacePage, Result};
 
 /// Sorts after every marker of a namespace, and before the markers of the next name.
 const SUFFIX_AFTER_MARKERS: &str = "z";
@@ -60,7 +61,7 @@ impl Engine {
                     behind.into_iter().map(|s| self.advance_shard(s, key_count, &context));
                 for (name, state) in try_join_all(listings).await?.into_iter().flatten() {
                     *names.entry(name).or_default() |=
-                        matches!(state, MarkerState::Pending | MarkerState::Provisional);
+                        !matches!(state, MarkerState::Empty | MarkerState::Confirmed);
                 }
                 key_count = (key_count * 2).min(page_size + SPARE_KEY_COUNT * 2);
                 continue;
@@ -99,6 +100,10 @@ impl Engine {
         let Ok(parsed_name) = NamespaceName::parse(&name) else { return Ok((name, false)) };
         match self.read_uncached_head(&parsed_name, context).await {
             Ok(stored) => Ok((name, stored.head.contents.is_some())),
+            Err(EngineError::Storage(StorageError::NotFound { .. })) => {
+                let evidence = self.read_head_evidence(&parsed_name, context).await?;
+                Ok((name, evidence == HeadEvidence::Lost))
+            }
             Err(error) if is_damaged_head(&error) => Ok((name, true)),
             Err(error) => Err(error),
         }

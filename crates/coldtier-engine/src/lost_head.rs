@@ -19,8 +19,8 @@ use crate::{Engine, EngineError, NamespaceName, Result};
 /// Exceeds the swaps between two replacements of a head, so counters rise even if the clock is behind.
 const COUNTER_STEP_MIN: u64 = 1 << 36;
 
-/// Every release's daily sweep deletes the marker of a failed first write. So an empty marker of
-/// this age had a head during two of them.
+/// Every release's daily sweep deletes the marker of a failed first write, or makes it headless. So
+/// an empty marker of this age had a head during two of them.
 const UNCOMMITTED_MARKER_AGE_MAX: Duration = Duration::from_hours(48);
 
 /// The time after which a client's request tries to do without the listing of its markers.

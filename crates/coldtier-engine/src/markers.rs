@@ -20,11 +20,13 @@ use coldtier_storage::{
 use futures::future::{OptionFuture, join};
 
 use crate::head::Head;
+use crate::lost_head::HeadEvidence;
 use crate::maintenance::sweep::LIST_PAGE_SIZE;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
+const HEADLESS_BODY: Bytes = Bytes::from_static(b"00");
 const CONFIRMATION_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// The time after which a request continues without an answer from a foreign bucket.
@@ -39,6 +41,8 @@ pub(crate) enum MarkerState {
     Pending,
     /// A head exists, but the incarnation may not be committed.
     Provisional,
+    /// An empty marker that a sweep has kept for its segments, although it found no head.
+    Headless,
 }
 
 impl MarkerState {
@@ -46,6 +50,7 @@ impl MarkerState {
         match length {
             0 => Self::Empty,
             1 => Self::Confirmed,
+            2 => Self::Headless,
             16 => Self::Provisional,
             _ => Self::Pending,
         }
@@ -105,15 +110,66 @@ impl Engine {
         if head.contents.is_some() {
             return Ok(());
         }
-        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
-        let foreign = foreign.filter(|_| self.ownership.get_write_version() < FormatVersion::V3);
-        let key = format!("{}{}", foreign.unwrap_or(home), head.log.incarnation);
+        let key = self.select_marker_key(name, head.log.incarnation);
         // A concurrent first write may have confirmed the marker.
         let put = self.storage.put_if_absent(&key, || self.create_pending_body(), context);
         if let Some(etag) = put.await? {
             self.registry.open_namespace(name).marker_progress.lock().pending = Some((key, etag));
         }
         Ok(())
+    }
+
+    /// Returns the key of a new marker.
+    fn select_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let foreign = foreign.filter(|_| self.ownership.get_write_version() < FormatVersion::V3);
+        format!("{}{incarnation}", foreign.unwrap_or(home))
+    }
+
+    /// Stores the marker of `incarnation` again, if that is live and the store has lost it.
+    pub(crate) async fn restore_marker(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let contains_marker = |prefix: String, context: RequestContext| async move {
+            let outcome = self.storage.get(&format!("{prefix}{incarnation}"), None, &context).await;
+            outcome.map(|outcome| outcome != GetOutcome::NotFound)
+        };
+        if contains_marker(home, context.clone()).await? {
+            return Ok(());
+        }
+        if let Some(prefix) = foreign
+            && contains_marker(prefix, self.limit_foreign_wait(context)).await?
+        {
+            return Ok(());
+        }
+        let is_live = || async move {
+            Ok(self.read_uncached_head(name, context).await?.head.is_live(incarnation))
+        };
+        if !is_live().await? {
+            return Ok(());
+        }
+        let key = self.select_marker_key(name, incarnation);
+        tracing::warn!(key, "the store has lost a listing marker, which is stored again");
+        self.storage.put_if_absent(&key, || self.create_pending_body(), context).await?;
+        self.confirm_marker(name, incarnation, None, is_live, context).await
+    }
+
+    /// Makes the first marker of `name`, which has no head, headless if its write may have failed.
+    /// Its age then no longer counts as evidence of a head.
+    pub(crate) async fn store_headless_marker(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let is_ambiguous = || async move {
+            let evidence = self.read_head_evidence(name, context).await?;
+            Ok(matches!(evidence, HeadEvidence::Ambiguous { .. }))
+        };
+        self.swap_marker(name, 0, None, HEADLESS_BODY, is_ambiguous, context).await.map(drop)
     }
 
     /// Returns random bytes, so that no two pending markers have the same ETag.

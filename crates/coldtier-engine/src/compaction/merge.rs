@@ -29,7 +29,8 @@ const READ_TASK_COUNT_MAX: usize = 24;
 /// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
 
-/// The most outputs of a merge without a scratch disk. More would leave writes no room for objects.
+/// The most outputs of a merge without a scratch disk, unless it has more inputs. Further objects
+/// would leave writes no room for theirs.
 const OUTPUT_COUNT_MAX: u64 = 8;
 
 /// The inputs of a merge, as they were when it began, and its outputs.
@@ -58,7 +59,8 @@ impl Engine {
         // Several outputs do not reduce the object count, so they must serve another purpose.
         let needs_rewrite = inputs.iter().any(|input| !input.live.segment.is_built_for(&schema))
             || inputs.iter().all(|input| !input.live.deleted.is_empty());
-        let output_count_max = if needs_rewrite { OUTPUT_COUNT_MAX } else { 1 };
+        let object_count = inputs.iter().filter(|input| !input.is_inline()).count() as u64;
+        let output_count_max = if needs_rewrite { OUTPUT_COUNT_MAX.max(object_count) } else { 1 };
         let has_scratch_directory = scratch_directory.is_some();
         let merge = self.build_merged_segment(
             namespace,

@@ -164,11 +164,17 @@ impl Head {
         segments.chain(marker)
     }
 
-    /// Reports whether `object` is live, or a segment within its grace period.
-    pub(crate) fn references_object(&self, object: &ObjectName) -> bool {
+    /// Reports whether `object` of this head's namespace `name` is live, or a segment within its
+    /// grace period. A namespace that was restored from a branch shares its own segments.
+    pub(crate) fn references_object(&self, name: &NamespaceName, object: &ObjectName) -> bool {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
-        let garbage = garbage.filter(|object| matches!(object, ObjectName::Segment(_)));
-        self.list_live_objects().chain(garbage).any(|referenced| referenced == *object)
+        let garbage = garbage.filter(|object| !matches!(object, ObjectName::Marker(_)));
+        self.list_live_objects().chain(garbage).any(|referenced| match referenced {
+            ObjectName::Shared(origin, segment) => {
+                origin == *name && ObjectName::Segment(segment) == *object
+            }
+            _ => referenced == *object,
+        })
     }
 }
 

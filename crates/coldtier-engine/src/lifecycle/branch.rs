@@ -1,6 +1,7 @@
 //! Creates a namespace that shares its source's segment objects, in three storage round trips:
 //! the reference and the destination's head, the source's head and the marker, and the swap.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -47,9 +48,9 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<()> {
         self.storage.delete(&reference.get_key(), context).await?;
-        let update = self.update_branch_index(&reference.source, context);
-        let result = self.runtime.run_until(context.deadline, update).await;
-        result.map_err(|_| EngineError::DeadlineExceeded)?
+        let (source, deleted) = (&reference.source, BTreeSet::from([reference.clone()]));
+        let objects = self.read_index_objects(source, context).await?;
+        self.update_branch_index(source, objects, &deleted, &BTreeSet::new(), context).await
     }
 
     fn create_reference(&self, source: &Namespace, destination: &Namespace) -> BranchReference {

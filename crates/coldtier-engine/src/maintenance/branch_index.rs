@@ -1,12 +1,14 @@
 //! Finds the branch references of a namespace without trusting a listing.
 //!
 //! A listing has no checksum, and MinIO omits the keys that it cannot open. So each source also has
-//! an index of its references, under compare-and-swap, and an entry leaves that only after a GET has
-//! shown that its reference is deleted. The listing adds the references of release 0.2.
-//! The index is never deleted, since a DELETE has no condition and may apply late.
+//! an index of its references, under compare-and-swap. An entry leaves that only once its reference
+//! is known to be unused, so it also replaces a reference that the store has lost. The listing adds
+//! the references of release 0.2. The index is never deleted, since a DELETE has no condition and
+//! may apply late.
 //!
 //! The index starts as one *root* object. Once that is large or contended, it gets a permanent flag,
-//! and new entries go to random *shards*.
+//! and new entries go to random *shards*. Shard 0 is stored first, and reveals the others if the
+//! store loses the root.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +17,7 @@ use std::time::Duration;
 use coldtier_storage::{
     BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
 };
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,8 +36,6 @@ const ROOT_LOST_SWAP_COUNT_MAX: u32 = 1;
 /// An update that loses this many swaps is left to the next collection or sweep.
 const UPDATE_ATTEMPTS_MAX: u32 = 8;
 const REFERENCE_READ_CONCURRENCY: usize = 16;
-/// The least time for each request that follows the listing, however many precede it.
-const REQUEST_TIMEOUT_MIN: Duration = Duration::from_secs(30);
 
 /// Lets the concurrent branch operations of one source on this node share a swap of its index.
 #[derive(Default)]
@@ -43,14 +43,14 @@ pub(crate) struct BranchIndexQueue {
     /// The stored references of running operations that the index may lack.
     pending_references: Mutex<BTreeSet<BranchReference>>,
     swap_lock: tokio::sync::Mutex<()>,
-    /// Whether this node has read a root with shards.
+    /// Whether this node has read a root with shards, and its first shard.
     is_sharded: AtomicBool,
 }
 
 /// One object with stored keys of a source's references.
 #[derive(Default)]
 pub(crate) struct BranchIndex {
-    pub(super) references: BTreeSet<BranchReference>,
+    references: BTreeSet<BranchReference>,
     /// `None` for the root.
     shard: Option<u64>,
     has_shards: bool,
@@ -74,7 +74,7 @@ fn decode_references(bytes: &[u8]) -> Option<(BTreeSet<BranchReference>, bool)> 
     ))
 }
 
-fn collect_references(objects: &[BranchIndex]) -> BTreeSet<BranchReference> {
+pub(super) fn collect_references(objects: &[BranchIndex]) -> BTreeSet<BranchReference> {
     objects.iter().flat_map(|index| index.references.iter().cloned()).collect()
 }
 
@@ -100,16 +100,17 @@ impl Engine {
     }
 
     /// Reads all objects of the index of `source`.
-    async fn read_index_objects(
+    pub(crate) async fn read_index_objects(
         &self,
         source: &NamespaceName,
         context: &RequestContext,
     ) -> Result<Vec<BranchIndex>> {
-        let root = self.read_branch_index(source, None, context).await?;
-        let shards = 0..if root.has_shards { SHARD_COUNT } else { 0 };
-        let reads = shards.map(|shard| self.read_branch_index(source, Some(shard), context));
+        let read_object = |shard| self.read_branch_index(source, shard, context);
+        let (root, first_shard) = try_join(read_object(None), read_object(Some(0))).await?;
+        let has_shards = root.has_shards || first_shard.etag.is_some();
+        let reads = (1..SHARD_COUNT).filter(|_| has_shards).map(|shard| read_object(Some(shard)));
         let mut objects = try_join_all(reads).await?;
-        objects.push(root);
+        objects.extend([first_shard, root]);
         Ok(objects)
     }
 
@@ -124,6 +125,10 @@ impl Engine {
             let root = self.read_branch_index(&source.name, None, context).await?;
             if !root.has_shards {
                 return Ok(root);
+            }
+            let first_shard = self.read_branch_index(&source.name, Some(0), context).await?;
+            if first_shard.etag.is_none() {
+                return Ok(first_shard);
             }
             is_sharded.store(true, Ordering::Relaxed);
         }
@@ -215,21 +220,15 @@ impl Engine {
         }
     }
 
-    fn renew_deadline(&self, context: &RequestContext) -> RequestContext {
-        let deadline = context.deadline.max(self.runtime.now() + REQUEST_TIMEOUT_MIN);
-        RequestContext { deadline, ..context.clone() }
-    }
-
-    /// Makes the index of `source` name the references that exist.
+    /// Removes `deleted` from the `objects` of the index of `source`, and adds `missing`.
     pub(crate) async fn update_branch_index(
         &self,
         source: &NamespaceName,
+        objects: Vec<BranchIndex>,
+        deleted: &BTreeSet<BranchReference>,
+        missing: &BTreeSet<BranchReference>,
         context: &RequestContext,
     ) -> Result<()> {
-        let (references, objects) = self.find_references(source, context).await?;
-        let context = &self.renew_deadline(context);
-        let indexed = collect_references(&objects);
-        let (deleted, missing) = (&(&indexed - &references), &(&references - &indexed));
         let update_object = |mut index: BranchIndex| async move {
             for _ in 0..UPDATE_ATTEMPTS_MAX {
                 let mut updated = &index.references - deleted;
@@ -248,17 +247,54 @@ impl Engine {
         try_join_all(objects.into_iter().map(update_object)).await.map(drop)
     }
 
-    /// Returns every reference of `source` that existed throughout this call, and the index.
+    /// Returns the listed and the indexed references of `source`, and the index. If there are more
+    /// than `count_max`, they may be incomplete.
     pub(super) async fn find_references(
         &self,
         source: &NamespaceName,
-        context: &RequestContext,
+        count_max: usize,
     ) -> Result<(BTreeSet<BranchReference>, Vec<BranchIndex>)> {
+        let context = &self.create_sweep_context();
+        let (listed, index) =
+            try_join(self.list_references(source), self.read_index_objects(source, context))
+                .await?;
+        let indexed = collect_references(&index);
+        let references = &listed | &indexed;
+        if references.len() > count_max {
+            return Ok((references, index));
+        }
+        let absent = self.select_absent_references(&listed - &indexed).await?;
+        if absent.is_empty() {
+            return Ok((references, index));
+        }
+        // Either the reference was just deleted, or its key was damaged and hides another one.
+        let listed = self.list_references(source).await?;
+        if let Some(reference) = listed.intersection(&absent).next() {
+            let cause = "the listed branch reference does not exist";
+            return Err(create_listing_error(reference.get_key(), cause));
+        }
+        let later_absent = self.select_absent_references(&listed - &references).await?;
+        Ok((&(&references - &absent) | &(&listed - &later_absent), index))
+    }
+
+    async fn select_absent_references(
+        &self,
+        references: BTreeSet<BranchReference>,
+    ) -> Result<BTreeSet<BranchReference>> {
+        let read_reference = |reference: BranchReference| async move {
+            let outcome =
+                self.storage.get(&reference.get_key(), None, &self.create_sweep_context()).await;
+            outcome.map(|outcome| (outcome == GetOutcome::NotFound).then_some(reference))
+        };
+        let reads = stream::iter(references).map(read_reference);
+        let absent: Vec<_> = reads.buffered(REFERENCE_READ_CONCURRENCY).try_collect().await?;
+        Ok(absent.into_iter().flatten().collect())
+    }
+
+    async fn list_references(&self, source: &NamespaceName) -> Result<BTreeSet<BranchReference>> {
+        let context = &self.create_sweep_context();
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
-        let (listed_keys, index) = futures::try_join!(
-            self.list_keys_with_head(source, Some(&prefix), context),
-            self.read_index_objects(source, context),
-        )?;
+        let listed_keys = self.list_keys_with_head(source, Some(&prefix), context).await?;
         let head_key = keys::get_head_key(source.as_str());
         let mut references = BTreeSet::new();
         for key in listed_keys.into_iter().filter(|key| *key != head_key) {
@@ -270,15 +306,7 @@ impl Engine {
                 return Err(create_listing_error(key, "the listed key is no branch reference"));
             }
         }
-        let read_reference = |reference: BranchReference| async move {
-            let outcome =
-                self.storage.get(&reference.get_key(), None, &self.renew_deadline(context)).await;
-            outcome.map(|outcome| (outcome != GetOutcome::NotFound).then_some(reference))
-        };
-        let reads = stream::iter(&collect_references(&index) - &references).map(read_reference);
-        let unlisted: Vec<_> = reads.buffered(REFERENCE_READ_CONCURRENCY).try_collect().await?;
-        references.extend(unlisted.into_iter().flatten());
-        Ok((references, index))
+        Ok(references)
     }
 
     /// Lists the keys of namespace `name` after `start_after`, which precedes the head. Fails if the

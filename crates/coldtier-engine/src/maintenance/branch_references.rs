@@ -8,17 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{BackendError, GetOutcome, StorageError, keys};
+use coldtier_storage::{BackendError, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::branch_index::BranchIndex;
 use crate::head::{BranchPath, Head, ObjectName};
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 /// Starts the object name of a reference.
 pub(super) const REFERENCE_PREFIX: &str = "branch!";
 const HEAD_READ_CONCURRENCY: usize = 8;
-/// A listed reference may also be absent because another node has just deleted it.
-const GRAPH_READ_ATTEMPTS_MAX: usize = 4;
 
 /// An empty object under `source`, which announces one attempt to create `branch` from it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,9 +76,8 @@ struct BranchState {
 
 /// All references that are reachable from one namespace. A restore from a branch makes a cycle.
 pub(super) struct BranchGraph {
-    direct_references: BTreeSet<BranchReference>,
-    /// Whether the namespace has references, or entries in its index of them.
-    pub(super) has_references: bool,
+    pub(super) direct_references: BTreeSet<BranchReference>,
+    pub(super) index: Vec<BranchIndex>,
     states: BTreeMap<BranchReference, BranchState>,
 }
 
@@ -134,57 +132,34 @@ impl Engine {
         grace_period: Duration,
         branch_count_max: usize,
     ) -> Result<Option<BranchGraph>> {
-        for _ in 1..GRAPH_READ_ATTEMPTS_MAX {
-            match self.traverse_references(name, grace_period, branch_count_max).await {
-                Err(EngineError::Storage(StorageError::Unavailable { key, .. }))
-                    if BranchReference::parse_key(&key).is_some() => {}
-                result => return result,
-            }
-        }
-        self.traverse_references(name, grace_period, branch_count_max).await
-    }
-
-    async fn traverse_references(
-        &self,
-        name: &NamespaceName,
-        grace_period: Duration,
-        branch_count_max: usize,
-    ) -> Result<Option<BranchGraph>> {
-        let (direct_references, index) =
-            self.find_references(name, &self.create_sweep_context()).await?;
-        let has_references = index.iter().any(|object| !object.references.is_empty())
-            || !direct_references.is_empty();
+        let (direct_references, index) = self.find_references(name, branch_count_max).await?;
         let mut unread = direct_references.clone();
         let mut states = BTreeMap::new();
         while !unread.is_empty() {
             if states.len() + unread.len() > branch_count_max {
                 return Ok(None);
             }
-            let reads = stream::iter(unread).map(|r| self.read_branch_state(r, grace_period));
+            let read_state = |r| self.read_branch_state(r, grace_period, branch_count_max);
+            let reads = stream::iter(unread).map(read_state);
             let level: Vec<_> = reads.buffered(HEAD_READ_CONCURRENCY).try_collect().await?;
             unread = level.iter().flat_map(|(_, state)| state.references.clone()).collect();
             states.extend(level);
             unread.retain(|reference| !states.contains_key(reference));
         }
-        Ok(Some(BranchGraph { direct_references, has_references, states }))
+        Ok(Some(BranchGraph { direct_references, index, states }))
     }
 
     async fn read_branch_state(
         &self,
         reference: BranchReference,
         grace_period: Duration,
+        branch_count_max: usize,
     ) -> Result<(BranchReference, BranchState)> {
-        let (name, context) = (&reference.branch, self.create_sweep_context());
-        // A listing has no checksum, and a damaged key would hide the branch that it names.
-        let key = reference.get_key();
-        if self.storage.get(&key, None, &context).await? == GetOutcome::NotFound {
-            return Err(create_listing_error(key, "the listed branch reference does not exist"));
-        }
         let segments = match self.read_shared_segments(&reference, grace_period).await {
             Err(error) if !is_damaged_head(&error) => return Err(error),
             result => result,
         };
-        let (references, _) = self.find_references(name, &context).await?;
+        let (references, _) = self.find_references(&reference.branch, branch_count_max).await?;
         Ok((reference, BranchState { segments, references }))
     }
 

@@ -3,10 +3,11 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 
+use super::MaintenanceTimers;
 use crate::engine::create_context;
 use crate::namespace::Namespace;
 use crate::{Engine, NamespaceName, OwnershipError, Result};
@@ -18,6 +19,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct Cleanups(Mutex<Vec<(NamespaceName, Weak<()>)>>);
 
+impl Cleanups {
+    pub(crate) fn register_token(&self, name: &NamespaceName, token: &Arc<()>) {
+        let mut tokens = self.0.lock();
+        tokens.retain(|(_, token)| token.strong_count() > 0);
+        tokens.push((name.clone(), Arc::downgrade(token)));
+    }
+
+    /// Waits for those of namespace `name` that are running now.
+    async fn wait_for_tokens(&self, name: &NamespaceName, runtime: &Runtime) {
+        let tokens = self.0.lock().clone();
+        for (_, token) in tokens.iter().filter(|(other, _)| other == name) {
+            while token.strong_count() > 0 {
+                runtime.sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+}
+
 impl Engine {
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
     /// them. What this misses is left to the sweep.
@@ -28,10 +47,7 @@ impl Engine {
         delay: Duration,
         token: Arc<()>,
     ) {
-        let mut cleanups = self.maintenance_timers.cleanups.0.lock();
-        cleanups.retain(|(_, token)| token.strong_count() > 0);
-        cleanups.push((name.clone(), Arc::downgrade(&token)));
-        drop(cleanups);
+        self.maintenance_timers.cleanups.register_token(name, &token);
         keys.iter().for_each(|key| self.block_cache.remove(key));
         let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -48,8 +64,21 @@ impl Engine {
         });
     }
 
-    /// Waits until the merges of `namespace` that cannot commit have ended, and then for the running
-    /// cleanups. Afterwards this node stores no more rows of a segment that was replaced earlier.
+    /// Waits until the large patches of namespace `name` that are running have committed or failed.
+    /// Their segments may have rows that were deleted during the build.
+    pub(super) async fn wait_for_prebuilds(
+        &self,
+        name: &NamespaceName,
+        deadline: Instant,
+    ) -> Result<()> {
+        let wait = self.maintenance_timers.prebuilds.wait_for_tokens(name, &self.runtime);
+        let message = "a large patch of the namespace has not ended; repeat the purge";
+        let result = self.runtime.run_until(deadline, wait).await;
+        result.map_err(|_| OwnershipError::Unavailable(message.into()).into())
+    }
+
+    /// Waits until the merges and patches of `namespace` that cannot commit have ended, and then for the
+    /// running cleanups. Afterwards this node stores no more rows of a segment that was replaced earlier.
     pub(super) async fn wait_for_cleanups(
         &self,
         namespace: &Namespace,
@@ -63,12 +92,11 @@ impl Engine {
             }) {
                 self.runtime.sleep(POLL_INTERVAL).await;
             }
-            let cleanups = self.maintenance_timers.cleanups.0.lock().clone();
-            for (_, token) in cleanups.iter().filter(|(name, _)| *name == namespace.name) {
-                while token.strong_count() > 0 {
-                    self.runtime.sleep(POLL_INTERVAL).await;
-                }
+            let MaintenanceTimers { prebuilds, cleanups, .. } = &self.maintenance_timers;
+            if self.ownership.get_activation_time(namespace.slot).is_none() {
+                prebuilds.wait_for_tokens(&namespace.name, &self.runtime).await;
             }
+            cleanups.wait_for_tokens(&namespace.name, &self.runtime).await;
         };
         let message = "a cancelled compaction of the namespace has not ended; repeat the purge";
         let result = self.runtime.run_until(deadline, wait).await;

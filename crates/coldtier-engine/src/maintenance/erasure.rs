@@ -45,6 +45,7 @@ impl Engine {
         namespace: &Arc<Namespace>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
+        self.wait_for_prebuilds(&namespace.name, deadline).await?;
         // A merge that began before the deletion passes the row to its output, hence a second pass.
         for _ in 0..2 {
             let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);

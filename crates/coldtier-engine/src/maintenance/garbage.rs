@@ -1,6 +1,6 @@
 //! Deletes objects that a committed head has replaced, or that no head can ever reference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestContext, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::branch_index::collect_references;
 use super::branch_references::is_damaged_head;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::head::{Garbage, Head, HeadSegment, Log, ObjectName};
@@ -195,12 +196,13 @@ impl Engine {
         let (unused, retained): (RetainedSegments, _) = (segments.into_iter())
             .map(|segment| (segment, graph.list_users(name, segment)))
             .partition(|(_, users)| users.is_empty());
-        let mut keys = Vec::from_iter(graph.list_unused_references().map(|r| r.get_key()));
+        let deleted = BTreeSet::from_iter(graph.list_unused_references().cloned());
+        let mut keys = Vec::from_iter(deleted.iter().map(|reference| reference.get_key()));
         keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));
         self.delete_objects(keys, &self.create_sweep_context()).await?;
-        if graph.has_references {
-            self.update_branch_index(name, &self.create_sweep_context()).await?;
-        }
+        let missing = &(&graph.direct_references - &deleted) - &collect_references(&graph.index);
+        let context = self.create_sweep_context();
+        self.update_branch_index(name, graph.index, &deleted, &missing, &context).await?;
         Ok(retained)
     }
 

@@ -5,14 +5,14 @@
 //! need not own the name: it replaces an absent head by a tombstone, which no query can tell apart,
 //! and a concurrent first write loses its swap and stores the marker of the next incarnation.
 
-use coldtier_storage::{ObjectEntry, keys};
+use coldtier_storage::{ObjectEntry, StorageError, keys};
 use futures::future::{join_all, ready};
 use futures::stream::{self, StreamExt};
 
 use super::branch_references::is_damaged_head;
 use crate::maintenance::sweep::{LIST_PAGE_SIZE, fence_orphans};
 use crate::markers::MarkerState;
-use crate::{Engine, NamespaceName, Result};
+use crate::{Engine, EngineError, NamespaceName, Result};
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;
 /// This many failed names in one page indicate an outage, and end the pass.
@@ -54,7 +54,11 @@ impl Engine {
 
     async fn sweep_marker(&self, name: NamespaceName, incarnation: u64) -> Result<()> {
         let (name, context) = (&name, &self.create_sweep_context());
-        let stored = self.read_uncached_head(name, context).await?;
+        let result = self.read_uncached_head(name, context).await;
+        if let Err(EngineError::Storage(StorageError::NotFound { .. })) = result {
+            self.store_headless_marker(name, context).await?;
+        }
+        let stored = result?;
         if stored.head.is_live(incarnation) {
             let is_live = || async move {
                 Ok(self.read_uncached_head(name, context).await?.head.is_live(incarnation))

@@ -43,6 +43,8 @@ pub(crate) struct MaintenanceTimers {
     /// The destination of each running copy, whose objects the sweep must not fence.
     pub(crate) copy_destinations: Mutex<Vec<NamespaceName>>,
     cleanups: cleanup::Cleanups,
+    /// The writes that build patched rows outside their commit.
+    pub(crate) prebuilds: cleanup::Cleanups,
 }
 
 /// Returns the mean delay before the retry that follows `retry_count` others.

@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::catch_panic;
 use coldtier_storage::{RequestClass, RequestContext, keys};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use super::branch_references::BranchReference;
@@ -120,6 +121,10 @@ impl Engine {
         // A step that fails skips no other.
         let (marker_result, grace_period) =
             (delete_markers.await, self.config.garbage_grace_period);
+        let restore_marker = (head.contents.as_ref())
+            .map(|_| self.restore_marker(name, head.log.incarnation, &context));
+        let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
+        let marker_result = marker_result.and(restore_result.map_err(Into::into));
         let segment_result =
             self.delete_orphaned_segments(name, head, listed_keys, grace_period).await;
         marker_result.and(segment_result).and(self.erase_overdue_rows(name, head).await)
@@ -163,11 +168,12 @@ impl Engine {
         mut candidates: Vec<T>,
         get_object: fn(T) -> ObjectName,
     ) -> CommitResult<Vec<T>> {
-        candidates.retain(|&candidate| !head.references_object(&get_object(candidate)));
+        candidates.retain(|&candidate| !head.references_object(name, &get_object(candidate)));
         if !candidates.iter().all(|&candidate| is_fenced(head, &get_object(candidate))) {
             let namespace = self.registry.open_namespace(name);
             let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
-            let is_orphan = |object| is_fenced(&head, &object) && !head.references_object(&object);
+            let is_orphan =
+                |object| is_fenced(&head, &object) && !head.references_object(name, &object);
             candidates.retain(|&candidate| is_orphan(get_object(candidate)));
         }
         Ok(candidates)

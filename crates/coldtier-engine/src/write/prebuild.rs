@@ -45,6 +45,8 @@ pub(super) struct PrebuildState {
     /// What the last commit has left to build.
     backlog: Option<Backlog>,
     is_deadline_extended: bool,
+    /// Makes a purge wait for the end of the write.
+    purge_token: Option<Arc<()>>,
 }
 
 struct Backlog {
@@ -105,7 +107,10 @@ impl PreparedWrite {
         if !is_large || !self.operations.has_patches() || self.operations.has_partial_patch() {
             return Ok(());
         }
-        self.prebuild.lock().backlog = Some(Backlog {
+        let state = &mut *self.prebuild.lock();
+        let token = state.purge_token.get_or_insert_default();
+        scope.engine.maintenance_timers.prebuilds.register_token(&scope.namespace.name, token);
+        state.backlog = Some(Backlog {
             segments: segments.to_vec(),
             targets: targets.clone(),
             is_ambiguous_retry: scope.is_ambiguous_retry,
@@ -136,7 +141,13 @@ impl PreparedWrite {
             let build = run_with_scratch_fallback(scope, |directory| {
                 self.prebuild_segment(scope, &backlog, batch_index, directory)
             });
-            batch_index = match engine.runtime.run_until(options.deadline, build).await? {
+            let result = tokio::select! {
+                biased;
+                // The next commit fails the write, or prepares it again.
+                () = self.wait_for_deletion(namespace) => break,
+                result = engine.runtime.run_until(options.deadline, build) => result?,
+            };
+            batch_index = match result {
                 // A merge has replaced the segment, and the next commit finds its rows again.
                 Err(EngineError::Storage(StorageError::NotFound { .. }))
                     if backlog.has_replaced_segment(namespace) =>
@@ -147,6 +158,16 @@ impl PreparedWrite {
             };
         }
         Ok(())
+    }
+
+    async fn wait_for_deletion(&self, namespace: &Namespace) {
+        loop {
+            let head_changed = namespace.head_changed.notified();
+            if namespace.get_cached_head().stored.head.log.incarnation > self.incarnation {
+                return;
+            }
+            head_changed.await;
+        }
     }
 
     async fn extend_deadline(&self, targets: &Targets, options: &mut WriteOptions) {

@@ -2,6 +2,8 @@
 //!
 //! Writes pay for these lookups so that a query never has to ask whether an id was overwritten.
 
+mod unchanged_rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_index::model::{
@@ -15,6 +17,7 @@ use coldtier_runtime::BlockingClass;
 use futures::future::{try_join, try_join3};
 use roaring::RoaringBitmap;
 
+use self::unchanged_rows::remove_unchanged_rows;
 use super::prebuild::PrebuiltView;
 use super::rows::{
     RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_ids,
@@ -67,7 +70,9 @@ impl RowOperations {
     /// a busy node, each handoff to a pool delays the group by several queries.
     pub(super) fn select_lookup_pool(&self, row_count: u64) -> Option<BlockingClass> {
         let filters = [self.bound.delete_by_filter.as_ref(), self.get_patch_filter()];
-        if filters.into_iter().flatten().any(|filter| is_filter_expensive(filter, row_count)) {
+        if filters.into_iter().flatten().any(|filter| is_filter_expensive(filter, row_count))
+            || (self.has_partial_patch() && row_count > PATCH_BY_FILTER_ROW_COUNT_MAX)
+        {
             return Some(BlockingClass::Throttled);
         }
         (self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some() || self.get_patch_filter().is_some())
@@ -154,6 +159,8 @@ pub(super) struct Targets {
     deleted_rows: RowSet,
     patched_rows: RowSet,
     has_remaining: bool,
+    /// The matches that a partial patch skips because they have its values.
+    unchanged_rows: RowSet,
     /// The current row of each id of [`RowOperations::list_ids`].
     addresses: Vec<Option<RowAddress>>,
     /// The index in `addresses` of each row whose document is needed, and those rows in batches.
@@ -171,9 +178,10 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    /// Returns the rows that the operations by filter change.
+    /// Returns the rows that the operations by filter change, or find unchanged.
     pub(super) fn collect_matches(&self) -> RowSet {
-        self.deleted_rows.iter().zip(&self.patched_rows).map(|(left, right)| left | right).collect()
+        let rows = self.deleted_rows.iter().zip(&self.patched_rows).zip(&self.unchanged_rows);
+        rows.map(|((deleted, patched), unchanged)| deleted | patched | unchanged).collect()
     }
 
     pub(super) fn count_batches(&self) -> usize {
@@ -230,7 +238,15 @@ pub(super) async fn find_targets(
     let patch_bytes = compute_filter_patch_size(bound);
     let row_count_max = (PATCH_BY_FILTER_BYTES_MAX.div_ceil(patch_bytes.max(1)) as u64)
         .min(PATCH_BY_FILTER_ROW_COUNT_MAX);
-    let allow_partial = operations.allow_partial_patch;
+    let (allow_partial, mut unchanged_rows) =
+        (operations.allow_partial_patch, patched_rows.clone());
+    if let Some((_, patch)) = &bound.patch_by_filter
+        && allow_partial
+        && count_rows(&patched_rows) > row_count_max
+    {
+        remove_unchanged_rows(snapshot, reader, patch, &mut patched_rows, row_count_max).await?;
+    }
+    unchanged_rows.iter_mut().zip(&patched_rows).for_each(|(rows, patched)| *rows -= patched);
     has_remaining |=
         limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
     for address in &mut addresses {
@@ -273,6 +289,7 @@ pub(super) async fn find_targets(
         deleted_rows,
         patched_rows,
         has_remaining,
+        unchanged_rows,
         addresses,
         operation_indexes,
         id_batches,

@@ -39,13 +39,18 @@ pub(super) fn limit_rows(
              set {field}_allow_partial and repeat the write while rows_remaining is true"
         )));
     }
-    let mut excess_count = row_count.saturating_sub(row_count_max);
+    truncate_rows(rows, row_count_max);
+    Ok(row_count > row_count_max)
+}
+
+/// Keeps `row_count_max` of `rows`: those of the last segments, with the lowest ordinals.
+pub(super) fn truncate_rows(rows: &mut [RoaringBitmap], row_count_max: u64) {
+    let mut excess_count = count_rows(rows).saturating_sub(row_count_max);
     for ordinals in rows {
         let removed_count = excess_count.min(ordinals.len());
         ordinals.remove_biggest(removed_count);
         excess_count -= removed_count;
     }
-    Ok(row_count > row_count_max)
 }
 
 /// Returns the live rows that match `filter`; none without a filter.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
 use coldtier_index::segment::FormatVersion;
-use coldtier_storage::BackendError;
-use coldtier_storage::backend::{Operation, Response};
+use coldtier_storage::backend::{Operation, Request, Response};
+use coldtier_storage::{BackendError, RequestClass, keys};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
@@ -395,5 +395,103 @@ async fn read_only_flag_does_not_end_the_sharing_of_a_branch() {
         sleep_seconds(1000).await;
         assert!(backup.store.list_segment_keys().iter().all(|key| !key.contains("/backup/")));
         backup.assert_ids(0..600).await;
+    }
+}
+
+/// Deletes each stored object whose key satisfies `is_lost`, of which there must be one.
+fn lose_objects(node: &TestNode, is_lost: impl Fn(&str) -> bool) {
+    let objects = &node.store.objects;
+    let lost_keys = Vec::from_iter(objects.list_keys().into_iter().filter(|key| is_lost(key)));
+    assert!(!lost_keys.is_empty());
+    for key in lost_keys {
+        let (operation, class) = (Operation::Delete, RequestClass::Bulk);
+        objects.apply_request(Request { key, operation, class, sink: None }).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_references_delete_no_shared_segment() {
+    let source = start_with_source().await;
+    let parent = create_branch(&source, "parent").await;
+    let branch = create_branch(&parent, "fork").await;
+    lose_objects(&source, |key| key.contains("/branch!"));
+    for node in [&source, &parent] {
+        node.delete_namespace().await.unwrap();
+        sweep_namespaces(&[&source, &parent]).await;
+        node.engine.purge_namespace(&node.name).await.unwrap();
+    }
+    assert_stored_ids(&branch, 0..300).await;
+    branch.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source, &parent]).await;
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+    let index = source.store.objects.get_object(&keys::get_branch_index_key(source.name.as_str()));
+    assert_eq!(index.unwrap().len(), 8, "the index has more than its checksum");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_root_of_the_branch_index_hides_no_shard() {
+    let source = start_with_source().await;
+    let names = Vec::from_iter((0..300).map(|index| format!("fork-{index}")));
+    let earlier_branches = join_all(names.iter().map(|name| create_branch(&source, name))).await;
+    create_branch(&source, "before").await;
+    lose_objects(&source, |key| key == keys::get_branch_index_key(source.name.as_str()));
+    // The sweep stores a new root, and the node still adds its entries to shards.
+    sweep_namespaces(&[&source]).await;
+    let branch = create_branch(&source, "after").await;
+    for result in join_all(earlier_branches.iter().map(TestNode::delete_namespace)).await {
+        result.unwrap();
+    }
+    omit_listed_keys(&source, "branch!");
+    source.delete_namespace().await.unwrap();
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    let names = Vec::from_iter(outcome.retaining_branches.iter().map(|name| name.as_str()));
+    assert!(names.contains(&"before") && names.contains(&"after"), "{names:?}");
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_branch_operations_do_not_fail_a_purge_of_their_source() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    source.write_rows(create_delete(0..1)).await.unwrap();
+    let refuse_operations = join_all((0..1000).map(|index| {
+        let (source, branch) = (&source, &branch);
+        async move {
+            sleep(Duration::from_millis(20) * index).await;
+            branch.clone_namespace(source, CloneMode::Branch).await.unwrap_err();
+        }
+    }));
+    let repeat_purges = async {
+        for _ in 0..5 {
+            sleep_seconds(1).await;
+            let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+            assert_eq!(outcome.retained_object_count, 1);
+        }
+    };
+    join(refuse_operations, repeat_purges).await;
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_key_of_an_unindexed_reference_deletes_no_shared_segment() {
+    for mut damaged_listing_count in [1, u32::MAX] {
+        let source = start_with_source().await;
+        let branch = create_branch(&source, "fork").await;
+        source.delete_namespace().await.unwrap();
+        lose_objects(&source, |key| key.contains("/!branches-"));
+        source.store.set_handler(move |objects, request| {
+            let mut response = objects.apply_request(request)?;
+            if let Response::Listing { entries, .. } = &mut response
+                && let Some(entry) = entries.iter_mut().find(|entry| entry.key.contains("branch!"))
+                && damaged_listing_count > 0
+            {
+                damaged_listing_count -= 1;
+                entry.key = entry.key.replace("fork", "fork2");
+            }
+            Ok(response)
+        });
+        let result = source.engine.purge_namespace(&source.name).await;
+        assert_eq!(result.is_ok(), damaged_listing_count == 1, "{result:?}");
+        assert_stored_ids(&branch, 0..300).await;
     }
 }

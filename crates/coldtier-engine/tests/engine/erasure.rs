@@ -334,3 +334,24 @@ async fn rewrite_that_does_not_end_continues_without_delaying_the_sweep() {
     sleep_seconds(300).await;
     assert!(!is_secret_stored(&node));
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_restored_namespace_reports_only_its_replaced_objects() {
+    let source = start_with_secret().await;
+    let backup = source.select_namespace("backup");
+    backup.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+    source.delete_namespace().await.unwrap();
+    source.clone_namespace(&backup, CloneMode::Branch).await.unwrap();
+    assert_eq!(purge_namespace(&source).await.unwrap(), PurgeOutcome::default());
+    let source = source.fail_over().await;
+    source.assert_ids(0..3000).await;
+
+    source.write_rows(create_delete(0..1)).await.unwrap();
+    let outcome = purge_namespace(&source).await.unwrap();
+    assert_eq!(outcome.retained_object_count, 1);
+    assert_eq!(Vec::from_iter(outcome.retaining_branches), [backup.name]);
+    source.select_namespace("backup").delete_namespace().await.unwrap();
+    assert_eq!(purge_namespace(&source).await.unwrap(), PurgeOutcome::default());
+    assert!(!is_secret_stored(&source));
+    source.fail_over().await.assert_ids(1..3000).await;
+}

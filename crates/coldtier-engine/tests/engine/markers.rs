@@ -215,6 +215,17 @@ async fn versions_rise_after_the_loss_of_an_unconfirmed_head() {
     }
 }
 
+fn set_listed_age(node: &TestNode, age_hours: i64) {
+    let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_hours * 3_600_000);
+    node.store.set_handler(move |objects, request| {
+        let mut response = objects.apply_request(request)?;
+        if let Response::Listing { entries, .. } = &mut response {
+            entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
+        }
+        Ok(response)
+    });
+}
+
 async fn assert_head_is_lost(node: &TestNode) {
     let result = node.query_ids(Consistency::default()).await;
     assert!(matches!(result, Err(EngineError::Storage(_))), "{result:?}");
@@ -225,14 +236,7 @@ async fn assert_head_is_lost(node: &TestNode) {
 async fn unconfirmed_marker_that_has_outlasted_two_sweeps_shows_a_lost_head() {
     let (node, version) = lose_head_of_earlier_release().await;
     for age_hours in [47, 49] {
-        let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_hours * 3_600_000);
-        node.store.set_handler(move |objects, request| {
-            let mut response = objects.apply_request(request)?;
-            if let Response::Listing { entries, .. } = &mut response {
-                entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
-            }
-            Ok(response)
-        });
+        set_listed_age(&node, age_hours);
         if age_hours == 47 {
             assert_not_found(&node).await;
         }
@@ -412,5 +416,49 @@ async fn failed_branch_is_not_listed() {
         sleep_seconds(60).await;
         assert_not_found(&branch).await;
         assert_eq!(list_names(&source).await, ["repository"]);
+    }
+}
+
+/// Without its head, a committed first write of an earlier release equals a failed one.
+#[tokio::test(start_paused = true)]
+async fn failed_first_write_of_an_earlier_release_does_not_become_a_lost_head() {
+    let (node, _) = lose_unconfirmed_head_with_segment(TestNode::start_owner().await).await;
+    sleep_seconds(DAY_SECONDS).await;
+    set_listed_age(&node, 49);
+    let node = restart_node(&node).await;
+    assert_not_found(&node).await;
+    assert_eq!(list_names(&node).await, [""; 0]);
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    sleep_seconds(DAY_SECONDS).await;
+    assert_eq!(list_names(&node).await, ["repository"]);
+    assert_eq!(node.store.list_segment_keys(), [""; 0]);
+}
+
+/// The stored objects are those of an old namespace that has lost its head.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the name is unusable")]
+async fn failed_first_write_of_an_earlier_release_is_repeated_after_two_days_without_a_sweep() {
+    let (node, _) = lose_head_of_earlier_release().await;
+    set_listed_age(&node, 49);
+    node.write_rows(create_upsert(0..1)).await.expect("the name is unusable");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_restores_the_lost_marker_of_a_live_namespace() {
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        let node = start_with_foreign_shard().await;
+        node.set_write_version(version);
+        for _ in 0..2 {
+            node.write_rows(create_upsert(0..1)).await.unwrap();
+            sleep_seconds(DAY_SECONDS).await;
+            let [key] = list_marker_keys(&node).try_into().unwrap();
+            delete_object(&node, key.clone());
+            sleep_seconds(DAY_SECONDS).await;
+            assert_eq!(list_names(&node).await, [node.name.as_str()]);
+            assert_eq!(node.store.objects.get_object(&key).unwrap(), "1");
+            node.delete_namespace().await.unwrap();
+            sleep_seconds(DAY_SECONDS).await;
+            assert_eq!(list_marker_keys(&node), [""; 0]);
+        }
     }
 }

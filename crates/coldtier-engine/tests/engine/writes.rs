@@ -102,3 +102,37 @@ async fn only_documents_create_a_namespace_and_deletes_keep_it() {
     node.write_rows(create_delete(0..300)).await.unwrap();
     node.assert_ids([]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeats_of_a_partial_patch_end_although_its_filter_matches_the_patched_rows() {
+    const ROW_COUNT: u64 = 110_000;
+    let node = TestNode::start_owner().await;
+    let upserts = (0..ROW_COUNT).map(|id| create_row(id, "tag", Value::Int(0))).collect();
+    node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
+    // No index compares an array.
+    let patches = [("tag", Value::Int(1)), ("tags", Value::Array(vec![Value::Int(1)]))];
+    let new_patches = [("new", Value::Bool(true)), ("tags", Value::Null)];
+    for (name, value) in patches.into_iter().chain(new_patches) {
+        let request = WriteRequest {
+            patch_by_filter: Some((Filter::And(Vec::new()), vec![(name.into(), value.clone())])),
+            patch_by_filter_allow_partial: true,
+            ..Default::default()
+        };
+        let mut call_count = 1;
+        while node.write_rows(request.clone()).await.unwrap().row_counts.has_remaining {
+            call_count += 1;
+            assert!(call_count <= 4, "the repeats for {name} do not end");
+        }
+        // Without an index, only another call shows that the last matches need no change.
+        assert!(call_count == 3 || (call_count == 4 && matches!(value, Value::Array(_))));
+        assert!(!node.write_rows(request).await.unwrap().row_counts.has_remaining);
+        let predicate = match value {
+            Value::Array(elements) => Predicate::In(elements),
+            value => Predicate::Compare(Comparison::Eq, value),
+        };
+        let filter = Filter::Not(Box::new(Filter::Attribute(name.into(), predicate)));
+        let query = create_query(create_id_ranking(), Some(filter), &[]);
+        assert_eq!(node.query_rows(query, Default::default()).await.unwrap().0.len(), 0);
+    }
+    assert_eq!(node.get_metadata().await.row_count, ROW_COUNT);
+}

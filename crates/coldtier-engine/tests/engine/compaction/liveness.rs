@@ -169,9 +169,13 @@ async fn merges_without_storage_release_their_permits() {
 
 /// Returns a node that cannot create scratch files, because their directory is `file`.
 async fn start_without_scratch_files(file: &tempfile::NamedTempFile) -> TestNode {
+    start_with_merge_limit(file, 12 << 20).await
+}
+
+async fn start_with_merge_limit(file: &tempfile::NamedTempFile, bytes_max: u64) -> TestNode {
     let config = EngineConfig {
         scratch_directory: Some(file.path().into()),
-        memory_merge_bytes_max: 12 << 20,
+        memory_merge_bytes_max: bytes_max,
         ..create_config()
     };
     TestNode::start_owner().await.start_peer(config).activate().await
@@ -225,4 +229,29 @@ async fn large_rebuild_without_scratch_files_writes_several_segments() {
     assert!(is_index_ready(&node, "path").await);
     assert_eq!(node.get_metadata().await.segments.len(), 2);
     node.assert_ids(2..198).await;
+}
+
+/// Purges 45 MB, which is nine times the memory limit, after `write_count` writes of equal size.
+async fn purge_without_scratch_files(write_count: u64) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let node = start_with_merge_limit(&file, 5_000_000).await;
+    let row_count = 500 / write_count;
+    for start in (0..500).step_by(row_count as usize) {
+        write_large_rows(&node, start..start + row_count).await;
+    }
+    let deletes = (0..500).step_by(50).flat_map(|id| create_delete(id..id + 1).deletes).collect();
+    node.write_rows(WriteRequest { deletes, ..Default::default() }).await.unwrap();
+    node.engine.purge_namespace(&node.name).await.expect("the purge needs a scratch disk");
+    node.assert_ids((0..500).filter(|id| id % 50 != 0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_many_segments_succeeds_without_scratch_files() {
+    purge_without_scratch_files(10).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge needs a scratch disk")]
+async fn purge_of_a_segment_above_eight_times_the_memory_limit_succeeds_without_scratch_files() {
+    purge_without_scratch_files(1).await;
 }

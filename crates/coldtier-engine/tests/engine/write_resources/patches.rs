@@ -204,3 +204,55 @@ async fn slow_complete_patch_commits_after_a_merge_of_its_rows() {
     tokio::join!(write_in_order(node, create_tag_patch()), merge).0.unwrap();
     assert_eq!(count_patched_rows(node).await, 900);
 }
+
+#[tokio::test(start_paused = true)]
+async fn running_large_patch_stores_no_purged_row() {
+    for is_namespace_deleted in [false, true] {
+        let fixture = Fixture::start().await;
+        let node = &fixture.node;
+        // Random bytes, which no compression changes.
+        let secret = Vec::from_iter((0..200_000).map(|_| node.runtime.generate_u64() as u8));
+        let is_secret_stored = || {
+            let store = &node.store.objects;
+            let mut objects = store.list_keys().into_iter().filter_map(|k| store.get_object(&k));
+            objects.any(|bytes| bytes.windows(16).any(|window| window == &secret[100_000..][..16]))
+        };
+        node.write_rows(create_large_rows(1..1000, 80_000)).await.unwrap();
+        let mut request = create_large_rows(0..1, 10);
+        request.upserts[0].attributes.push(("secret".into(), Value::Bytes(secret.clone())));
+        node.write_rows(request).await.unwrap();
+        sleep_seconds(10).await;
+        assert!(is_secret_stored());
+        let mut is_first = true;
+        fixture.select_slow_functions(move |class| {
+            class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+        });
+        let mut options = node.create_options();
+        options.deadline = options.deadline + Duration::from_secs(300);
+        let started_at = node.runtime.now();
+        let patch = async {
+            let result = node.engine.write_rows(&node.name, create_tag_patch(), options).await;
+            (result, node.runtime.now())
+        };
+        let purge = async {
+            sleep_seconds(5).await;
+            if is_namespace_deleted {
+                node.delete_namespace().await.unwrap();
+            } else {
+                node.write_rows(create_delete(0..1)).await.unwrap();
+            }
+            node.engine.purge_namespace(&node.name).await.unwrap();
+            assert!(!is_secret_stored());
+            node.runtime.now()
+        };
+        let ((result, patch_ended_at), purged_at) = tokio::join!(patch, purge);
+        assert!(!is_secret_stored(), "the patch has stored the purged row");
+        if is_namespace_deleted {
+            assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+            assert!(patch_ended_at <= purged_at && purged_at - started_at < SLOW_FUNCTION_DURATION);
+        } else {
+            assert_eq!(result.unwrap().row_counts.patched, 999);
+            assert_eq!(count_patched_rows(&node.fail_over().await).await, 999);
+        }
+    }
+}
