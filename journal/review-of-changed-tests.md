@@ -67,3 +67,14 @@ Probably the update of the index failed after the last reference was deleted; a 
 
 Five scripts of fixed membership bugs still ran as expected failures, where no result failed the suite. They must now pass.
 They and the three restored ones each passed three runs of a debug build, at a load average of about 100.
+
+### Tests without their fixes
+
+| Removed | Fails |
+|---|---|
+| The header `X-Snapshot-Version` (`promise-14`) | `schema_and_diagnostic_responses_state_their_snapshot_version` |
+| `restore_schema` (`wrong-16`) | `restored_namespace_has_the_inference_state_and_tokens_of_its_source`, `pin_has_the_restore_schema_under_format_version_2` |
+| The call of `stop_uploads` in `Node::leave` | The new `leaving_node_aborts_the_upload_of_its_merge`. The earlier test calls that method itself, so it cannot notice |
+
+Of the patches in `experiments/weakened-rules`, one did not apply, one applied outside its function and did not compile, and one changed a head
+after its swap and so had no effect. All three are repaired, and the simulation catches them.
