@@ -11,7 +11,7 @@ use crate::model::{
     Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, Result, TextQuery, Value,
 };
 use crate::plan::Reader;
-use crate::text::{Prefix, Tokenizer, locate_slice};
+use crate::text::{Prefix, Revision, Tokenizer, locate_slice};
 
 /// The characters after which the sentence splitter looks ahead.
 const FULL_STOPS: [char; 4] = ['.', '\u{2024}', '\u{FE52}', '\u{FF0E}'];
@@ -22,6 +22,13 @@ const SENTENCE_GAP_BYTES_MAX: usize = 64;
 /// A [`Highlight`] with tokenized queries.
 pub(super) struct Highlighter<'a> {
     highlight: &'a Highlight,
+    stored: TokenMatcher,
+    /// The words that a query of a `turkish_v1` index finds in addition.
+    revised: Option<TokenMatcher>,
+}
+
+/// The tokens of the queries, by one tokenizer.
+struct TokenMatcher {
     tokenizer: Tokenizer,
     tokens: BTreeSet<String>,
     prefixes: Vec<Prefix>,
@@ -42,19 +49,18 @@ impl<'a> Highlighter<'a> {
         queries: &[&TextQuery],
         options: &FullTextOptions,
     ) -> Self {
-        let tokenizer = Tokenizer::new(options);
-        let (mut tokens, mut prefixes) = (BTreeSet::new(), Vec::new());
-        let tokenize = |query: &&TextQuery| QueryTokens::new(&tokenizer, query);
-        for QueryTokens { exact, prefix } in queries.iter().map(tokenize) {
-            tokens.extend(exact);
-            prefixes.extend(prefix);
+        let revision = Revision::find(options).filter(Revision::changes_case);
+        Self {
+            highlight,
+            stored: TokenMatcher::new(Tokenizer::new(options), queries),
+            revised: revision.map(|revision| TokenMatcher::new(revision.revised, queries)),
         }
-        Self { highlight, tokenizer, tokens, prefixes }
     }
 
     /// Returns the approximate bytes of the tokens and their tree.
     pub(super) fn estimate_memory(&self) -> usize {
-        self.tokens.iter().map(|token| 2 * size_of::<String>() + token.len()).sum()
+        let tokens = self.revised.iter().chain([&self.stored]).flat_map(|matcher| &matcher.tokens);
+        tokens.map(|token| 2 * size_of::<String>() + token.len()).sum()
     }
 
     /// Returns the best fragments of a string or an array of strings: those with the most distinct
@@ -99,8 +105,8 @@ impl<'a> Highlighter<'a> {
             fragment.cloned().unwrap_or(offset..offset + 1)
         };
         let mut current: Option<Candidate> = None;
-        for chunk in self.tokenizer.split_chunks(text) {
-            self.tokenizer.for_each_token_with_source(chunk, |token, source| {
+        for chunk in self.stored.tokenizer.split_chunks(text) {
+            self.stored.tokenizer.for_each_token_with_source(chunk, |token, source| {
                 let Some(matched_token) = self.find_query_token(token, source) else { return };
                 let range = locate_slice(text, source);
                 current.take_if(|c| c.range.end <= range.start).into_iter().for_each(&mut emit);
@@ -124,6 +130,26 @@ impl<'a> Highlighter<'a> {
         }
         current.into_iter().for_each(emit);
         Ok(())
+    }
+
+    /// Like [`TokenMatcher::find_query_token`]. The revised token is the same for every case of a word.
+    fn find_query_token(&self, token: &str, source: &str) -> Option<&str> {
+        let revised = self.revised.as_ref().and_then(|matcher| {
+            matcher.find_query_token(&matcher.tokenizer.convert_token(source)?, source)
+        });
+        revised.or_else(|| self.stored.find_query_token(token, source))
+    }
+}
+
+impl TokenMatcher {
+    fn new(tokenizer: Tokenizer, queries: &[&TextQuery]) -> Self {
+        let (mut tokens, mut prefixes) = (BTreeSet::new(), Vec::new());
+        let tokenize = |query: &&TextQuery| QueryTokens::new(&tokenizer, query);
+        for QueryTokens { exact, prefix } in queries.iter().map(tokenize) {
+            tokens.extend(exact);
+            prefixes.extend(prefix);
+        }
+        Self { tokenizer, tokens, prefixes }
     }
 
     /// Returns the query token that `token`, which the text `source` gave, matches.

@@ -11,6 +11,12 @@ const DOTTED_I: &str = "i\u{307}";
 /// The last letters of a Turkish stem that change before a suffix.
 const ALTERNATING_CONSONANTS: [char; 4] = ['p', 'ç', 't', 'k'];
 
+/// The spellings of a word vary the case of this many `i` and `ı`. A scan finds those of further ones.
+const VARIED_LETTER_COUNT: usize = 3;
+
+/// The rows of a key with more `i` than this are read without a check of its spellings.
+const AMBIGUOUS_LETTER_COUNT_MAX: usize = 6;
+
 /// The tokenizer of an index, and the revision that corrects its omissions.
 pub(crate) struct Revision {
     pub(crate) stored: Tokenizer,
@@ -23,9 +29,10 @@ pub(crate) struct WordVariants {
     /// The revised token of the word.
     pub(crate) token: String,
     pub(crate) keys: BTreeSet<String>,
-    /// The starts of further keys. Unless the word is a prefix, only its inflections count.
+    /// The starts of further keys. Beyond `open_prefixes`, only the word's inflections count.
     pub(crate) prefixes: BTreeSet<String>,
-    pub(crate) is_prefix: bool,
+    /// Those of `prefixes` that are spellings of a word that is itself a prefix.
+    open_prefixes: BTreeSet<String>,
 }
 
 impl Revision {
@@ -57,17 +64,24 @@ impl Revision {
             return None;
         }
         let token = revised.convert_token(word)?;
-        let mut spellings = self.list_spellings(&revised.convert_case(word));
-        let list_prefixes = |spellings: &[String]| {
+        let lowercase = revised.convert_case(word);
+        let mut spellings = self.list_spellings(&lowercase);
+        let list_prefixes = |start: &str| {
+            let spellings = self.list_spellings(self.truncate_to_varied_letters(start));
             BTreeSet::from_iter(spellings.iter().map(|s| stored.normalize_word(s).into_owned()))
         };
-        let mut prefixes = BTreeSet::new();
+        let mut open_prefixes = BTreeSet::new();
+        let is_truncated = self.truncate_to_varied_letters(&lowercase) != lowercase;
         if is_prefix {
-            prefixes = list_prefixes(&spellings);
-            prefixes.remove(&*stored.normalize_word(word));
-        } else if self.changes_case() && stored.stemmer.is_some() {
+            open_prefixes = list_prefixes(&lowercase);
+            open_prefixes.remove(&*stored.normalize_word(word));
+        }
+        let mut prefixes = open_prefixes.clone();
+        if self.changes_case() && stored.stemmer.is_some() {
             let start = token.strip_suffix(ALTERNATING_CONSONANTS).filter(|start| start.len() > 1);
-            prefixes = list_prefixes(&self.list_spellings(start.unwrap_or(&token)));
+            prefixes.extend(list_prefixes(start.unwrap_or(&token)));
+        } else if is_truncated {
+            prefixes.extend(list_prefixes(&lowercase));
         }
         if has_symbol {
             for spelling in spellings.clone() {
@@ -82,35 +96,64 @@ impl Revision {
             token,
             keys,
             prefixes,
-            is_prefix,
+            open_prefixes,
         })
     }
 
-    /// Returns the lowercase `word`, and its capitalized and uppercase forms where they give other tokens.
+    /// Returns the start of the lowercase `word` whose spellings [`Self::list_spellings`] lists in full.
+    fn truncate_to_varied_letters<'a>(&self, word: &'a str) -> &'a str {
+        let next = word.match_indices(['i', 'ı']).nth(VARIED_LETTER_COUNT);
+        next.filter(|_| self.changes_case()).map_or(word, |(end, _)| &word[..end])
+    }
+
+    /// Returns the lowercase `word` with each combination of capitals among its first `i` and `ı`.
     fn list_spellings(&self, word: &str) -> Vec<String> {
         if !self.changes_case() {
             return vec![word.to_owned()];
         }
-        // The suffix of a proper noun follows an apostrophe, and may have another case.
-        let ends = [0, word.ceil_char_boundary(1), word.find(['\'', '’']).unwrap_or(0), word.len()];
-        ends.map(|end| word[..end].replace('i', "İ").replace('ı', "I") + &word[end..]).into()
+        combine_replacements(word, &[('i', 'İ'), ('ı', 'I')], VARIED_LETTER_COUNT)
     }
 
     /// Reports whether the index may have `word` under `key`, besides its own token.
     pub(crate) fn is_variant(&self, word: &WordVariants, key: &str) -> bool {
+        let starts_with_any =
+            |prefixes: &BTreeSet<String>| prefixes.iter().any(|p| key.starts_with(p));
         word.keys.contains(key)
-            || word.prefixes.iter().any(|prefix| key.starts_with(prefix))
-                && (word.is_prefix || self.is_inflection(key, &word.token))
+            || starts_with_any(&word.open_prefixes)
+            || starts_with_any(&word.prefixes) && self.is_inflection(key, &word.token)
     }
 
     /// Reports whether `key` may be a word with the stem `token`, whose capitals misled the stemmer.
     fn is_inflection(&self, key: &str, token: &str) -> bool {
         let word = key.replace(DOTTED_I, "İ");
-        let spellings = [word.replace('i', "I"), word.replacen('i', "I", 1), word];
+        let has_token = |spelling: &String| {
+            self.revised.normalize_word(spelling) == token
+                || self.revised.convert_token(spelling).is_some_and(|t| t == token)
+        };
         key != token
-            && spellings.iter().any(|s| {
-                self.revised.normalize_word(s) == token
-                    || self.revised.convert_token(s).is_some_and(|t| t == token)
-            })
+            && (word.matches('i').count() > AMBIGUOUS_LETTER_COUNT_MAX
+                || combine_replacements(&word, &[('i', 'I')], AMBIGUOUS_LETTER_COUNT_MAX)
+                    .iter()
+                    .any(has_token))
     }
+}
+
+/// Returns `word` with each subset of the first `letter_count` possible `replacements`.
+fn combine_replacements(
+    word: &str,
+    replacements: &[(char, char)],
+    letter_count: usize,
+) -> Vec<String> {
+    let mut words = vec![String::new()];
+    for letter in word.chars() {
+        let mut replaced = Vec::new();
+        if let Some((_, replacement)) = replacements.iter().find(|pair| pair.0 == letter)
+            && words.len() < 1 << letter_count
+        {
+            replaced.extend(words.iter().map(|start| format!("{start}{replacement}")));
+        }
+        words.iter_mut().for_each(|start| start.push(letter));
+        words.append(&mut replaced);
+    }
+    words
 }

@@ -74,6 +74,28 @@ impl<'a> Corpus<'a> {
     fn rank_texts(&self, query: TextQuery) -> Vec<&'a str> {
         self.query_texts(create_query(Ranking::Score(Score::Bm25("text".into(), query)), None))
     }
+
+    /// Returns the highlighted words of all rows.
+    fn highlight_words(&self, query: TextQuery) -> Vec<&'a str> {
+        let highlight = ComputedAttribute::Highlight(Highlight {
+            attribute: "text".into(),
+            queries: vec![query],
+            boundary: FragmentBoundary::None,
+            fragment_limit: 1,
+            offset_unit: Some(OffsetUnit::Utf8),
+        });
+        let computed_attributes = vec![("snippet".into(), highlight)];
+        let query = create_query(create_ordering("id"), None);
+        let rows =
+            self.namespace.query_rows(RowQuery { computed_attributes, limit: 1000, ..query });
+        let mut words = Vec::new();
+        for (row, text) in rows.unwrap().iter().zip(&self.texts) {
+            let ranges =
+                row.highlights[0].1.iter().flat_map(|fragment| &fragment.match_ranges).flatten();
+            words.extend(ranges.map(|&[start, end]| &text[start..end]));
+        }
+        words
+    }
 }
 
 fn create_prefix_query(text: &str) -> TextQuery {
@@ -365,6 +387,25 @@ fn first_turkish_revision_ignores_case() {
     ];
     let operands =
         texts.into_iter().chain(["kitap", "izmir", "ışık", "ist", "İST", "ıs", "yeni istek", "id"]);
+    assert_first_turkish_revision_is_complete(&texts, &Vec::from_iter(operands));
+    for (tokenizer, stemming) in [
+        (TokenizerKind::WordV4, false),
+        (TokenizerKind::WordV4, true),
+        (TokenizerKind::Code, false),
+    ] {
+        let options = FullTextOptions { stemming, ..FullTextOptions::new(tokenizer) };
+        let stored =
+            Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, texts);
+        assert_eq!(stored.find_all("id"), ["ID"]);
+        assert_eq!(stored.highlight_words(create_text_query("id")), ["ID"]);
+        assert_eq!(stored.find_all("sık"), ["sık", "SIK"]);
+        assert_eq!(stored.rank_texts(create_text_query("sık")), ["sık", "SIK"]);
+        assert_eq!(stored.highlight_words(create_text_query("sık")), ["sık", "SIK"]);
+    }
+}
+
+/// Asserts that each of `operands` finds and highlights in `turkish_v1` what it does in `turkish_v2`.
+fn assert_first_turkish_revision_is_complete(texts: &[&str], operands: &[&str]) {
     for (tokenizer, stemming, ascii_folding) in [
         (TokenizerKind::WordV4, false, false),
         (TokenizerKind::WordV4, true, false),
@@ -378,9 +419,9 @@ fn first_turkish_revision_ignores_case() {
                 ascii_folding,
                 ..FullTextOptions::new(tokenizer)
             };
-            Corpus::new(options, texts)
+            Corpus::new(options, texts.iter().copied())
         });
-        for operand in operands.clone() {
+        for operand in operands {
             let [found, expected] = [&stored, &revised].map(|corpus| {
                 [
                     corpus.find_all(operand),
@@ -389,6 +430,8 @@ fn first_turkish_revision_ignores_case() {
                     corpus.filter_texts(Predicate::ContainsAnyToken(create_text_query(operand))),
                     corpus.rank_texts(create_text_query(operand)),
                     corpus.rank_texts(create_prefix_query(operand)),
+                    corpus.highlight_words(create_text_query(operand)),
+                    corpus.highlight_words(create_prefix_query(operand)),
                 ]
             });
             for (found, expected) in found.iter().zip(&expected) {
@@ -399,11 +442,7 @@ fn first_turkish_revision_ignores_case() {
                 );
             }
         }
-        assert_eq!(stored.find_all("id"), ["ID"]);
-        if !ascii_folding {
-            assert_eq!(stored.find_all("sık"), ["sık", "SIK"]);
-            assert_eq!(stored.rank_texts(create_text_query("sık")), ["sık", "SIK"]);
-        }
+        assert_eq!(stored.find_all("id").contains(&"ID"), texts.contains(&"ID"));
     }
 }
 
@@ -463,12 +502,23 @@ fn overlong_part_interrupts_an_identifier() {
     assert_eq!(corpus.find_all("$user"), ["$user_abcdefghi"]);
 }
 
-/// A known issue: a query looks up only the lowercase, capitalized and uppercase forms.
 #[test]
-#[should_panic(expected = "bilgi misses bilgİ")]
 fn first_turkish_revision_ignores_mixed_case() {
-    let options = FullTextOptions::new(TokenizerKind::WordV4);
-    let corpus =
-        Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, ["bilgİ"]);
-    assert!(!corpus.find_all("bilgi").is_empty(), "bilgi misses bilgİ");
+    let words = Vec::from_iter(
+        "bilgi bilgisi bilgilerinizi ışık ışığı ılıklığını kitap kitabı kitaplarınızı sıkı sıkıntılı \
+         iyi iyiliği ilişkilendirici izmir'in altı kapısı okullarımızdaki ısıtıcı yazı yazıcı"
+            .split(' '),
+    );
+    let mut random = StdRng::seed_from_u64(0);
+    let mut vary_case = |letter: char| match letter {
+        _ if random.random() => letter,
+        'i' => 'İ',
+        'ı' => 'I',
+        _ => letter.to_ascii_uppercase(),
+    };
+    let texts = words.iter().cycle().take(12 * words.len());
+    let texts =
+        Vec::from_iter(texts.map(|word| String::from_iter(word.chars().map(&mut vary_case))));
+    let texts = Vec::from_iter(texts.iter().map(String::as_str).chain(["bilgİ"]));
+    assert_first_turkish_revision_is_complete(&texts, &[&words, &texts[..words.len()]].concat());
 }
