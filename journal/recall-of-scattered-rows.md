@@ -25,5 +25,5 @@
 | Synthetic, 250,000 rows; prose | 0.994 → 0.996 | 52 → 44 | 6.2 → 13.1 | 11% → 13% |
 
   A warm synthetic query takes about twice as long. The budget of `cold_queries.rs` at 20,000 rows is 4 MB instead of 3, and 22 GETs (hybrid: 24) instead of 24 (32).
-- **Limit.** Beyond 64 MB of codes, about 500,000 rows of 768 dimensions, the farther clusters stay unread.
+- **Replaced** by a [whole scan](recall-is-low-for-query-with-rare-and-common-topic.md), since a common topic in the query defeated the three rules.
 - **Test.** `recall_holds_for_the_second_subject_of_scattered_rows`.

@@ -73,9 +73,7 @@ impl Estimate {
         self.fixed += LIST_VALUE_COST * names.len() as f64;
         match &query.ranking {
             Ranking::ApproximateNearest(nearest) => {
-                // A filter makes the search scan up to all codes instead of about a fifth.
-                let per_dimension = if query.filter.is_some() { 0.012 } else { 0.004 };
-                self.add_operator(2.0 + per_dimension * nearest.vector.len() as f64);
+                self.add_operator(2.0 + 0.012 * nearest.vector.len() as f64);
             }
             Ranking::ExactNearest(nearest) => {
                 self.add_operator(200.0 + 0.3 * nearest.vector.len() as f64);

@@ -15,7 +15,7 @@ use super::codes::{
     BlockWriter, LookupTables, ShapedCode, decode_factors, get_block_length, get_scale,
     iterate_blocks, open_block,
 };
-use super::projection::{CodeSize, project_vector};
+use super::projection::{CodeSize, compute_omitted_share, project_vector};
 use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
 
@@ -175,6 +175,14 @@ impl<'a> Directory<'a> {
     /// Returns the rotated `vector` in the space of the codes' signs.
     pub(super) fn project_vector(&self, vector: &[f32]) -> Vec<f32> {
         project_vector(self.projection, self.size, vector).to_vec()
+    }
+
+    /// Like [`compute_omitted_share`], and 0 without a projection.
+    pub(super) fn compute_omitted_share(&self, vector: &[f32], share_min: f32) -> f32 {
+        match self.projection.is_empty() {
+            true => 0.0,
+            false => compute_omitted_share(self.projection, self.size, vector, share_min),
+        }
     }
 
     fn get_boundary(&self, cluster_index: u32) -> [u32; 2] {

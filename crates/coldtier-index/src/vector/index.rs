@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::codes::ErrorSample;
-use super::depth::ProbeDepths;
+use super::depth::{ProbeDepths, compute_scanned_length};
 use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::neighbor_model::NeighborModel;
@@ -189,6 +189,11 @@ impl VectorIndex {
             self.header.extensions.replica_block_count,
             self.get_code_size(),
         )
+    }
+
+    /// Returns the length of the nearest clusters that every search scans.
+    pub(super) fn get_scanned_length(&self) -> u64 {
+        compute_scanned_length(self.get_clusters_length())
     }
 
     pub(super) fn get_clusters_range(&self) -> Range<u64> {

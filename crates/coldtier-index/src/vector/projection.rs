@@ -13,6 +13,13 @@
 use std::borrow::Cow;
 
 use super::simd::Simd;
+use super::space::add_scaled;
+
+/// The share of a column's variance that its axes must span.
+pub(super) const RETAINED_VARIANCE_SHARE_MIN: f32 = 0.93;
+
+/// The axes are well conditioned, so each step removes most of the excess of a residual.
+const DESCENT_STEP_COUNT: usize = 4;
 
 /// The mean of the codes of a packed element.
 const PACKED_OFFSET: f32 = 7.5;
@@ -65,6 +72,54 @@ pub(super) fn project_vector<'a>(
         f32::from_le_bytes(axis.as_chunks().0[0]) * product
     };
     projection.chunks_exact(size.get_axis_length()).map(multiply_axis).collect()
+}
+
+/// Returns the sum of the axes of `projection` with `weights`.
+fn sum_axes(projection: &[u8], size: CodeSize, weights: &[f32]) -> Vec<f32> {
+    let mut sum = vec![0.0; size.dimension_count];
+    Simd::detect().vectorize(
+        #[inline(always)]
+        || {
+            for (axis, weight) in projection.chunks_exact(size.get_axis_length()).zip(weights) {
+                let factor = weight * f32::from_le_bytes(axis.as_chunks().0[0]);
+                if size.has_packed_axes {
+                    let (low, high) = sum.split_at_mut(size.dimension_count / 2);
+                    for ((low, high), byte) in low.iter_mut().zip(high).zip(&axis[4..]) {
+                        *low += factor * (f32::from(byte & 15) - PACKED_OFFSET);
+                        *high += factor * (f32::from(byte >> 4) - PACKED_OFFSET);
+                    }
+                } else {
+                    for (value, byte) in sum.iter_mut().zip(&axis[4..]) {
+                        *value += factor * f32::from(byte.cast_signed());
+                    }
+                }
+            }
+        },
+    );
+    sum
+}
+
+/// Returns the share of the squared norm of the rotated `vector` that the axes of `projection` do not
+/// span. It solves the least-squares problem by steepest descent, and stops below `share_min`.
+pub(super) fn compute_omitted_share(
+    projection: &[u8],
+    size: CodeSize,
+    vector: &[f32],
+    share_min: f32,
+) -> f32 {
+    let compute_product = |x: &[f32], y: &[f32]| Simd::detect().compute_dot_product(x, y);
+    let mut residual = vec![0.0; vector.len()];
+    add_scaled(&mut residual, compute_product(vector, vector).sqrt().max(1e-18).recip(), vector);
+    for _ in 0..DESCENT_STEP_COUNT {
+        if compute_product(&residual, &residual) < share_min {
+            break;
+        }
+        let direction = sum_axes(projection, size, &project_vector(projection, size, &residual));
+        let squared_norm = compute_product(&direction, &direction).max(f32::MIN_POSITIVE);
+        let step = compute_product(&residual, &direction) / squared_norm;
+        add_scaled(&mut residual, -step, &direction);
+    }
+    compute_product(&residual, &residual)
 }
 
 /// Returns the packed form of `axis`, and rounds `axis` to it.

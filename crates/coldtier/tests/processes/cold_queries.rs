@@ -46,7 +46,7 @@ const BUDGETS: [Budget; 3] = [
     },
 ];
 
-/// What a vector query on the largest namespace takes instead, since it verifies its result.
+/// What a vector query on the largest namespace takes instead, since it scans all codes.
 const VERIFIED_SEARCH_BUDGET: Budget = Budget { request_count: 22, megabytes: 4.0, ..BUDGETS[2] };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,7 +71,7 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
         cluster.restart_all_nodes(Disk::Empty).await.unwrap();
         for (node_index, namespace) in namespaces.iter().enumerate() {
             let is_verified = namespace.budget.row_count == VERIFIED_SEARCH_BUDGET.row_count
-                && matches!(search, Search::Vector | Search::Filtered);
+                && search != Search::Keyword;
             let budget = if is_verified { &VERIFIED_SEARCH_BUDGET } else { namespace.budget };
             let first_recall = namespace
                 .check_cold_query(&cluster, &client, node_index, &store, search, budget)

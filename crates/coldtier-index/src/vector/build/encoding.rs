@@ -11,6 +11,7 @@ use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{
     BlockWriter, ErrorSample, ShapedCode, get_block_length, quantize_to_bytes,
 };
+use crate::vector::depth::has_plain_codes;
 use crate::vector::directory::{RANKING_VARIANCE_WEIGHT, encode_cluster};
 use crate::vector::projection::{CodeSize, project_vector};
 use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
@@ -73,6 +74,7 @@ impl Encoder {
         {
             Quantizer::Signs
         } else if codes_length >= resolve_threshold(projected_length_min)
+            && !has_plain_codes(version, codes_length)
             && dimension_count >= resolve_threshold(PROJECTED_DIMENSION_COUNT_MIN)
             && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center, has_packed_axes)?
         {

@@ -24,6 +24,7 @@ use self::loader::VectorLoader;
 use self::ordered_copy::CopyOrder;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use super::codes::ErrorSample;
+use super::depth::has_plain_codes;
 use super::digests::DigestTables;
 use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
@@ -114,9 +115,10 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
+        let codes_length = clustered.len() * loader.bit_count / 8;
         let has_replicas = version >= FormatVersion::V2
-            && clustered.len() * loader.bit_count / 8
-                >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN);
+            && codes_length >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN)
+            && !has_plain_codes(version, codes_length);
         let (clusters, replicas): (Vec<_>, _) =
             clustering::cluster_vectors(&loader, clustered, has_replicas)?.into_iter().unzip();
         Ok(Self {

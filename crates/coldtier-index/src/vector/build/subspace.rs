@@ -12,16 +12,13 @@ use super::shaping::{NoiseShaper, compute_covariance, compute_direction_weight};
 use crate::model::Result;
 use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::ShapedCode;
-use crate::vector::projection::pack_axis;
+use crate::vector::projection::{RETAINED_VARIANCE_SHARE_MIN, pack_axis};
 use crate::vector::rotation::rotate_vector;
 use crate::vector::simd::Simd;
 use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the components are estimated; a multiple of 64.
 const SAMPLE_COUNT: usize = 16384;
-
-/// The share of the variance that the retained components must hold.
-const RETAINED_VARIANCE_SHARE_MIN: f32 = 0.93;
 
 /// Where the components hold less of a residual's squared norm than the end of this range, its code
 /// is lengthened in proportion. A query near such an atypical row would otherwise seem far from it.

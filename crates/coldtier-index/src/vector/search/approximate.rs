@@ -13,8 +13,9 @@ use super::column::{Column, MatchingRows};
 use super::equal_codes::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
+use super::scan_depth::compute_required_length;
 use super::ties::SURPLUS_TIE_COUNT_MAX;
-use super::unusual_queries::{are_neighbors_scattered, is_query_outlier};
+use super::unusual_queries::{bound_omitted_error, is_query_outlier};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::{DistanceMetric, Result};
 use crate::plan::try_join_all;
@@ -52,10 +53,6 @@ const TIED_SHARE_MIN: f32 = 0.4;
 const TIED_COUNT_MIN: f32 = 32.0;
 const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
 const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
-const TIED_CODES_LENGTH: u64 = 8_000_000;
-
-/// A search for scattered neighbors reads this much of a segment's nearest codes, which fits one round.
-const SCATTERED_CODES_LENGTH: u64 = 64_000_000;
 
 /// The rounding error of an estimated distance, relative to it.
 const ROUNDING_ERROR_RATIO: f32 = 2e-5;
@@ -106,6 +103,7 @@ struct Progress {
     is_query_outlier: Option<bool>,
     /// The true error of an estimate, relative to its standard error.
     error_factor: f32,
+    are_projections_checked: bool,
 }
 
 impl<'a> ApproximateSearch<'a> {
@@ -132,6 +130,7 @@ impl<'a> ApproximateSearch<'a> {
             has_many_ties: false,
             is_query_outlier: None,
             error_factor: 1.0,
+            are_projections_checked: false,
         };
         loop {
             let (candidates, threshold) = self.select_candidates(&probes, &progress);
@@ -185,9 +184,14 @@ impl<'a> ApproximateSearch<'a> {
                 self.add_equal_vectors(&probes, &mut progress, None).await?;
             }
 
-            let distances = self.iterate_squared_distances(&progress).collect();
             let is_verified = !(is_extended || is_threshold_pending)
                 && (is_unchanged || self.compute_distance_bound(&progress) < threshold);
+            if is_verified && !std::mem::replace(&mut progress.are_projections_checked, true) {
+                let candidates = self.select_misprojected_candidates(&probes, &progress);
+                self.score_candidates(&mut progress, candidates, vec![Vec::new(); rows.len()])
+                    .await?;
+            }
+            let distances = self.iterate_squared_distances(&progress).collect();
             if is_verified
                 && !progress.detect_ties(distances)
                 && !self.detect_large_errors(&mut progress)
@@ -331,27 +335,46 @@ impl<'a> ApproximateSearch<'a> {
         (candidates, threshold)
     }
 
-    /// Returns the row count of the largest segment whose neighbors within the squared `distance` are
-    /// scattered, or 0.
-    fn find_scattered_size(
+    /// Returns the unscored rows that the directions which a projection omits can bring nearest.
+    fn select_misprojected_candidates(
+        &self,
+        probes: &Probes<'a>,
+        progress: &Progress,
+    ) -> Vec<Candidate> {
+        let (bound, mut candidates) = (self.compute_distance_bound(progress), Vec::new());
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            let Some(probe) = probe else { continue };
+            let Some(lower_error_count) = bound_omitted_error(&probe.query) else { continue };
+            let limits = CollectorLimits::create_one_sided(lower_error_count);
+            let mut collector =
+                CandidateCollector::new(progress.neighbor_count, limits, bound, &progress.scored);
+            probe.scan_codes(rows, column_index, &mut collector);
+            candidates.extend(collector.finish().0);
+        }
+        candidates
+    }
+
+    /// Returns the row count and the [required length](compute_required_length) of each segment whose
+    /// known neighbors within the squared `distance` require more than its scanned length.
+    fn list_required_lengths(
         &self,
         probes: &Probes<'a>,
         progress: &Progress,
         candidates: &[Candidate],
         distance: f32,
-    ) -> u32 {
-        let scored = progress.estimates.iter().map(|(neighbor, candidate)| {
-            (candidate, convert_to_squared_distance(self.search.metric, neighbor.distance))
-        });
-        let found = scored.chain(candidates.iter().map(|c| (c, c.estimate + c.error)));
-        let columns = self.rows.iter().zip(probes).zip(0..);
-        let sizes = columns.filter_map(|((rows, probe), column_index)| {
-            let own = found.clone().filter(|(c, _)| c.column_index == column_index);
-            let own = own.map(|(candidate, distance)| (candidate.position, distance));
-            are_neighbors_scattered(probe.as_ref()?, own, distance, progress.neighbor_count)
-                .then_some(rows.column.index.header.clustered_count)
-        });
-        sizes.max().unwrap_or(0)
+    ) -> Result<Vec<(u32, u64)>> {
+        let scored = progress.estimates.iter().map(|(_, candidate)| candidate);
+        let found = scored.chain(candidates.iter().filter(|c| c.estimate + c.error <= distance));
+        let mut lengths = Vec::new();
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            let Some(probe) = probe else { continue };
+            let own = found.clone().filter(|c| c.column_index == column_index);
+            let length = compute_required_length(rows, &probe.query, own.map(|c| c.position))?;
+            if length > rows.column.index.get_scanned_length() {
+                lengths.push((rows.column.index.header.clustered_count, length));
+            }
+        }
+        Ok(lengths)
     }
 
     /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
@@ -362,7 +385,7 @@ impl<'a> ApproximateSearch<'a> {
         candidates: &[Candidate],
         distance: f32,
     ) -> Result<Vec<Vec<u32>>> {
-        let scattered_size = self.find_scattered_size(probes, progress, candidates, distance);
+        let lengths = self.list_required_lengths(probes, progress, candidates, distance)?;
         let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
         for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
             let Some(probe) = probe else { continue };
@@ -372,10 +395,10 @@ impl<'a> ApproximateSearch<'a> {
                 continue;
             }
             // A much smaller segment has coarser clusters, so it is no evidence for this one.
-            if rows.column.index.header.clustered_count / 2 < scattered_size {
-                selected[column_index] = probe.list_next_clusters(rows, SCATTERED_CODES_LENGTH)?;
-            } else if progress.has_many_ties {
-                selected[column_index] = probe.list_next_clusters(rows, TIED_CODES_LENGTH)?;
+            let size_min = rows.column.index.header.clustered_count / 2;
+            let evidence = lengths.iter().filter(|(size, _)| *size > size_min);
+            if let Some(length) = evidence.map(|&(_, length)| length).max() {
+                selected[column_index] = probe.list_next_clusters(rows, length)?;
             }
             let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
             unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));

@@ -24,6 +24,11 @@ impl CollectorLimits {
     pub(super) const FURTHER: Self =
         Self { lower_error_count: 2.4, upper_error_count: 4.0, extra_count_max: 1 << 17 };
 
+    /// Like [`Self::create_unlimited`], with the capacity of a first round.
+    pub(super) fn create_one_sided(lower_error_count: f32) -> Self {
+        Self { lower_error_count, upper_error_count: f32::INFINITY, ..Self::FIRST }
+    }
+
     /// Returns the limits that keep every row within `lower_error_count` of the initial threshold.
     pub(super) fn create_unlimited(lower_error_count: f32) -> Self {
         Self {

@@ -19,9 +19,6 @@ use crate::vector::distance::decode_elements;
 use crate::vector::simd::BLOCK_ROW_COUNT;
 use crate::vector::space::normalize_vector;
 
-/// The length of a segment's nearest codes that are compared. They share the round of the rows.
-const COMPARED_CODES_LENGTH: u64 = 32_000_000;
-
 /// An estimate exceeds its exact distance by this many standard errors with probability 10^-9.
 const COPY_ERROR_COUNT: f32 = 6.0;
 
@@ -73,7 +70,9 @@ impl MatchingRows<'_> {
     /// Adds to the next round what [`Self::find_equal_codes`] reads.
     pub(super) fn request_compared_codes(&self, query: &PreparedQuery<'_>) -> Result<()> {
         let (directory, data_offset) = (query.get_directory(), self.column.index.data_offset);
-        for cluster_index in list_nearest_clusters(query, self, COMPARED_CODES_LENGTH)? {
+        for cluster_index in
+            list_nearest_clusters(query, self, self.column.index.get_scanned_length())?
+        {
             let range = directory.get_byte_range(cluster_index, data_offset);
             request_uncached_range(self.column.open_data(), range);
         }
@@ -87,7 +86,7 @@ impl MatchingRows<'_> {
         scored: &RoaringBitmap,
         search: CopySearch<'_>,
     ) -> Result<Vec<u32>> {
-        let indexes = list_nearest_clusters(query, self, COMPARED_CODES_LENGTH)?;
+        let indexes = list_nearest_clusters(query, self, self.column.index.get_scanned_length())?;
         let mut clusters = read_clusters(self.column, query, indexes).await?;
         let limits = CollectorLimits::create_unlimited(search.error_factor * COPY_ERROR_COUNT);
         let mut collector =

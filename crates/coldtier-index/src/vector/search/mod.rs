@@ -22,6 +22,7 @@ mod match_counts;
 mod miss_estimate;
 mod prepared;
 mod probe;
+mod scan_depth;
 mod selection;
 mod ties;
 mod unusual_queries;

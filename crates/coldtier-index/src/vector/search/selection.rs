@@ -1,5 +1,6 @@
 //! Chooses the clusters of one segment that a query needs.
 //!
+//! The models add clusters only where the codes exceed the [scanned length](super::scan_depth).
 //! The choice does not depend on the cache: a query has the same result cold and warm.
 
 use std::ops::Range;
@@ -113,6 +114,10 @@ pub(super) fn select_clusters(
         match_count,
         progress: ProbeProgress::new(depths, neighbor_count, match_count / row_count as f32),
     };
+    let length = column.index.get_clusters_length();
+    if length == column.index.get_scanned_length() {
+        return selector.select_by_length();
+    }
     let is_modeled = !column.are_clusters_free();
     let model = is_modeled.then(|| select_model(header, query, counts, match_count)).flatten();
     let temperature = model.map(|model| {
@@ -124,9 +129,12 @@ pub(super) fn select_clusters(
         None => selector.select_by_depth(),
     }?;
     selector.add_clusters(&mut selection, find_enclosing_clusters(query))?;
-    let length = column.index.get_clusters_length() as f32;
-    if selection.compute_cost(column) >= WHOLE_SCAN_COST_SHARE * length {
+    if selection.compute_cost(column) >= WHOLE_SCAN_COST_SHARE * length as f32 {
         selector.add_clusters(&mut selection, 0..header.cluster_count)?;
+    } else {
+        selector.ranking = ClusterRanking::new(&query.cluster_scores);
+        let nearest = selector.select_by_length()?.clusters;
+        selector.add_clusters(&mut selection, nearest.iter().map(|c| c.cluster_index))?;
     }
     Ok(selection)
 }
@@ -238,6 +246,18 @@ impl ClusterSelector<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Takes clusters until their bytes reach the scanned length.
+    fn select_by_length(&mut self) -> Result<Selection> {
+        let (mut clusters, mut length) = (Vec::with_capacity(512), 0);
+        while length < self.column.index.get_scanned_length()
+            && let Some((cluster, ..)) = self.take_cluster()?
+        {
+            length += cluster.range.bytes.end - cluster.range.bytes.start;
+            clusters.push(cluster);
+        }
+        Ok(Selection { clusters })
     }
 
     /// Takes clusters until their rows reach the calibrated depth.

@@ -2,22 +2,17 @@
 
 use super::candidates::Candidate;
 use super::column::MatchingRows;
+use super::prepared::PreparedQuery;
 use super::probe::Probe;
+use crate::vector::projection::RETAINED_VARIANCE_SHARE_MIN;
 
 /// A query is an outlier at twice or half the distance from the center that any cluster has, or at
 /// three times the distance from its neighbors that those have from their centroids.
 const CENTER_SQUARED_DISTANCE_RATIO: f32 = 4.0;
 const NEIGHBOR_SQUARED_DISTANCE_RATIO: f32 = 9.0;
 
-/// Neighbors are scattered if more than this share of the clusters could hold one.
-const SCATTERED_CLUSTER_SHARE_MIN: f32 = 1.0 / 3.0;
-
-/// A neighbor is weak at this multiple of the query's squared distance from the center. For equal
-/// norms, that is a cosine of 0.45, which a row can reach by its second subject alone.
-const WEAK_SQUARED_DISTANCE_RATIO: f32 = 1.1;
-
-/// One in this many neighbors suffices to show that they are scattered.
-const NEIGHBORS_PER_SCATTERED_ROW: usize = 10;
+/// A projection does not fit a query of which it omits twice the share that it may omit of the rows.
+const OMITTED_SHARE_MAX: f32 = 2.0 * (1.0 - RETAINED_VARIANCE_SHARE_MIN);
 
 /// Reports whether the query is an outlier for most matches, or for most of the nearest `candidates`.
 ///
@@ -50,28 +45,13 @@ pub(super) fn is_query_outlier(
         || 2 * nearest.iter().filter(is_distant).count() > nearest.len()
 }
 
-/// Reports whether the neighbors within the squared `distance` may be in any cluster of `probe`.
-/// `found` has the position and the squared distance of those that are known.
+/// Returns the most standard errors by which the directions that projected codes omit can bring a row
+/// nearer to `query`, unless the projection fits it.
 ///
-/// A row whose second subject is that of the query is much nearer than the rest of its cluster, so no
-/// score predicts it. Such rows are likely if one was found, and may win if the last neighbor is weak.
-pub(super) fn are_neighbors_scattered(
-    Probe { query, .. }: &Probe<'_>,
-    found: impl Iterator<Item = (u32, f32)>,
-    distance: f32,
-    neighbor_count: usize,
-) -> bool {
-    if distance > WEAK_SQUARED_DISTANCE_RATIO * query.squared_norm {
-        return true;
-    }
-    let (directory, scores) = (query.get_directory(), &query.cluster_scores);
-    let compute_score_max = |(position, row_distance)| {
-        scores[directory.find_cluster(position)] + distance - row_distance
-    };
-    let mut bounds = Vec::from_iter(found.filter(|row| row.1 <= distance).map(compute_score_max));
-    bounds.sort_unstable_by(|a, b| b.total_cmp(a));
-    bounds.get(neighbor_count / NEIGHBORS_PER_SCATTERED_ROW - 1).is_some_and(|score_max| {
-        let cluster_count = scores.iter().filter(|&score| score <= score_max).count();
-        cluster_count as f32 > SCATTERED_CLUSTER_SHARE_MIN * scores.len() as f32
-    })
+/// The errors are calibrated for rows that are independent of the query in those directions. One that
+/// shares a rare topic with it is not, so only the Cauchy-Schwarz inequality bounds their product.
+pub(super) fn bound_omitted_error(query: &PreparedQuery<'_>) -> Option<f32> {
+    let share = query.get_directory().compute_omitted_share(&query.rotated, OMITTED_SHARE_MAX);
+    let product = (share * query.squared_norm).sqrt() * query.estimate_squared_residual(1.0).sqrt();
+    (share >= OMITTED_SHARE_MAX).then(|| 2.0 * product / query.compute_unit_score_error())
 }

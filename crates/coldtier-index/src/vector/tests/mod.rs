@@ -4,6 +4,7 @@ mod build;
 mod exact;
 mod reads;
 mod recall;
+mod scan_depth;
 mod stored_format;
 
 use std::sync::Arc;
@@ -20,11 +21,15 @@ use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
 use crate::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
+use crate::size_threshold::run_with_divided_thresholds;
 
 /// Holds the vectors, and determines the order of the rows.
 const FIRST_COLUMN: AttributeId = AttributeId(0);
 /// If present, holds the vectors while [`FIRST_COLUMN`] holds unrelated ones.
 const SECOND_COLUMN: AttributeId = AttributeId(1);
+
+/// With this divisor of the thresholds, a search relies on its models from 128 KB of codes.
+const MODELED_DIVISOR: usize = 1000;
 
 /// A snapshot whose data is not cached. A row is identified by its index in `vectors`.
 struct Fixture {
@@ -43,6 +48,14 @@ impl Fixture {
         Self::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, &segment_sizes)
     }
 
+    fn build_in_version(version: FormatVersion, vectors: Vec<Vec<f32>>) -> Self {
+        let size = vectors.len();
+        let mut fixture =
+            Self::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &[]);
+        fixture.add_segment(ElementType::F32, size, version);
+        fixture
+    }
+
     /// `element_type` must represent `vectors` exactly.
     fn build_with(
         metric: DistanceMetric,
@@ -57,15 +70,16 @@ impl Fixture {
         let snapshot = Snapshot { schema, segments: Vec::new() };
         let mut fixture =
             Self { snapshot, data: Vec::new(), attribute_id, metric, vectors, rows: Vec::new() };
-        segment_sizes.iter().for_each(|&size| fixture.add_segment(element_type, size));
+        for &size in segment_sizes {
+            fixture.add_segment(element_type, size, FormatVersion::LATEST);
+        }
         fixture
     }
 
-    fn add_segment(&mut self, element_type: ElementType, size: usize) {
+    fn add_segment(&mut self, element_type: ElementType, size: usize, version: FormatVersion) {
         let first_row = self.rows.iter().map(Vec::len).sum();
         let mut rows: Vec<usize> = (first_row..first_row + size).collect();
-        let mut builder =
-            SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
+        let mut builder = SegmentBuilder::new(self.snapshot.schema.clone(), version, None);
         for &row in &rows {
             let create_attribute = |id| {
                 let is_searched = id == self.attribute_id.0;

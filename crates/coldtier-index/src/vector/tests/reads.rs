@@ -32,7 +32,8 @@ fn probes_only_part_of_structured_data() {
     let header =
         &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
     let query = &generate_topical(2, 1, 3.0)[0];
-    let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+    let list_rounds = || fixture.try_search(&fixture.create_search(query, 10), None).1;
+    let rounds = run_with_divided_thresholds(MODELED_DIVISOR, list_rounds);
     assert!(count_ranges(&rounds[0]) < header.cluster_count as usize / 5);
 }
 

@@ -4,7 +4,7 @@ use super::*;
 
 const QUERY_COUNT: usize = 50;
 
-/// Asserts the mean recall of `queries`. `create_filter` returns the matching rows of a query.
+/// Asserts the mean recall of `queries`, with a whole and with a modeled scan. `create_filter` returns the matching rows of a query.
 fn assert_recall<F: Fn(usize) -> bool>(
     label: &str,
     fixture: &Fixture,
@@ -12,7 +12,7 @@ fn assert_recall<F: Fn(usize) -> bool>(
     top_k: usize,
     create_filter: impl Fn(&VectorSearch<'_>) -> Option<F>,
 ) {
-    let (mut found_count, mut expected_count) = (0, 0);
+    let (mut found_counts, mut expected_count) = ([0; 2], 0);
     let mut is_live = vec![true; fixture.vectors.len()];
     for (live, rows) in fixture.snapshot.segments.iter().zip(&fixture.rows) {
         live.deleted.iter().for_each(|ordinal| is_live[rows[ordinal as usize]] = false);
@@ -21,16 +21,20 @@ fn assert_recall<F: Fn(usize) -> bool>(
         let search = fixture.create_search(query, top_k);
         let filter = create_filter(&search);
         let is_match = |row: usize| is_live[row] && filter.as_ref().is_none_or(|test| test(row));
-        let rows =
-            fixture.search_rows(&search, filter.as_ref().map(|_| fixture.select_rows(is_match)));
+        let matches = filter.as_ref().map(|_| fixture.select_rows(is_match));
         let mut expected = fixture.rank_rows(&search, is_match);
         expected.truncate(top_k);
-        assert!(rows.len() >= expected.len() && rows.iter().all(|&row| is_match(row)), "{label}");
-        found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        for (found_count, divisor) in found_counts.iter_mut().zip([1, MODELED_DIVISOR]) {
+            let search_rows = || fixture.search_rows(&search, matches.clone());
+            let rows = run_with_divided_thresholds(divisor, search_rows);
+            let is_valid = rows.len() >= expected.len() && rows.iter().all(|&row| is_match(row));
+            assert!(is_valid, "{label}");
+            *found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        }
         expected_count += expected.len();
     }
-    let recall = found_count as f64 / expected_count as f64;
-    assert!(recall >= 0.95, "{label}, top_k {top_k}: recall {recall}");
+    let recalls = found_counts.map(|count| count as f64 / expected_count as f64);
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "{label}, top_k {top_k}: {recalls:?}");
 }
 
 fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>], top_k: usize) {
@@ -171,7 +175,8 @@ fn recall_holds_with_projected_codes() {
     // The last rows lie outside the main directions.
     let mut vectors = generate_anisotropic(1, 20_000);
     vectors.extend(generate_uniform(3, 20, 256));
-    let fixture = Fixture::build(CosineDistance, vectors);
+    assert_eq!(count_bits(&Fixture::build(CosineDistance, vectors.clone())), 256);
+    let fixture = Fixture::build_in_version(FormatVersion::V2, vectors);
     assert_eq!(count_bits(&fixture), 192);
     let queries = generate_anisotropic(2, QUERY_COUNT);
     assert_unfiltered_recall("similar", &fixture, &queries, 10);
@@ -181,7 +186,8 @@ fn recall_holds_with_projected_codes() {
         assert_eq!(fixture.search_rows(&search, None), [row]);
     }
 
-    assert_eq!(count_bits(&Fixture::build(CosineDistance, generate_uniform(1, 20_000, 256))), 256);
+    let fixture = Fixture::build_in_version(FormatVersion::V2, generate_uniform(1, 20_000, 256));
+    assert_eq!(count_bits(&fixture), 256);
 }
 
 #[test]

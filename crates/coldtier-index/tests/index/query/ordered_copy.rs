@@ -80,17 +80,9 @@ fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64)
 }
 
 #[test]
-fn filter_on_an_attribute_with_one_value_reads_few_codes() {
+fn filter_on_an_attribute_with_one_value_reads_each_code_once_in_two_rounds() {
     let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
-    assert_filtered_reads(&create_namespace(0), &filter, 0.4);
-}
-
-/// A known issue: the verification of a search can add a round.
-#[test]
-#[should_panic(expected = "a query took a third round after the head")]
-fn every_filtered_query_takes_two_rounds() {
-    let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
-    let round_count = assert_filtered_reads(&create_namespace(0), &filter, 0.4);
+    let round_count = assert_filtered_reads(&create_namespace(0), &filter, 1.0);
     assert_eq!(round_count, 2 * QUERY_COUNT, "a query took a third round after the head");
 }
 
@@ -102,17 +94,17 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
         |name, comparison, value| create_filter(name, Predicate::Compare(comparison, value));
     let negate = |filter| Filter::Not(Box::new(filter));
     let files = (0..3).map(|index| Value::String(format!("{index}/3/1{index}3.rs"))).collect();
-    // Each filter has the greatest share of all codes that it may read.
+    // Each filter has the greatest share of all codes that it may read, which include those of all matches.
     let cases = [
         (create_glob("3/4/**"), 0.06),
         (create_glob("3/**"), 0.15),
         (create_glob("3/**/*7.rs"), 0.15),
         (create_filter("path", Predicate::In(files)), 0.06),
         (compare("path", Eq, Value::Null), 0.06),
-        (compare("path", Lt, Value::String("5".into())), 0.4),
-        (negate(create_glob("0/**")), 0.4),
+        (compare("path", Lt, Value::String("5".into())), 0.5),
+        (negate(create_glob("0/**")), 0.9),
         (compare("size", Eq, Value::Int(2)), 0.1),
-        (compare("size", Eq, Value::Int(0)), 0.4),
+        (compare("size", Eq, Value::Int(0)), 0.8),
         (Filter::Or(vec![create_glob("1/**"), compare("size", Gt, Value::Int(2))]), 0.5),
         (Filter::And(vec![create_glob("1/**"), compare("weight", Lt, Value::Float(3e3))]), 0.2),
         (
@@ -122,8 +114,8 @@ fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
             ),
             0.06,
         ),
-        // No copy serves this filter, so it reads all clusters, 40% of whose rows have replicas.
-        (compare("weight", Lt, Value::Float(3e3)), 1.5),
+        // No copy serves this filter, so it reads all clusters.
+        (compare("weight", Lt, Value::Float(3e3)), 1.2),
     ];
     for (filter, share_max) in cases {
         assert_filtered_reads(&namespace, &filter, share_max);

@@ -93,6 +93,8 @@ pub(super) enum QueryKind {
     Unrelated,
     /// A vector without main directions.
     Isotropic,
+    /// A vector in the quarter of the directions in which embeddings vary least.
+    MinorDirections,
 }
 
 pub(super) const QUERY_KINDS: [QueryKind; 5] = [
@@ -206,6 +208,11 @@ impl VectorGenerator {
             QueryKind::Isotropic => {
                 let deviation = (self.deviations.len() as f32).sqrt().recip();
                 self.deviations.iter().map(|_| deviation * generate_normal(random)).collect()
+            }
+            QueryKind::MinorDirections => {
+                let mut vector = self.generate_query(QueryKind::Isotropic, index);
+                vector[..self.deviations.len() * 3 / 4].fill(0.0);
+                vector
             }
         }
     }

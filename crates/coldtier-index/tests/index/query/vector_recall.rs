@@ -122,21 +122,70 @@ fn measure_recall(
     queries.par_iter().map(count_found).sum::<usize>() as f64 / (10 * queries.len()) as f64
 }
 
+/// A label and its queries.
+type QueryClass = (String, Vec<Vec<f32>>);
+
+/// Returns the rows and the queries of a test.
+type DataGenerator = fn(&VectorGenerator, usize) -> (Vec<Vec<f32>>, Vec<QueryClass>);
+
+fn generate_independent_data(
+    generator: &VectorGenerator,
+    row_count: usize,
+) -> (Vec<Vec<f32>>, Vec<QueryClass>) {
+    let create_class = |kind| {
+        let queries = (0..QUERY_COUNT).map(|index| generator.generate_query(kind, index));
+        (format!("{kind:?}"), queries.collect())
+    };
+    let vectors = (0..row_count).into_par_iter().map(|id| generator.generate_row(id)).collect();
+    (vectors, QUERY_KINDS.map(create_class).into())
+}
+
+/// Adds each of some rare topics to 3 to 12 unrelated rows. Each query mixes one with a further row.
+fn generate_mixed_data(
+    generator: &VectorGenerator,
+    row_count: usize,
+) -> (Vec<Vec<f32>>, Vec<QueryClass>) {
+    let add_topic = |vector: &[f32], weight: f32, topic: &[f32]| {
+        let [vector_norm, topic_norm] = [vector, topic].map(|v| sum_terms(v, v, |x, y| x * y));
+        add_vectors(vector, weight * (vector_norm / topic_norm).sqrt() as f32, topic)
+    };
+    let mut vectors: Vec<_> =
+        (0..row_count).into_par_iter().map(|id| generator.generate_row(id)).collect();
+    let (mut ids, mut classes) = ((0..).map(|index| shuffle_id(7 * index, row_count)), Vec::new());
+    for kind in [QueryKind::Unrelated, QueryKind::Isotropic, QueryKind::MinorDirections] {
+        let topics = (0..QUERY_COUNT).map(|index| generator.generate_query(kind, index));
+        let topics = Vec::from_iter(topics);
+        for (index, topic) in topics.iter().enumerate() {
+            for id in ids.by_ref().take([10, 3, 12, 6][index % 4]) {
+                vectors[id] = add_topic(&vectors[id], [1.0, 0.6, 0.8][index % 3], topic);
+            }
+        }
+        for weight in [1.0, 1.6, 4.0] {
+            let mix_topics = |(index, topic): (usize, &Vec<f32>)| {
+                add_topic(&generator.generate_query(QueryKind::Typical, index), weight, topic)
+            };
+            let queries = topics.iter().enumerate().map(mix_topics).collect();
+            classes.push((format!("Typical + {weight} {kind:?}"), queries));
+        }
+    }
+    (vectors, classes)
+}
+
 /// Returns the classes of queries and filters whose recall is below [`RECALL_MIN`].
 fn list_failures(
     layout: Layout,
     distribution: Distribution,
     metric: DistanceMetric,
+    generate_data: DataGenerator,
 ) -> Vec<String> {
     let row_count = layout.segment_sizes.iter().sum();
     let generator = VectorGenerator::new(distribution, row_count, layout.dimension_count);
-    let vectors: Vec<_> =
-        (0..row_count).into_par_iter().map(|id| generator.generate_row(id)).collect();
+    let (vectors, classes) = generate_data(&generator, row_count);
     let mut namespace = create_namespace(layout, metric, &vectors);
     let (original, mut failures) = (namespace.snapshot.clone(), Vec::new());
-    for kind in QUERY_KINDS {
-        let rank = |index| rank_vectors(metric, &vectors, generator.generate_query(kind, index));
-        let queries: Vec<_> = (0..QUERY_COUNT).into_par_iter().map(rank).collect();
+    for (kind, queries) in classes {
+        let rank = |query| rank_vectors(metric, &vectors, query);
+        let queries: Vec<_> = queries.into_par_iter().map(rank).collect();
         namespace.snapshot = original.clone();
         for deleted_count in [0, row_count / QUERY_COUNT / 4] {
             let mut is_live = vec![true; row_count];
@@ -148,7 +197,7 @@ fn list_failures(
                 let recall = measure_recall(&namespace, metric, &queries, filter, is_live_match);
                 if recall < RECALL_MIN {
                     failures.push(format!(
-                        "{distribution:?}, {metric:?}, {kind:?} queries, {label}, \
+                        "{distribution:?}, {metric:?}, {kind} queries, {label}, \
                          {deleted_count} nearest rows deleted: recall {recall}"
                     ));
                 }
@@ -159,11 +208,21 @@ fn list_failures(
 }
 
 fn assert_recall(layout: Layout, distributions: &[Distribution]) {
+    assert_recall_of_data(layout, distributions, generate_independent_data);
+}
+
+fn assert_recall_of_data(
+    layout: Layout,
+    distributions: &[Distribution],
+    generate_data: DataGenerator,
+) {
     let cases = distributions.par_iter().flat_map(|&distribution| {
         distribution.list_metrics().par_iter().map(move |&metric| (distribution, metric))
     });
     let failures: Vec<_> = cases
-        .flat_map(|(distribution, metric)| list_failures(layout, distribution, metric))
+        .flat_map(|(distribution, metric)| {
+            list_failures(layout, distribution, metric, generate_data)
+        })
         .collect();
     assert!(failures.is_empty(), "{layout:?}:\n{}", failures.join("\n"));
 }
@@ -189,12 +248,14 @@ fn recall_holds_with_wide_unshaped_codes() {
 
 #[test]
 fn recall_holds_with_shaped_and_replicated_codes() {
-    assert_recall(create_layout(&[24_000], 384), &DISTRIBUTIONS);
+    let layout = create_layout(&[24_000], 384);
+    assert_recall(Layout { version: FormatVersion::V2, ..layout }, &DISTRIBUTIONS);
 }
 
 #[test]
 fn recall_holds_with_projected_codes_at_production_size() {
-    assert_recall(create_layout(&[125_000], 768), &[Distribution::Drift]);
+    let layout = create_layout(&[125_000], 768);
+    assert_recall(Layout { version: FormatVersion::V2, ..layout }, &[Distribution::Drift]);
 }
 
 #[test]
@@ -234,4 +295,24 @@ fn recall_holds_for_the_second_subject_of_scattered_rows() {
 fn recall_holds_for_nearly_equal_outliers() {
     assert_recall(create_layout(&[12_000], 128), &RESCALED_DISTRIBUTIONS);
     assert_recall(create_layout(&[20_000, 3000], 32), &RESCALED_DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_for_a_rare_and_a_common_topic() {
+    let distributions = [Distribution::EqualTopics, Distribution::Topics];
+    assert_recall_of_data(create_layout(&[30_000], 384), &distributions, generate_mixed_data);
+}
+
+#[test]
+fn recall_holds_for_a_rare_and_a_common_topic_in_segments_of_format_version_1() {
+    use Distribution::*;
+    let layout = Layout { version: FormatVersion::V1, ..create_layout(&[20_000, 6000, 100], 128) };
+    let distributions = [EqualTopics, LogNormalNorms, NearDuplicates];
+    assert_recall_of_data(layout, &distributions, generate_mixed_data);
+}
+
+#[test]
+fn recall_holds_for_a_rare_topic_outside_the_directions_of_projected_codes() {
+    let layout = Layout { version: FormatVersion::V2, ..create_layout(&[125_000], 768) };
+    assert_recall_of_data(layout, &[Distribution::EqualTopics], generate_mixed_data);
 }
