@@ -15,4 +15,12 @@ A `delete_by_filter` with a negated token filter would then delete more rows, fr
 
 A query of a `turkish_v1` index instead adds the rows that the index misses. It looks up the tokens of each word's capitalized and uppercase forms, and tokenizes those rows again.
 The tokens alone would be wrong, since a stored `sik` may come from `SIK` or `sik`. That costs a round for the rows. Earlier matches remain.
-A capital `I` in the middle of a lowercase word, and highlights, still need the rebuild. The test is `first_turkish_revision_ignores_case`.
+The test is `first_turkish_revision_ignores_case`.
+
+## Mixed case and highlights
+
+- **Found by** a review of the above. `bilgi` missed `bilgİ`, and no highlight marked a word that only the revised tokenizer matches.
+- **Cause.** A word with `n` letters `i` and `ı` has `2^n` stored tokens, of which the query looked up four.
+- **Fix.** It looks up every combination of the first three such letters, and scans the dictionary from there for the others. A highlight also tries the revised token of each word.
+- **First attempt.** The test compares both revisions on words in random case. It showed that a prefix also needs the inflections of its own stem.
+- **Test.** `first_turkish_revision_ignores_mixed_case`.

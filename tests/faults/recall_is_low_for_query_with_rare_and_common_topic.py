@@ -1,8 +1,7 @@
 """Promises B8 and E2: mean recall@10 is at least 0.9.
 
 Trigger: each query mixes a rare topic with a common one. Ten rows of other clusters have the rare topic, and are nearest.
-Cause: `are_neighbors_scattered` in vector/search/unusual_queries.rs widens the search only if the last neighbor's cosine is
-below 0.45, or if it has found a scattered row. The common topic's cluster has ten rows just above 0.45, so neither holds.
+Cause: the search skipped clusters once the common topic had supplied ten rows above a cosine of 0.45.
 Control: the queries have only the rare topic.
 """
 

@@ -20,7 +20,6 @@ DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
-    "recall_is_low_for_query_with_rare_and_common_topic.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
@@ -49,6 +48,7 @@ FIXED_SCRIPTS = [
     "hanging_scratch_close_blocks_merge.py",
     "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",
+    "recall_is_low_for_query_with_rare_and_common_topic.py",
     "recall_is_low_through_ordered_copy.py",
     "recall_route_exceeds_memory_bound.py",
 ]
