@@ -135,6 +135,9 @@ const READ_BYTES_PER_NANOSECOND: usize = 4;
 /// The memory that a plan may allocate without a reservation.
 const UNRESERVED_BYTES_MAX: usize = 16 << 20;
 
+/// A result outlives its computation, so the threads do not bound its memory.
+const UNRESERVED_RESULT_BYTES_MAX: usize = 1 << 20;
+
 /// Once the large reads of a round have this many bytes, further ones wait for a later round.
 const ROUND_BYTES_MAX: u64 = 96 << 20;
 const LARGE_READ_BYTES_MIN: u64 = 1 << 20;
@@ -231,14 +234,24 @@ impl Reader {
     /// Pauses the plan unless its driver has provided `byte_count` bytes in total.
     pub(crate) async fn reserve_memory(&self, byte_count: usize) {
         if byte_count > UNRESERVED_BYTES_MAX {
-            let raise_reservation = |state: &mut ReaderState| {
-                let previous = state.reserved_bytes;
-                state.reserved_bytes =
-                    previous.max(byte_count.next_multiple_of(UNRESERVED_BYTES_MAX));
-                state.reserved_bytes > previous
-            };
-            self.pause_if(raise_reservation).await;
+            self.raise_reservation(byte_count).await;
         }
+    }
+
+    /// Like [`Self::reserve_memory`], for a result that has `byte_count` bytes so far.
+    pub(crate) async fn reserve_result_memory(&self, byte_count: usize) {
+        if byte_count > UNRESERVED_RESULT_BYTES_MAX {
+            self.raise_reservation(byte_count).await;
+        }
+    }
+
+    async fn raise_reservation(&self, byte_count: usize) {
+        let needs_pause = |state: &mut ReaderState| {
+            let previous = state.reserved_bytes;
+            state.reserved_bytes = previous.max(byte_count.next_multiple_of(UNRESERVED_BYTES_MAX));
+            state.reserved_bytes > previous
+        };
+        self.pause_if(needs_pause).await;
     }
 
     async fn pause_if(&self, needs_pause: impl FnOnce(&mut ReaderState) -> bool) {

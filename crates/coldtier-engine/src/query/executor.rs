@@ -144,7 +144,7 @@ impl Executor {
         self.drive_plan(Plan::new(self.objects.clone(), create_future), |_| ()).await
     }
 
-    /// Like [`Self::run_plan`], but holds no plan while it waits for the memory of its first round.
+    /// Like [`Self::run_plan`], but holds no plan while it waits for its first memory.
     pub(crate) async fn run_restartable_plan<T, F>(
         &mut self,
         create_future: impl Fn(Reader) -> F,
@@ -153,10 +153,21 @@ impl Executor {
         T: Send + 'static,
         F: Future<Output = Result<T, IndexError>> + Send + 'static,
     {
-        let create_plan = || Plan::new(self.objects.clone(), &create_future);
+        let objects = self.objects.clone();
+        let create_plan = || Plan::new(objects.clone(), &create_future);
         let (mut step, mut _guard) = self.start_plan(create_plan()).await?;
-        if let Progress::NeedsRound(round) = &step.0 {
-            let mut reservation = pin!(self.reserve_memory(count_round_bytes(round)));
+        while matches!(step.0, Progress::Paused) && step.1.get_reserved_bytes() == 0 {
+            self.pool.get_or_insert(BlockingClass::Foreground);
+            let mut plan = step.1;
+            step = self.run_computation(|| (plan.advance(), plan)).await;
+        }
+        let byte_count = match &step.0 {
+            Progress::NeedsRound(round) => Some(count_round_bytes(round)),
+            Progress::Paused => Some(step.1.get_reserved_bytes()),
+            Progress::Complete(_) => None,
+        };
+        if let Some(byte_count) = byte_count {
+            let mut reservation = pin!(self.reserve_memory(byte_count));
             if let Some(result) = poll_immediate(&mut reservation).await {
                 result?;
             } else {

@@ -83,10 +83,9 @@ pub(super) async fn execute_aggregate(
         }
         let Some((keys, (totals, sources))) = heads.pop_first() else { break };
         groups.push(format_group(context, query, keys, &totals)?);
+        context.reserve_memory(0).await?;
         segment_indexes = sources;
     }
-    drop((cursors, heads, segments));
-    context.reserve_memory(0).await?;
     Ok(match query.group_by.is_empty() {
         true => QueryResult::Aggregates(groups.remove(0)),
         false => QueryResult::Groups(groups),

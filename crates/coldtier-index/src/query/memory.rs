@@ -82,8 +82,9 @@ impl Context<'_> {
         working_bytes.fetch_add(size, Ordering::Relaxed);
         self.check_working_memory()?;
         let counters = [result_bytes, result_overhead_bytes, working_bytes];
-        let total = counters.iter().map(|counter| counter.load(Ordering::Relaxed)).sum();
-        self.reader.reserve_memory(total).await;
+        let [values, overhead, working] = counters.map(|counter| counter.load(Ordering::Relaxed));
+        self.reader.reserve_memory(values + overhead + working).await;
+        self.reader.reserve_result_memory(values + overhead).await;
         self.reader.check_cancellation()
     }
 
